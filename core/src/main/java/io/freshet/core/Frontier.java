@@ -1,0 +1,154 @@
+package io.freshet.core;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import java.util.function.LongBinaryOperator;
+
+/**
+ * One position for each of some sources, written {@code carriers:77,shipments:9100}. Frontiers are only partly ordered,
+ * so they offer {@link #covers} rather than {@code compareTo}.
+ *
+ * @param sources in alphabetical order
+ * @param positions one for each source; never modified
+ */
+public record Frontier(List<String> sources, long[] positions) {
+    /** The frontier of a view that reads no source. */
+    public static final Frontier EMPTY = new Frontier(List.of(), new long[0]);
+
+    public Frontier {
+        sources = List.copyOf(sources);
+        if (sources.size() != positions.length) {
+            throw new IllegalArgumentException("each source needs one position");
+        }
+        for (int i = 0; i < positions.length; i++) {
+            if (positions[i] < 0 || (i > 0 && sources.get(i - 1).compareTo(sources.get(i)) >= 0)) {
+                throw new IllegalArgumentException("sources must be in order, and positions not negative");
+            }
+        }
+    }
+
+    public static Frontier of(String source, long position) {
+        return new Frontier(List.of(source), new long[] {position});
+    }
+
+    public static Frontier of(Map<String, Long> positions) {
+        SortedMap<String, Long> sorted = new TreeMap<>(positions);
+        return new Frontier(
+                List.copyOf(sorted.keySet()),
+                sorted.values().stream().mapToLong(Long::longValue).toArray());
+    }
+
+    /** Reads a client's frontier, with its entries in any order. Anything else is error 22023. */
+    public static Frontier parse(String text) {
+        if (text.isBlank()) {
+            return EMPTY;
+        }
+        SortedMap<String, Long> entries = new TreeMap<>();
+        for (String entry : text.split(",", -1)) {
+            int colon = entry.indexOf(':');
+            String source = entry.substring(0, Math.max(colon, 0)).strip();
+            long position = parsePosition(entry.substring(colon + 1).strip());
+            if (source.isEmpty() || position < 0 || entries.put(source, position) != null) {
+                throw new SqlException(
+                        SqlState.INVALID_PARAMETER_VALUE,
+                        "invalid frontier \"" + text + "\": expected source:position once for each source");
+            }
+        }
+        return of(entries);
+    }
+
+    private static long parsePosition(String digits) {
+        try {
+            return Long.parseLong(digits);
+        } catch (NumberFormatException e) {
+            return -1;
+        }
+    }
+
+    public boolean has(String source) {
+        return sources.contains(source);
+    }
+
+    public boolean hasAll(Collection<String> wanted) {
+        return sources.containsAll(wanted);
+    }
+
+    /** The position of a source that this frontier has. */
+    public long position(String source) {
+        int index = sources.indexOf(source);
+        Check.that(index >= 0, "frontier %s lacks source %s", this, source);
+        return positions[index];
+    }
+
+    /** Whether this is at or after {@code other} on every source that the two share. */
+    public boolean covers(Frontier other) {
+        for (int i = 0; i < positions.length; i++) {
+            int theirs = other.sources.indexOf(sources.get(i));
+            if (theirs >= 0 && other.positions[theirs] > positions[i]) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** This frontier without the sources that are not in {@code kept}. */
+    public Frontier restrict(Collection<String> kept) {
+        if (kept.containsAll(sources)) {
+            return this;
+        }
+        SortedMap<String, Long> entries = toMap();
+        entries.keySet().retainAll(kept);
+        return of(entries);
+    }
+
+    /** The later position of each source that either frontier has. */
+    public Frontier join(Frontier other) {
+        return merge(other, Math::max);
+    }
+
+    /** The earlier position of each source that either frontier has. */
+    public Frontier meet(Frontier other) {
+        return merge(other, Math::min);
+    }
+
+    private Frontier merge(Frontier other, LongBinaryOperator choose) {
+        SortedMap<String, Long> entries = toMap();
+        other.toMap().forEach((source, position) -> entries.merge(source, position, choose::applyAsLong));
+        return of(entries);
+    }
+
+    /** A copy of the entries that the caller may change. */
+    public SortedMap<String, Long> toMap() {
+        SortedMap<String, Long> entries = new TreeMap<>();
+        for (int i = 0; i < positions.length; i++) {
+            entries.put(sources.get(i), positions[i]);
+        }
+        return entries;
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Frontier that
+                && Arrays.equals(positions, that.positions)
+                && sources.equals(that.sources);
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * sources.hashCode() + Arrays.hashCode(positions);
+    }
+
+    @Override
+    public String toString() {
+        StringJoiner text = new StringJoiner(",");
+        for (int i = 0; i < positions.length; i++) {
+            text.add(sources.get(i) + ":" + positions[i]);
+        }
+        return text.toString();
+    }
+}

@@ -1,0 +1,71 @@
+package io.freshet.core.codec;
+
+import static java.util.Objects.requireNonNull;
+
+import io.freshet.core.Check;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.IdentityHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An enum, or a sealed interface over records and enums: a tag, and then the record if it is one. The tag is a hash of
+ * the case's name, so cases can be added and reordered, but not renamed, without changing what stored bytes mean.
+ */
+final class ChoiceShape implements Shape {
+    private static final int TAG_MASK = (1 << 28) - 1;
+
+    private record Case(long tag, Object key, @Nullable Shape body) {}
+
+    private final Class<?> type;
+    /** Keyed by the record's class, or by the enum constant. */
+    private final IdentityHashMap<Object, Case> byKey = new IdentityHashMap<>();
+
+    private final Long2ObjectOpenHashMap<Case> byTag = new Long2ObjectOpenHashMap<>();
+
+    ChoiceShape(Class<?> type) {
+        this.type = type;
+        addCases(type);
+    }
+
+    private void addCases(Class<?> choice) {
+        if (choice.isEnum()) {
+            for (Object constant : choice.getEnumConstants()) {
+                add(choice.getSimpleName() + "." + ((Enum<?>) constant).name(), constant, null);
+            }
+        } else if (choice.isRecord()) {
+            add(choice.getSimpleName(), choice, Shapes.of(choice));
+        } else if (choice.isSealed()) {
+            for (Class<?> subtype : choice.getPermittedSubclasses()) {
+                addCases(subtype);
+            }
+        } else {
+            throw new IllegalArgumentException("no encoding for " + choice.getName());
+        }
+    }
+
+    private void add(String name, Object key, @Nullable Shape body) {
+        Case added = new Case(name.hashCode() & TAG_MASK, key, body);
+        if (byKey.put(key, added) == null) {
+            Check.that(byTag.put(added.tag, added) == null, "two cases of %s share the tag of %s", type, name);
+        }
+    }
+
+    @Override
+    public void write(@Nullable Object value, Output out) {
+        Object key = requireNonNull(value, type.getName()) instanceof Enum<?> ? value : value.getClass();
+        Case found = requireNonNull(byKey.get(key));
+        out.writeUnsigned(found.tag);
+        if (found.body != null) {
+            found.body.write(value, out);
+        }
+    }
+
+    @Override
+    public @Nullable Object read(Input in) {
+        Case found = byTag.get(in.readUnsigned());
+        if (found == null) {
+            throw new CodecException("a kind of " + type.getSimpleName() + " that this version doesn't know");
+        }
+        return found.body == null ? found.key : found.body.read(in);
+    }
+}

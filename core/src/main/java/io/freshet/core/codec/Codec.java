@@ -1,0 +1,53 @@
+package io.freshet.core.codec;
+
+import java.nio.ByteBuffer;
+
+/**
+ * Turns a value into compact bytes and back. It takes records, enums, sealed interfaces over those, {@code List},
+ * {@code Set}, {@code Map} and their sorted forms, primitives, {@code String}, {@code byte[]}, {@code int[]} and
+ * {@code long[]}, in any nesting. Only what is marked {@code @Nullable} may be null.
+ *
+ * <p>Old bytes stay readable when a case is added to an enum or a sealed interface, or a {@code @Nullable} field to the
+ * end of a record. Any other change, a case's name included, needs a new version of the file or protocol.
+ */
+public final class Codec<T> {
+    private final Class<T> type;
+    private final Shape shape;
+
+    private Codec(Class<T> type) {
+        this.type = type;
+        this.shape = Shapes.of(type);
+    }
+
+    public static <T> Codec<T> of(Class<T> type) {
+        return new Codec<>(type);
+    }
+
+    public byte[] encode(T value) {
+        Output out = new Output();
+        shape.write(value, out);
+        return out.toBytes();
+    }
+
+    /** @throws CodecException if the bytes are not exactly one value */
+    public T decode(byte[] bytes) {
+        return decode(ByteBuffer.wrap(bytes));
+    }
+
+    /**
+     * Reads all that remains of the buffer. The result shares nothing with it.
+     *
+     * @throws CodecException if the bytes are not exactly one value
+     */
+    public T decode(ByteBuffer bytes) {
+        try {
+            T value = type.cast(shape.read(new Input(bytes)));
+            if (value == null || bytes.hasRemaining()) {
+                throw new CodecException("bytes are left over after a " + type.getSimpleName());
+            }
+            return value;
+        } catch (ArithmeticException e) {
+            throw new CodecException("a number in a " + type.getSimpleName() + " is out of range", e);
+        }
+    }
+}

@@ -1,0 +1,191 @@
+package io.freshet.core.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.lang.reflect.AnnotatedParameterizedType;
+import java.lang.reflect.AnnotatedType;
+import java.lang.reflect.ParameterizedType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the shape of a type: a scalar, an array, a collection, a record or a choice between cases. */
+final class Shapes {
+    private static final ClassValue<Shape> BY_CLASS = new ClassValue<>() {
+        @Override
+        protected Shape computeValue(Class<?> type) {
+            return derive(type);
+        }
+    };
+
+    private Shapes() {}
+
+    static Shape of(Class<?> type) {
+        return BY_CLASS.get(type);
+    }
+
+    static Shape of(AnnotatedType type) {
+        Shape shape = type instanceof AnnotatedParameterizedType generic ? ofGeneric(generic) : ofPlain(type);
+        return type.isAnnotationPresent(Nullable.class) ? new OrNull(shape) : shape;
+    }
+
+    private static Shape ofPlain(AnnotatedType type) {
+        if (type.getType() instanceof Class<?> plain) {
+            return of(plain);
+        }
+        throw new IllegalArgumentException("no encoding for " + type);
+    }
+
+    private static Shape ofGeneric(AnnotatedParameterizedType type) {
+        Class<?> raw = (Class<?>) ((ParameterizedType) type.getType()).getRawType();
+        AnnotatedType[] arguments = type.getAnnotatedActualTypeArguments();
+        if (raw == List.class) {
+            return collection(of(arguments[0]), ArrayList::new, Collections::unmodifiableList);
+        } else if (raw == Set.class) {
+            return collection(of(arguments[0]), LinkedHashSet::new, Collections::unmodifiableSet);
+        } else if (raw == SortedSet.class) {
+            return collection(of(arguments[0]), TreeSet::new, Collections::unmodifiableSortedSet);
+        } else if (raw == Map.class) {
+            return map(of(arguments[0]), of(arguments[1]), LinkedHashMap::new);
+        } else if (raw == SortedMap.class) {
+            return map(of(arguments[0]), of(arguments[1]), TreeMap::new);
+        }
+        throw new IllegalArgumentException("no encoding for " + type);
+    }
+
+    private static Shape derive(Class<?> type) {
+        if (type.isRecord()) {
+            return new RecordShape(type);
+        } else if (type.isEnum() || type.isSealed()) {
+            return new ChoiceShape(type);
+        }
+        return switch (type.getName()) {
+            case "long", "java.lang.Long" -> integer(value -> value);
+            case "int", "java.lang.Integer" -> integer(Math::toIntExact);
+            case "short", "java.lang.Short" -> integer(value -> (short) value);
+            case "byte", "java.lang.Byte" -> integer(value -> (byte) value);
+            case "boolean", "java.lang.Boolean" ->
+                shape((Boolean value, Output out) -> out.writeUnsigned(value ? 1 : 0), in -> in.readUnsigned() != 0);
+            case "double", "java.lang.Double" ->
+                shape(
+                        (Double value, Output out) -> out.writeUnsigned(Double.doubleToRawLongBits(value)),
+                        in -> Double.longBitsToDouble(in.readUnsigned()));
+            case "java.lang.String" ->
+                shape(
+                        (String value, Output out) -> out.writeBytes(value.getBytes(UTF_8)),
+                        in -> new String(in.readBytes(), UTF_8));
+            case "[B" -> shape((byte[] value, Output out) -> out.writeBytes(value), Input::readBytes);
+            case "[J" -> shape(Shapes::writeLongs, Shapes::readLongs);
+            case "[I" ->
+                shape(
+                        (int[] value, Output out) ->
+                                writeLongs(Arrays.stream(value).asLongStream().toArray(), out),
+                        in -> Arrays.stream(readLongs(in))
+                                .mapToInt(Math::toIntExact)
+                                .toArray());
+            default -> throw new IllegalArgumentException("no encoding for " + type.getName());
+        };
+    }
+
+    private static Shape integer(LongFunction<Number> narrow) {
+        return shape(
+                (Number value, Output out) -> out.writeSigned(value.longValue()), in -> narrow.apply(in.readSigned()));
+    }
+
+    private static void writeLongs(long[] values, Output out) {
+        out.writeUnsigned(values.length);
+        for (long value : values) {
+            out.writeSigned(value);
+        }
+    }
+
+    private static long[] readLongs(Input in) {
+        long[] values = new long[in.readCount()];
+        Arrays.setAll(values, _ -> in.readSigned());
+        return values;
+    }
+
+    private static <C extends Collection<@Nullable Object>> Shape collection(
+            Shape element, Supplier<C> create, UnaryOperator<C> freeze) {
+        return shape(
+                (C values, Output out) -> {
+                    out.writeUnsigned(values.size());
+                    for (Object value : values) {
+                        element.write(value, out);
+                    }
+                },
+                in -> {
+                    C values = create.get();
+                    for (int left = in.readCount(); left > 0; left--) {
+                        values.add(element.read(in));
+                    }
+                    return freeze.apply(values);
+                });
+    }
+
+    private static Shape map(Shape key, Shape value, Supplier<Map<Object, @Nullable Object>> create) {
+        return shape(
+                (Map<Object, @Nullable Object> entries, Output out) -> {
+                    out.writeUnsigned(entries.size());
+                    entries.forEach((k, v) -> {
+                        key.write(k, out);
+                        value.write(v, out);
+                    });
+                },
+                in -> {
+                    Map<Object, @Nullable Object> entries = create.get();
+                    for (int left = in.readCount(); left > 0; left--) {
+                        entries.put(requireNonNull(key.read(in)), value.read(in));
+                    }
+                    return entries;
+                });
+    }
+
+    private static <T> Shape shape(BiConsumer<T, Output> writer, Function<Input, T> reader) {
+        return new Shape() {
+            @Override
+            @SuppressWarnings("unchecked") // A shape is only ever given values of the type that it was derived from.
+            public void write(@Nullable Object value, Output out) {
+                writer.accept((T) requireNonNull(value, "a field that isn't @Nullable is null"), out);
+            }
+
+            @Override
+            public Object read(Input in) {
+                return reader.apply(in);
+            }
+        };
+    }
+
+    /** A presence flag, and then the value if there is one. */
+    record OrNull(Shape present) implements Shape {
+        @Override
+        public void write(@Nullable Object value, Output out) {
+            out.writeUnsigned(value == null ? 0 : 1);
+            if (value != null) {
+                present.write(value, out);
+            }
+        }
+
+        @Override
+        public @Nullable Object read(Input in) {
+            return in.readUnsigned() == 0 ? null : present.read(in);
+        }
+    }
+}

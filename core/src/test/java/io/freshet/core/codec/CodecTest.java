@@ -1,0 +1,72 @@
+package io.freshet.core.codec;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.freshet.core.Frontier;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.jspecify.annotations.Nullable;
+
+class CodecTest {
+    sealed interface Tree {}
+
+    enum Color implements Tree {
+        RED
+    }
+
+    record Leaf(long number, @Nullable String label, Frontier frontier) implements Tree {}
+
+    record Branch(List<Tree> children, Map<String, @Nullable Integer> weights) implements Tree {}
+
+    record Before(int number) {}
+
+    record After(int number, @Nullable String added) {}
+
+    private static final Codec<Tree> CODEC = Codec.of(Tree.class);
+
+    private static Tree tree(long number) {
+        Frontier frontier = Frontier.of("a", 7);
+        return new Branch(
+                List.of(new Leaf(number, "é", frontier), Color.RED, new Leaf(0, null, frontier)), Map.of("w", -1));
+    }
+
+    @Property
+    void decodesWhatItEncoded(@ForAll long number) {
+        assertThat(CODEC.decode(CODEC.encode(tree(number)))).isEqualTo(tree(number));
+    }
+
+    @Example
+    void keepsItsFormat() {
+        assertThat(HexFormat.of().formatHex(Codec.of(After.class).encode(new After(-65, "a"))))
+                .isEqualTo("028101010161");
+    }
+
+    @Example
+    void readsRecordsWrittenBeforeAFieldWasAdded() {
+        assertThat(Codec.of(After.class).decode(Codec.of(Before.class).encode(new Before(3))))
+                .isEqualTo(new After(3, null));
+    }
+
+    @Example
+    void refusesEveryTruncation() {
+        byte[] bytes = CODEC.encode(tree(1));
+        for (int length = 0; length < bytes.length; length++) {
+            byte[] cut = Arrays.copyOf(bytes, length);
+            assertThatThrownBy(() -> CODEC.decode(cut)).isInstanceOf(CodecException.class);
+        }
+    }
+
+    @Property
+    void damageIsReadOrRefusedButBreaksNothing(@ForAll int place, @ForAll byte damage) {
+        byte[] bytes = CODEC.encode(tree(1));
+        bytes[Math.floorMod(place, bytes.length)] = damage;
+        assertThat(catchThrowable(() -> CODEC.decode(bytes))).matches(e -> e == null || e instanceof CodecException);
+    }
+}
