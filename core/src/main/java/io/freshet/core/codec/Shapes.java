@@ -23,7 +23,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the shape of a type: a scalar, an array, a collection, a record or a choice between cases. */
@@ -57,11 +56,11 @@ final class Shapes {
         Class<?> raw = (Class<?>) ((ParameterizedType) type.getType()).getRawType();
         AnnotatedType[] arguments = type.getAnnotatedActualTypeArguments();
         if (raw == List.class) {
-            return collection(of(arguments[0]), ArrayList::new, Collections::unmodifiableList);
+            return collection(of(arguments[0]), ArrayList<@Nullable Object>::new, Collections::unmodifiableList);
         } else if (raw == Set.class) {
-            return collection(of(arguments[0]), LinkedHashSet::new, Collections::unmodifiableSet);
+            return collection(of(arguments[0]), LinkedHashSet<@Nullable Object>::new, Collections::unmodifiableSet);
         } else if (raw == SortedSet.class) {
-            return collection(of(arguments[0]), TreeSet::new, Collections::unmodifiableSortedSet);
+            return collection(of(arguments[0]), TreeSet<@Nullable Object>::new, Collections::unmodifiableSortedSet);
         } else if (raw == Map.class) {
             return map(of(arguments[0]), of(arguments[1]), LinkedHashMap::new);
         } else if (raw == SortedMap.class) {
@@ -123,9 +122,9 @@ final class Shapes {
     }
 
     private static <C extends Collection<@Nullable Object>> Shape collection(
-            Shape element, Supplier<C> create, UnaryOperator<C> freeze) {
+            Shape element, Supplier<C> create, Function<C, Collection<@Nullable Object>> freeze) {
         return shape(
-                (C values, Output out) -> {
+                (Collection<@Nullable Object> values, Output out) -> {
                     out.writeUnsigned(values.size());
                     for (Object value : values) {
                         element.write(value, out);
