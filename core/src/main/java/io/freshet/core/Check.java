@@ -7,6 +7,7 @@ public final class Check {
     private Check() {}
 
     /** Fails with the formatted message unless the condition holds. */
+    @SuppressWarnings("AnnotateFormatMethod") // The annotation would be a dependency of every module.
     public static void that(boolean condition, String format, @Nullable Object... values) {
         if (!condition) {
             throw new IllegalStateException(String.format(format, values));
