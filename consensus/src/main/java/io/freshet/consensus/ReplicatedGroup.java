@@ -1,0 +1,72 @@
+package io.freshet.consensus;
+
+import io.freshet.runtime.Env;
+import io.freshet.runtime.NodeStatus;
+import io.freshet.runtime.net.Calls;
+import io.freshet.runtime.net.Network;
+import io.freshet.runtime.net.Outcome;
+import io.freshet.runtime.net.Protocol;
+import java.util.function.Consumer;
+
+/**
+ * This node's membership of a replicated group.
+ *
+ * <p>Settings in the cluster file: {@code consensus.checkpoint_bytes} is the least log written between checkpoints.
+ *
+ * @param <R> what the state machine returns for a command
+ */
+public interface ReplicatedGroup<R> {
+    /** The largest command. Split bigger work into commands of a few megabytes. */
+    int MAX_COMMAND_BYTES = 64 << 20;
+
+    /**
+     * Joins the group of voters that the cluster file puts this node in. Its files go in the folder {@code raft}. The
+     * member recovers in the background, and takes no part until it is sure that its disk has forgotten nothing.
+     */
+    static <R> ReplicatedGroup<R> start(Env env, StateMachine<R> machine) {
+        throw new UnsupportedOperationException();
+    }
+
+    /**
+     * Asks for a command to be committed. Commands proposed close together share one write and one round trip.
+     *
+     * <p>Callbacks come in the order of proposal. {@code Done} comes right after the command was applied here, before
+     * the next is. {@code NotExecuted} means that this member was not leading. {@code Unknown} means that it lost the
+     * lead first; a later leader may still commit a prefix of such commands. A leader never drops a proposal otherwise,
+     * so the caller must bound them: see {@link #backlogBytes}. The array must not be changed afterwards.
+     */
+    void propose(byte[] command, Consumer<Outcome<R>> callback);
+
+    /** The size of the commands that have been proposed here and are still undecided. */
+    long backlogBytes();
+
+    /**
+     * Confirms with a majority that this member still led at some instant after this call. On {@code true}, its state
+     * holds every command that anyone had applied before the call, and the leadership is the one that held at the call.
+     * Barriers asked for close together share one round trip, and are answered in order.
+     */
+    void readBarrier(Consumer<Boolean> confirmed);
+
+    /** Whether the state machine was last told that it leads. A deposed leader may not know yet. */
+    boolean isLeader();
+
+    /** The term of the current leadership, or of the last one that this member had. */
+    long term();
+
+    /** The node's status as far as the group knows it, with the position that the caller supplies. */
+    NodeStatus status(long position);
+
+    /**
+     * Serves {@link io.freshet.consensus.client.LeaderLink}s. Sessions are accepted only while this member leads. When
+     * it stops, they are all closed and their listeners told. Heartbeats and redirects are taken care of.
+     */
+    <Q, A> void serve(Protocol<Q, A> protocol, Network.Acceptor<Q, A> acceptor);
+
+    /**
+     * Serves {@link io.freshet.consensus.client.LeaderClient}s. The handler is called only while this member leads.
+     * When it stops, callers that have no answer yet learn that their outcome is unknown.
+     */
+    default <Q, A> void serveCalls(Protocol<Q, A> protocol, Calls.Handler<Q, A> handler) {
+        serve(Calls.envelope(protocol), Calls.acceptor(protocol, handler));
+    }
+}

@@ -1,0 +1,36 @@
+package io.freshet.consensus;
+
+/**
+ * The state that a group replicates. Every method is called on the group's loop, and none during
+ * {@link ReplicatedGroup#start}. A machine starts empty; after a restart it is restored and commands are replayed.
+ *
+ * @param <R> what applying a command tells its proposer
+ */
+public interface StateMachine<R> {
+    /** Applies the next committed command. The new state may depend only on the old state and the command. */
+    R apply(byte[] command);
+
+    /**
+     * Captures the state as it is now. This must be quick: the bytes are asked for later, piece by piece, while
+     * further commands are applied. At most one checkpoint is open at a time.
+     */
+    Checkpoint checkpoint();
+
+    /**
+     * Starts to replace the whole state with a checkpoint, this member's or another's. Until it has finished, no
+     * command is applied and this member does not lead. If the checkpoint turns out damaged, or its sender fails, the
+     * restore is abandoned and another one is started.
+     */
+    Restore restore();
+
+    /**
+     * This member now leads, and has applied every command that was or ever will be committed by earlier leaders. Until
+     * {@link #onLeadershipLost}, the only commands applied are its own proposals, in order and without gaps.
+     *
+     * @param term higher than that of every earlier leadership of this group
+     */
+    default void onLeadershipGained(long term) {}
+
+    /** This member no longer leads. Its undecided proposals are reported as unknown right after this call. */
+    default void onLeadershipLost() {}
+}

@@ -1,0 +1,87 @@
+package io.freshet.runtime;
+
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.disk.Disk;
+import io.freshet.runtime.net.Network;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One single-threaded loop of a node, and everything that code on it may use of the outside world.
+ *
+ * <p>Every callback runs on the loop. An exception that escapes one stops the node. {@link #execute}, the clocks and
+ * the plain getters may be called from any thread, and the rest only on the loop.
+ */
+public interface Env extends Executor {
+    /** The cluster that this node belongs to. */
+    ClusterConfig config();
+
+    /** This node. */
+    NodeSpec self();
+
+    /** Nanoseconds on a monotonic clock. Only differences within one process mean anything. */
+    long nanoTime();
+
+    /** Microseconds since 1970 on the machine's clock, which may jump either way. */
+    long wallMicros();
+
+    /** This loop's random numbers. They are not fit for secrets. */
+    RandomGenerator random();
+
+    /** Runs the task on the loop, after those already queued and never inside this call. */
+    @Override
+    void execute(Runnable task);
+
+    /** Whether the caller is running on this loop. */
+    boolean inLoop();
+
+    /** Runs the task once, after the delay. */
+    Timer schedule(Duration delay, Runnable task);
+
+    /** Runs the task again and again, each time one period after the last. Runs missed in a pause are not made up. */
+    default Timer every(Duration period, Runnable task) {
+        return new RepeatingTimer(this, period, task);
+    }
+
+    /**
+     * Runs blocking or heavy work on another thread, then hands its result to {@code done} on the loop. Several pieces
+     * of work may run at once and finish in any order. The work must not touch the loop's mutable state, or wait for a
+     * loop. If it throws, the node stops.
+     */
+    <T extends @Nullable Object> void offload(Supplier<T> work, Consumer<T> done);
+
+    /** Like {@link #offload(Supplier, Consumer)}, for work without a result. */
+    default void offload(Runnable work, Runnable done) {
+        this.<Boolean>offload(
+                () -> {
+                    work.run();
+                    return true;
+                },
+                _ -> done.run());
+    }
+
+    /**
+     * Starts another loop in the same process, with the same disk and address. Get onto it with its {@link #execute}.
+     *
+     * @param name names the loop's thread
+     */
+    Env fork(String name);
+
+    /** Ends this loop: its links close, its protocols are no longer served, and its timers and tasks never run. */
+    void close();
+
+    /** This loop's view of the network. */
+    Network network();
+
+    /** The node's folder. */
+    Disk disk();
+
+    /** The node's metrics, shared by its loops. */
+    MeterRegistry metrics();
+}

@@ -1,0 +1,18 @@
+package io.freshet.runtime;
+
+import java.time.Duration;
+
+/** A running node of any role. Its methods are called on the loop that started it. */
+public interface Node {
+    /** What the node would tell an operator right now. */
+    NodeStatus status();
+
+    /**
+     * Makes a replica replay this much late. Zero ends the fault.
+     *
+     * @return false if this kind of node replays nothing
+     */
+    default boolean injectReplayLag(Duration lag) {
+        return false;
+    }
+}

@@ -1,0 +1,199 @@
+package io.freshet.runtime.config;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * The cluster file, {@code cluster.json}.
+ *
+ * @param version the file's format, {@link #VERSION}
+ * @param secret what nodes prove to each other before they talk
+ * @param allowFaults whether nodes obey {@code freshet fault}
+ * @param settings named values that override defaults; each module documents its own
+ */
+public record ClusterConfig(
+        int version, String secret, boolean allowFaults, Map<String, String> settings, List<NodeSpec> nodes) {
+    /** The format that this build reads and writes. */
+    public static final int VERSION = 1;
+
+    /** The file's name in a cluster's folder. */
+    public static final String FILE_NAME = "cluster.json";
+
+    /** Checks what a hand-written cluster file can get wrong. */
+    public ClusterConfig {
+        require(version == VERSION, "version must be " + VERSION + ", not " + version);
+        require(secret != null && !secret.isEmpty(), "the secret is missing");
+        require(nodes != null, "the list of nodes is missing");
+        Set<String> names = new HashSet<>();
+        for (NodeSpec node : nodes) {
+            require(names.add(node.name()), "two nodes are named " + node.name());
+        }
+        settings = settings == null ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(settings));
+        nodes = List.copyOf(nodes);
+    }
+
+    /** A cluster of these nodes with a new secret, no settings, and faults forbidden. */
+    public static ClusterConfig of(List<NodeSpec> nodes) {
+        byte[] secret = new byte[32];
+        Secrets.RANDOM.nextBytes(secret);
+        return new ClusterConfig(VERSION, HexFormat.of().formatHex(secret), false, Map.of(), nodes);
+    }
+
+    /** Reads a cluster file. The exception's message is one line that says what is wrong with it. */
+    public static ClusterConfig load(Path file) throws IOException {
+        try {
+            return json().readValue(Files.readAllBytes(file), ClusterConfig.class);
+        } catch (JsonProcessingException e) {
+            String problem = e instanceof ValueInstantiationException && e.getCause() != null
+                    ? e.getCause().getMessage()
+                    : e.getOriginalMessage();
+            throw new IOException(file + " is not a valid cluster file: " + problem, e);
+        }
+    }
+
+    /** Replaces the file atomically. Only its owner can read it, because it holds the secret. */
+    public void save(Path file) throws IOException {
+        Path draft = Files.createTempFile(file.toAbsolutePath().getParent(), "cluster", ".tmp");
+        try (FileChannel channel = FileChannel.open(draft, StandardOpenOption.WRITE)) {
+            ByteBuffer content = ByteBuffer.wrap(json().writeValueAsBytes(this));
+            while (content.hasRemaining()) {
+                channel.write(content);
+            }
+            channel.force(true);
+        }
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** This cluster with faults allowed or forbidden. */
+    public ClusterConfig withAllowFaults(boolean allowed) {
+        return new ClusterConfig(version, secret, allowed, settings, nodes);
+    }
+
+    /** This cluster with other nodes. */
+    public ClusterConfig withNodes(List<NodeSpec> newNodes) {
+        return new ClusterConfig(version, secret, allowFaults, settings, newNodes);
+    }
+
+    /** This cluster with one setting added or changed. */
+    public ClusterConfig withSetting(String name, Object value) {
+        Map<String, String> changed = new TreeMap<>(settings);
+        changed.put(name, value.toString());
+        return new ClusterConfig(version, secret, allowFaults, changed, nodes);
+    }
+
+    /** A setting that is a whole number. */
+    public long setting(String name, long fallback) {
+        String value = settings.get(name);
+        try {
+            return value == null ? fallback : Long.parseLong(value);
+        } catch (NumberFormatException e) {
+            throw new IllegalArgumentException("setting " + name + " must be a whole number, not " + value, e);
+        }
+    }
+
+    /** A setting that is text. */
+    public String setting(String name, String fallback) {
+        return settings.getOrDefault(name, fallback);
+    }
+
+    /** The node of this name, if there is one. */
+    public Optional<NodeSpec> find(String name) {
+        return nodes.stream().filter(node -> node.name().equals(name)).findFirst();
+    }
+
+    /** The node of this name, which must exist. */
+    public NodeSpec node(String name) {
+        return find(name).orElseThrow(() -> new IllegalArgumentException("the cluster has no node named " + name));
+    }
+
+    /** The names of the nodes with this role, in the file's order. */
+    public List<String> names(Role role) {
+        return namesWhere(node -> node.role() == role);
+    }
+
+    /** The sources' names, in alphabetical order. */
+    public List<String> sources() {
+        return nodes.stream()
+                .map(NodeSpec::source)
+                .filter(Objects::nonNull)
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    /** The names of a source's voters. */
+    public List<String> sourceVoters(String source) {
+        return namesWhere(node -> node.role() == Role.SOURCE && source.equals(node.source()));
+    }
+
+    /** The names of a source's replicas. */
+    public List<String> replicas(String source) {
+        return namesWhere(node -> node.role() == Role.REPLICA && source.equals(node.source()));
+    }
+
+    /** How many shards the view store has. They are numbered from 1. */
+    public int shardCount() {
+        return nodes.stream().mapToInt(NodeSpec::shard).max().orElse(0);
+    }
+
+    /** The names of a store shard's voters. */
+    public List<String> storeVoters(int shard) {
+        return namesWhere(node -> node.role() == Role.STORE && node.shard() == shard);
+    }
+
+    /** The names of the voters in the same replicated group as this voter, itself included. */
+    public List<String> groupOf(NodeSpec voter) {
+        return namesWhere(node -> node.role() == voter.role()
+                && node.shard() == voter.shard()
+                && Objects.equals(node.source(), voter.source()));
+    }
+
+    /** Leaves out the secret and the settings, so that they never reach a log. */
+    @Override
+    public String toString() {
+        return "cluster of " + namesWhere(_ -> true);
+    }
+
+    private List<String> namesWhere(Predicate<NodeSpec> test) {
+        return nodes.stream().filter(test).map(NodeSpec::name).toList();
+    }
+
+    private static ObjectMapper json() {
+        return JsonMapper.builder()
+                .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+                .enable(SerializationFeature.INDENT_OUTPUT)
+                .build();
+    }
+
+    private static void require(boolean condition, String problem) {
+        if (!condition) {
+            throw new IllegalArgumentException(problem);
+        }
+    }
+
+    private static final class Secrets {
+        static final SecureRandom RANDOM = new SecureRandom();
+    }
+}

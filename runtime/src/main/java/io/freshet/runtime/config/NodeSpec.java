@@ -1,0 +1,79 @@
+package io.freshet.runtime.config;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonInclude.Include;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node of the cluster file.
+ *
+ * @param source the source of a source voter or a replica, and otherwise null
+ * @param shard the shard of a store node, counted from 1, and otherwise 0
+ * @param port where other nodes reach it
+ * @param sqlPort where a gateway serves SQL, and otherwise 0
+ * @param httpPort where a gateway serves HTTP, and otherwise 0
+ */
+public record NodeSpec(
+        String name,
+        Role role,
+        @JsonInclude(Include.NON_NULL) @Nullable String source,
+        @JsonInclude(Include.NON_DEFAULT) int shard,
+        String host,
+        int port,
+        @JsonInclude(Include.NON_DEFAULT) int sqlPort,
+        @JsonInclude(Include.NON_DEFAULT) int httpPort) {
+
+    /** Checks what a hand-written cluster file can get wrong. */
+    public NodeSpec {
+        require(name != null && name.matches("[\\w.-]+"), name, "needs a name of letters, digits, '_', '.' and '-'");
+        require(role != null, name, "needs a role");
+        require(host != null, name, "needs a host");
+        require(role == Role.TOOL || (port > 0 && port <= 65535), name, "needs a port from 1 to 65535");
+        require(
+                (source != null) == (role == Role.SOURCE || role == Role.REPLICA),
+                name,
+                "must name a source if, and only if, it is a source voter or a replica");
+        require((shard > 0) == (role == Role.STORE), name, "must name a shard if, and only if, it is a store");
+    }
+
+    /** The {@code number}th voter of a source, such as {@code shipments-1}. */
+    public static NodeSpec sourceVoter(String source, int number, String host, int port) {
+        return new NodeSpec(source + "-" + number, Role.SOURCE, source, 0, host, port, 0, 0);
+    }
+
+    /** The {@code number}th replica of a source, such as {@code shipments-r1}. */
+    public static NodeSpec replica(String source, int number, String host, int port) {
+        return new NodeSpec(source + "-r" + number, Role.REPLICA, source, 0, host, port, 0, 0);
+    }
+
+    /** The {@code number}th voter of the controller, such as {@code controller-1}. */
+    public static NodeSpec controller(int number, String host, int port) {
+        return new NodeSpec("controller-" + number, Role.CONTROLLER, null, 0, host, port, 0, 0);
+    }
+
+    /** The {@code number}th voter of a store shard, such as {@code store-1-3}. */
+    public static NodeSpec store(int shard, int number, String host, int port) {
+        return new NodeSpec("store-" + shard + "-" + number, Role.STORE, null, shard, host, port, 0, 0);
+    }
+
+    /** The {@code number}th worker, such as {@code worker-1}. */
+    public static NodeSpec worker(int number, String host, int port) {
+        return new NodeSpec("worker-" + number, Role.WORKER, null, 0, host, port, 0, 0);
+    }
+
+    /** The {@code number}th gateway, such as {@code gateway-1}. */
+    public static NodeSpec gateway(int number, String host, int port, int sqlPort, int httpPort) {
+        return new NodeSpec("gateway-" + number, Role.GATEWAY, null, 0, host, port, sqlPort, httpPort);
+    }
+
+    /** A command or test that only opens links. */
+    public static NodeSpec tool(String name) {
+        return new NodeSpec(name, Role.TOOL, null, 0, "", 0, 0, 0);
+    }
+
+    private static void require(boolean condition, String name, String problem) {
+        if (!condition) {
+            throw new IllegalArgumentException("node " + name + " " + problem);
+        }
+    }
+}

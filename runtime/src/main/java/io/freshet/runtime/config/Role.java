@@ -1,0 +1,28 @@
+package io.freshet.runtime.config;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Locale;
+
+/** The kinds of node. */
+public enum Role {
+    /** A voting member of a source. */
+    SOURCE,
+    /** Replays a source's committed log, and serves its snapshots and changes. */
+    REPLICA,
+    /** A voting member of the controller. */
+    CONTROLLER,
+    /** A voting member of one shard of the view store. */
+    STORE,
+    /** Computes views. */
+    WORKER,
+    /** Serves SQL and HTTP clients. */
+    GATEWAY,
+    /** A command or test that talks to the nodes. It listens on no port and is not in the cluster file. */
+    TOOL;
+
+    /** The role as it is written in the cluster file and in status reports. */
+    @JsonValue
+    public String label() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,29 @@
+package io.freshet.runtime.disk;
+
+import java.util.List;
+
+/**
+ * A node's folder. Paths are relative to it, with {@code /} between names.
+ *
+ * <p>Calls block, may come from any thread, and throw {@link DiskException}. Creating, renaming and deleting a file are
+ * durable when they return. What is written to a file is durable only after {@link DiskFile#sync}.
+ */
+public interface Disk {
+    /** Opens a file for reading and writing. It is created, with its folders, if it is missing. */
+    DiskFile open(String path);
+
+    /** Whether there is a file at this path. */
+    boolean exists(String path);
+
+    /** The names of the files directly in a folder, sorted. A missing folder has none. */
+    List<String> list(String folder);
+
+    /** Renames a file within its folder atomically, replacing any file of the new name. */
+    void rename(String from, String to);
+
+    /** Deletes a file if it exists. Whoever has it open can still read it. */
+    void delete(String path);
+
+    /** How many more bytes fit on the disk. */
+    long freeBytes();
+}

@@ -1,0 +1,124 @@
+package io.freshet.runtime.disk;
+
+import io.freshet.runtime.disk.SegmentLog.Entry;
+import io.freshet.runtime.disk.SegmentLog.Page;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+
+/** The blocking half of a {@link SegmentLog}, used by one thread at a time. Each file is named by its base key. */
+final class SegmentFiles {
+    private static final String SUFFIX = ".log";
+
+    private final Disk disk;
+    private final String folder;
+    private final int segmentBytes;
+    private final TreeMap<Long, Segment> segments = new TreeMap<>();
+    private final List<Entry> unwritten = new ArrayList<>();
+    private long unwrittenBytes;
+    private long lastWrittenKey;
+
+    SegmentFiles(Disk disk, String folder, int segmentBytes) {
+        this.disk = disk;
+        this.folder = folder;
+        this.segmentBytes = segmentBytes;
+        for (String name : disk.list(folder)) {
+            if (name.matches("\\d{19}\\" + SUFFIX)) {
+                openSegment(Long.parseLong(name.substring(0, name.length() - SUFFIX.length())));
+            }
+        }
+        if (segments.isEmpty()) {
+            openSegment(0);
+        }
+        // This also syncs what an earlier process wrote and did not sync, which is about to be taken as durable.
+        truncateAfter(last().lastKey());
+    }
+
+    long baseKey() {
+        return segments.firstKey();
+    }
+
+    long lastKey() {
+        return last().lastKey();
+    }
+
+    long sizeBytes() {
+        return segments.values().stream().mapToLong(Segment::size).sum();
+    }
+
+    void append(Entry entry) {
+        if (last().size() + unwrittenBytes >= segmentBytes) {
+            // Only the last segment may ever have a torn tail.
+            sync();
+            openSegment(lastWrittenKey);
+        }
+        unwritten.add(entry);
+        unwrittenBytes += Segment.sizeOf(entry);
+    }
+
+    void write() {
+        if (!unwritten.isEmpty()) {
+            last().append(lastWrittenKey, unwritten);
+            lastWrittenKey = unwritten.getLast().key();
+            unwritten.clear();
+            unwrittenBytes = 0;
+        }
+    }
+
+    void sync() {
+        write();
+        last().sync();
+    }
+
+    Page read(long afterKey, int maxBytes) {
+        write();
+        if (afterKey < baseKey()) {
+            return new Page.Discarded();
+        }
+        List<Entry> entries = segments.floorEntry(afterKey).getValue().read(afterKey, maxBytes);
+        return entries.isEmpty() && afterKey < lastWrittenKey ? new Page.Damaged() : new Page.Entries(entries);
+    }
+
+    void truncateAfter(long key) {
+        write();
+        while (last().baseKey() > key) {
+            delete(last());
+        }
+        last().truncateAfter(key);
+        lastWrittenKey = key;
+    }
+
+    void discardUpTo(long key) {
+        while (segments.size() > 1 && segments.higherKey(baseKey()) <= key) {
+            delete(segments.firstEntry().getValue());
+        }
+    }
+
+    void reset(long key) {
+        unwritten.clear();
+        unwrittenBytes = 0;
+        while (!segments.isEmpty()) {
+            delete(last());
+        }
+        openSegment(key);
+        lastWrittenKey = key;
+    }
+
+    private Segment last() {
+        return segments.lastEntry().getValue();
+    }
+
+    private void openSegment(long baseKey) {
+        segments.put(baseKey, new Segment(baseKey, disk.open(path(baseKey))));
+    }
+
+    private void delete(Segment segment) {
+        segment.close();
+        disk.delete(path(segment.baseKey()));
+        segments.remove(segment.baseKey());
+    }
+
+    private String path(long baseKey) {
+        return "%s/%019d%s".formatted(folder, baseKey, SUFFIX);
+    }
+}
