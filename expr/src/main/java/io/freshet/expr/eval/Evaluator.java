@@ -1,0 +1,67 @@
+package io.freshet.expr.eval;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.row.RowFormat;
+import io.freshet.core.row.Vector;
+import io.freshet.expr.Datum;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
+
+/** A compiled expression. It is immutable: compile once, then run it on any thread. */
+public final class Evaluator {
+    private static final Vector[] NO_COLUMNS = {};
+
+    private final Kernel root;
+
+    private Evaluator(Kernel root) {
+        this.root = root;
+    }
+
+    public static Evaluator compile(Expr expr) {
+        return new Evaluator(KernelCompiler.compile(expr));
+    }
+
+    /**
+     * The value for each of the first {@code rows} rows; a row that fails has an ERROR value. The result must not be
+     * changed, since for a bare column it is the input's own vector. Columns that aren't read may be null.
+     */
+    public Vector evaluate(Vector[] columns, int rows, Bindings bindings) {
+        return root.run(new Kernel.Batch(columns, rows, bindings));
+    }
+
+    public Vector evaluate(Vector[] columns, int rows) {
+        return evaluate(columns, rows, Bindings.NONE);
+    }
+
+    /**
+     * The value of an expression that reads no column.
+     *
+     * @throws SqlException if it fails
+     */
+    public Datum value(Bindings bindings) {
+        Vector result = evaluate(NO_COLUMNS, 1, bindings);
+        if (result.isError(0)) {
+            throw new SqlException(result.error(0));
+        }
+        return Datum.of(result, 0);
+    }
+
+    /** Whether a condition's result is true, rather than false, NULL or an ERROR. */
+    public static boolean isTrue(Vector result, int row) {
+        return result.tag(row) == RowFormat.WORD && result.word(row) != 0;
+    }
+
+    /** Replaces each constant part with its value. A part that fails is left to fail if it is ever needed. */
+    public static Expr fold(Expr expr) {
+        return Exprs.transform(expr, Evaluator::foldNode);
+    }
+
+    /** Replaces this one node with its value, if its operands are all literals and it doesn't fail. */
+    public static Expr foldNode(Expr node) {
+        if (node.children().isEmpty() || !node.children().stream().allMatch(Expr.Literal.class::isInstance)) {
+            return node;
+        }
+        Vector result = compile(node).evaluate(NO_COLUMNS, 1);
+        return result.isError(0) ? node : new Expr.Literal(Datum.of(result, 0), node.type());
+    }
+}

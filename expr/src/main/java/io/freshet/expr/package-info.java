@@ -1,0 +1,8 @@
+/**
+ * Types, single values and scalar expressions: immutable records with structural equality, which {@code Codec} can
+ * encode and any thread can share. The sub-packages give them PostgreSQL's meaning, under the C collation and UTC.
+ */
+@NullMarked
+package io.freshet.expr;
+
+import org.jspecify.annotations.NullMarked;

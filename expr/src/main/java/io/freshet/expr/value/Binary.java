@@ -1,0 +1,24 @@
+package io.freshet.expr.value;
+
+import java.nio.ByteBuffer;
+
+/** Fixed-width pieces of the wire protocol's binary forms, which are big-endian. */
+final class Binary {
+    private Binary() {}
+
+    static ByteBuffer exactly(byte[] binary, int length, String type) {
+        if (binary.length != length) {
+            throw Errors.invalidBinary(type);
+        }
+        return ByteBuffer.wrap(binary);
+    }
+
+    /** The low {@code width} bytes of the value. */
+    static byte[] integer(long value, int width) {
+        byte[] bytes = new byte[width];
+        for (int i = 0; i < width; i++) {
+            bytes[i] = (byte) (value >> (Byte.SIZE * (width - 1 - i)));
+        }
+        return bytes;
+    }
+}

@@ -1,0 +1,41 @@
+package io.freshet.expr.value;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+
+/** Checks clients' bytes on their way to becoming text. */
+public final class Utf8 {
+    private Utf8() {}
+
+    /** @throws SqlException 22021 if the bytes are not UTF-8, or hold a zero */
+    public static String decode(byte[] bytes, int offset, int length) {
+        validate(bytes, offset, length);
+        return new String(bytes, offset, length, UTF_8);
+    }
+
+    static void validate(byte[] bytes, int offset, int length) {
+        boolean ascii = true;
+        for (int i = offset; i < offset + length; i++) {
+            if (bytes[i] == 0) {
+                throw invalid(": 0x00");
+            }
+            ascii &= bytes[i] > 0;
+        }
+        if (!ascii) {
+            try {
+                UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, offset, length));
+            } catch (CharacterCodingException _) {
+                throw invalid("");
+            }
+        }
+    }
+
+    private static SqlException invalid(String detail) {
+        return new SqlException(
+                SqlState.CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\"" + detail);
+    }
+}

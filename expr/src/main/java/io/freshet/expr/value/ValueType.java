@@ -1,0 +1,52 @@
+package io.freshet.expr.value;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.freshet.expr.Datum;
+import io.freshet.expr.SqlType;
+
+/**
+ * The forms and the order of one type's values. Get it once for each column. No method takes or gives NULL or an
+ * ERROR. Arrays that are passed or returned may be shared, and must not be changed.
+ */
+public interface ValueType {
+    /** The type's forms. Its input methods also apply the modifier, as storing in a column does. */
+    static ValueType of(SqlType type) {
+        return ValueTypes.of(type);
+    }
+
+    /** Reads PostgreSQL's text form, in any of its spellings. */
+    Datum parse(String text);
+
+    /** Reads the text form from a client's bytes; 22021 if they are not UTF-8 or hold a zero. */
+    default Datum parse(byte[] utf8, int offset, int length) {
+        return parse(Utf8.decode(utf8, offset, length));
+    }
+
+    /** Reads the binary form of the wire protocol. */
+    Datum receive(byte[] binary);
+
+    /** The text form. */
+    String format(Datum value);
+
+    /** The text form, in UTF-8. */
+    default byte[] formatUtf8(Datum value) {
+        return format(value).getBytes(UTF_8);
+    }
+
+    /** The binary form of the wire protocol. */
+    byte[] send(Datum value);
+
+    /** Appends what {@code to_json} gives. */
+    default void appendJson(Datum value, StringBuilder out) {
+        JsonText.appendString(format(value), out);
+    }
+
+    /** SQL's ascending order. For values in vectors and rows, {@link ValueOrder} allocates nothing. */
+    int compare(Datum left, Datum right);
+
+    /** The one encoding that all values equal to this one share. It is itself such a value. */
+    default Datum key(Datum value) {
+        return value;
+    }
+}
