@@ -183,7 +183,7 @@
           <systemPropertyVariables>
             <freshet.root>${maven.multiModuleProjectDirectory}</freshet.root>
             <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>
-            <jqwik.reporting.onlyFailures>true</jqwik.reporting.onlyFailures>
+            <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>
           </systemPropertyVariables>
         </configuration>
       </plugin>

@@ -29,7 +29,7 @@ public final class Codec<T> {
         return out.toBytes();
     }
 
-    /** @throws CodecException if the bytes are not exactly one value */
+    /** Reads exactly one value, or throws {@link CodecException}. */
     public T decode(byte[] bytes) {
         return decode(ByteBuffer.wrap(bytes));
     }
