@@ -1,6 +1,7 @@
 package io.freshet.expr.value;
 
 import io.freshet.expr.Datum;
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.nio.ByteBuffer;
@@ -107,8 +108,9 @@ record FloatType(boolean single) implements ValueType {
     }
 
     @Override
-    public int compare(Datum left, Datum right) {
-        return compareWords(left.word(), right.word());
+    public void appendSortKey(Datum value, ByteArrayList out) {
+        long bits = key(value).word();
+        SortKeys.appendLong(bits < 0 ? bits ^ Long.MAX_VALUE : bits, out);
     }
 
     @Override

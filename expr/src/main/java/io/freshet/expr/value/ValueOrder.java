@@ -5,6 +5,7 @@ import io.freshet.core.row.Vector;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeKind;
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.util.Arrays;
 
 /**
@@ -76,6 +77,29 @@ public final class ValueOrder {
                     RowFormat.payloadLength(right, rightAt));
         }
         return direction * type.compare(Datum.decode(left, leftAt), Datum.decode(right, rightAt));
+    }
+
+    /**
+     * Appends bytes whose unsigned order is this order, direction and NULLs included. Equal values give the same bytes,
+     * and no key begins another, so the keys of several columns can be joined.
+     */
+    public void appendSortKey(Vector values, int row, ByteArrayList out) {
+        if (values.isNull(row)) {
+            out.add((byte) (1 + nullRank));
+            return;
+        }
+        out.add((byte) 1);
+        int start = out.size();
+        if (kind.isPlainWord()) {
+            SortKeys.appendLong(values.word(row), out);
+        } else if (plainBytes) {
+            SortKeys.appendBytes(values.heap(), values.offset(row), values.length(row), out);
+        } else {
+            type.appendSortKey(Datum.of(values, row), out);
+        }
+        if (direction < 0) {
+            SortKeys.invert(out, start);
+        }
     }
 
     private int compareWords(long left, long right) {

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import java.util.Arrays;
 
 /**
  * The forms and the order of one type's values. Get it once for each column. No method takes or gives NULL or an
@@ -43,7 +45,21 @@ public interface ValueType {
     }
 
     /** SQL's ascending order. For values in vectors and rows, {@link ValueOrder} allocates nothing. */
-    int compare(Datum left, Datum right);
+    default int compare(Datum left, Datum right) {
+        ByteArrayList a = new ByteArrayList();
+        ByteArrayList b = new ByteArrayList();
+        appendSortKey(left, a);
+        appendSortKey(right, b);
+        return Arrays.compareUnsigned(a.elements(), 0, a.size(), b.elements(), 0, b.size());
+    }
+
+    /** Appends bytes whose unsigned order is SQL's. Equal values give the same bytes, and no key begins another. */
+    void appendSortKey(Datum value, ByteArrayList out);
+
+    /** Applies the modifier to a value of this kind. Only an explicit cast cuts a string that is too long. */
+    default Datum fit(Datum value, boolean explicit) {
+        return value;
+    }
 
     /** The one encoding that all values equal to this one share. It is itself such a value. */
     default Datum key(Datum value) {

@@ -1,0 +1,8 @@
+/**
+ * Real PostgreSQL for tests to compare with. If it can't be found or started the test fails; nothing is skipped. Safe
+ * on any thread.
+ */
+@NullMarked
+package io.freshet.testkit;
+
+import org.jspecify.annotations.NullMarked;
