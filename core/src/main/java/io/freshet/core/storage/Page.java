@@ -1,0 +1,252 @@
+package io.freshet.core.storage;
+
+import io.freshet.core.storage.RowMapView.Visitor;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entries whose places share their first {@link #depth} bits: records end to end in one array, found through an
+ * open-addressed table of slots. A record is the key's length, the value's length, the key and the value. A slot holds
+ * a record's place and offset, so that a miss, a resize or a split reads no record.
+ *
+ * <p>A page that an image may hold is never changed. Its {@link #fork} shares the array of records, and only appends to
+ * it, so an image costs its writer a copy of the slots but not of the rows.
+ */
+final class Page {
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long FREE = 0;
+    private static final int MIN_SLOTS = 4;
+    private static final int MAX_ENTRIES = 768;
+    private static final int MAX_BYTES = 128 << 10;
+    /** Splitting pages of a few huge rows would deepen the directory without end. */
+    private static final int MIN_ENTRIES_TO_SPLIT = 32;
+
+    private static final int LONG_LENGTH = 0xFF;
+
+    final int depth;
+    /** The number of images that the map had given out when this page was made. */
+    final long epoch;
+
+    private long[] slots;
+    private byte[] records;
+    private int count;
+    private int end;
+    private int liveBytes;
+    /** Records before this offset may be in an image. */
+    private int sharedEnd;
+
+    Page(int depth, long epoch) {
+        this(depth, epoch, new long[MIN_SLOTS], ByteArrays.EMPTY_ARRAY);
+    }
+
+    private Page(int depth, long epoch, long[] slots, byte[] records) {
+        this.depth = depth;
+        this.epoch = epoch;
+        this.slots = slots;
+        this.records = records;
+    }
+
+    /** The page that takes this one's place in the live map. */
+    Page fork(long newEpoch) {
+        Page fork = new Page(depth, newEpoch, slots.clone(), records);
+        fork.count = count;
+        fork.end = end;
+        fork.liveBytes = liveBytes;
+        fork.sharedEnd = end;
+        return fork;
+    }
+
+    boolean isFull() {
+        return count >= MAX_ENTRIES || (liveBytes >= MAX_BYTES && count >= MIN_ENTRIES_TO_SPLIT);
+    }
+
+    @Nullable
+    Slice get(long place, Slice key) {
+        long slot = slots[find(place, key)];
+        return slot == FREE ? null : valueAt(offsetOf(slot));
+    }
+
+    /** Returns the length of the value that was replaced, or -1. */
+    int put(long place, Slice key, Slice value) {
+        int index = find(place, key);
+        int replaced = -1;
+        if (slots[index] != FREE) {
+            int offset = offsetOf(slots[index]);
+            Slice old = valueAt(offset);
+            replaced = old.length();
+            if (replaced == value.length() && offset >= sharedEnd) {
+                System.arraycopy(value.data(), value.offset(), records, old.offset(), replaced);
+                return replaced;
+            }
+            vacate(index);
+        }
+        append(place, key, value);
+        return replaced;
+    }
+
+    /** Returns the length of the value that was removed, or -1. */
+    int remove(long place, Slice key) {
+        int index = find(place, key);
+        if (slots[index] == FREE) {
+            return -1;
+        }
+        int removed = valueAt(offsetOf(slots[index])).length();
+        vacate(index);
+        if (liveBytes < records.length / 4) {
+            compact(0);
+        }
+        return removed;
+    }
+
+    void scan(long from, long to, Visitor visitor) {
+        for (long slot : slots) {
+            if (slot != FREE && placeOf(slot) >= from && placeOf(slot) < to) {
+                int offset = offsetOf(slot);
+                visitor.visit(keyAt(offset), valueAt(offset));
+            }
+        }
+    }
+
+    /** A page of the next depth with the entries whose next bit is {@code bit}. */
+    Page half(int bit, long newEpoch) {
+        int shift = Integer.SIZE - 1 - depth;
+        Page half = new Page(depth + 1, newEpoch, new long[slots.length], records);
+        for (long slot : slots) {
+            if (slot != FREE && (placeOf(slot) >>> shift & 1) == bit) {
+                half.occupy(slot);
+                half.count++;
+                half.liveBytes += recordLength(offsetOf(slot));
+            }
+        }
+        half.compact(0);
+        return half;
+    }
+
+    /** The slot that holds the key, or else the free one at which the search ended. */
+    private int find(long place, Slice key) {
+        int mask = slots.length - 1;
+        int index = (int) place & mask;
+        while (slots[index] != FREE
+                && (placeOf(slots[index]) != place
+                        || !keyAt(offsetOf(slots[index])).equals(key))) {
+            index = (index + 1) & mask;
+        }
+        return index;
+    }
+
+    private void append(long place, Slice key, Slice value) {
+        int length = widthOf(key.length()) + widthOf(value.length()) + key.length() + value.length();
+        if (length > records.length - end) {
+            compact(length);
+        }
+        if (++count > slots.length * 3 / 4) {
+            long[] crowded = slots;
+            slots = new long[crowded.length * 2];
+            for (long slot : crowded) {
+                if (slot != FREE) {
+                    occupy(slot);
+                }
+            }
+        }
+        occupy(slotOf(place, end));
+        int at = putLength(putLength(end, key.length()), value.length());
+        System.arraycopy(key.data(), key.offset(), records, at, key.length());
+        System.arraycopy(value.data(), value.offset(), records, at + key.length(), value.length());
+        end += length;
+        liveBytes += length;
+    }
+
+    private void occupy(long slot) {
+        int mask = slots.length - 1;
+        int index = (int) placeOf(slot) & mask;
+        while (slots[index] != FREE) {
+            index = (index + 1) & mask;
+        }
+        slots[index] = slot;
+    }
+
+    /** Frees a slot, and moves back those after it that a search would no longer reach. */
+    private void vacate(int index) {
+        count--;
+        liveBytes -= recordLength(offsetOf(slots[index]));
+        int mask = slots.length - 1;
+        int hole = index;
+        for (int next = (hole + 1) & mask; slots[next] != FREE; next = (next + 1) & mask) {
+            int home = (int) placeOf(slots[next]) & mask;
+            if (((next - home) & mask) >= ((next - hole) & mask)) {
+                slots[hole] = slots[next];
+                hole = next;
+            }
+        }
+        slots[hole] = FREE;
+    }
+
+    /** Moves the live records to a new array, with room for {@code wanted} more bytes and then a quarter more. */
+    private void compact(int wanted) {
+        int needed = Math.addExact(liveBytes, wanted);
+        byte[] packed = new byte[Math.addExact(needed, needed / 4)];
+        int at = 0;
+        for (int index = 0; index < slots.length; index++) {
+            if (slots[index] != FREE) {
+                int offset = offsetOf(slots[index]);
+                int length = recordLength(offset);
+                System.arraycopy(records, offset, packed, at, length);
+                slots[index] = slotOf(placeOf(slots[index]), at);
+                at += length;
+            }
+        }
+        records = packed;
+        end = at;
+        sharedEnd = 0;
+    }
+
+    private Slice keyAt(int offset) {
+        return new Slice(records, afterLength(afterLength(offset)), lengthAt(offset));
+    }
+
+    private Slice valueAt(int offset) {
+        int second = afterLength(offset);
+        return new Slice(records, afterLength(second) + lengthAt(offset), lengthAt(second));
+    }
+
+    private int recordLength(int offset) {
+        int second = afterLength(offset);
+        return afterLength(second) - offset + lengthAt(offset) + lengthAt(second);
+    }
+
+    private int lengthAt(int at) {
+        int first = records[at] & 0xFF;
+        return first < LONG_LENGTH ? first : (int) INTS.get(records, at + 1);
+    }
+
+    private int afterLength(int at) {
+        return at + widthOf(records[at] & 0xFF);
+    }
+
+    private int putLength(int at, int length) {
+        records[at] = (byte) Math.min(length, LONG_LENGTH);
+        if (length >= LONG_LENGTH) {
+            INTS.set(records, at + 1, length);
+        }
+        return at + widthOf(length);
+    }
+
+    private static int widthOf(int length) {
+        return length < LONG_LENGTH ? 1 : 1 + Integer.BYTES;
+    }
+
+    private static long slotOf(long place, int offset) {
+        return place << Integer.SIZE | (offset + 1L);
+    }
+
+    private static long placeOf(long slot) {
+        return slot >>> Integer.SIZE;
+    }
+
+    private static int offsetOf(long slot) {
+        return (int) slot - 1;
+    }
+}

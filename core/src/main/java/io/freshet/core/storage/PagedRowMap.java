@@ -1,0 +1,88 @@
+package io.freshet.core.storage;
+
+import java.util.Arrays;
+
+/**
+ * Extendible hashing with pages that are copied on write. It grows a page at a time, so no change ever pauses for a
+ * rehash of the whole table.
+ */
+final class PagedRowMap extends PagedView implements RowMap {
+    /** Keys whose hashes collide make one page big instead of the directory huge. */
+    private static final int MAX_DEPTH = 24;
+
+    /** Pages of an earlier epoch may be in an image. */
+    private long epoch;
+
+    PagedRowMap() {
+        super(new Page[] {new Page(0, 0)}, 0, 0);
+    }
+
+    @Override
+    public void put(Slice key, Slice value) {
+        long place = key.place();
+        Page page = ownPage(place);
+        int replaced = page.put(place, key, value);
+        if (replaced < 0) {
+            size++;
+            byteSize += key.length() + value.length();
+        } else {
+            byteSize += value.length() - replaced;
+        }
+        if (page.isFull() && page.depth < MAX_DEPTH) {
+            split(page, place);
+        }
+    }
+
+    @Override
+    public boolean remove(Slice key) {
+        long place = key.place();
+        int removed = ownPage(place).remove(place, key);
+        if (removed < 0) {
+            return false;
+        }
+        size--;
+        byteSize -= key.length() + removed;
+        return true;
+    }
+
+    @Override
+    public RowMapView image() {
+        epoch++;
+        return new PagedView(directory.clone(), size, byteSize);
+    }
+
+    @Override
+    public long drainPage(long place, Visitor visitor) {
+        Page page = pageAt(place);
+        install(new Page(page.depth, epoch), place);
+        page.scan(0, END, (key, value) -> {
+            size--;
+            byteSize -= key.length() + value.length();
+            visitor.visit(key, value);
+        });
+        return pageEnd(place);
+    }
+
+    private Page ownPage(long place) {
+        Page page = pageAt(place);
+        return page.epoch == epoch ? page : install(page.fork(epoch), place);
+    }
+
+    private void split(Page page, long place) {
+        if (directory.length == 1 << page.depth) {
+            Page[] shallow = directory;
+            directory = new Page[shallow.length * 2];
+            Arrays.setAll(directory, index -> shallow[index / 2]);
+        }
+        long bit = END >>> (page.depth + 1);
+        install(page.half(0, epoch), place & ~bit);
+        install(page.half(1, epoch), place | bit);
+    }
+
+    private Page install(Page page, long place) {
+        int run = directory.length >>> page.depth;
+        int first = indexOf(place) & -run;
+        Arrays.fill(directory, first, first + run, page);
+        return page;
+    }
+}

@@ -1,0 +1,24 @@
+package io.freshet.core.storage;
+
+/** A map from encoded keys to encoded rows. The slices that it gives out are valid until it next changes. */
+public interface RowMap extends RowMapView {
+    /** An empty map on the heap. It takes about 200 bytes, and some 20 for each entry beyond the entry's own. */
+    static RowMap inMemory() {
+        return new PagedRowMap();
+    }
+
+    /** Adds or replaces an entry. Neither argument may be a slice that this map gave out. */
+    void put(Slice key, Slice value);
+
+    /** Removes an entry, and says whether there was one. */
+    boolean remove(Slice key);
+
+    /**
+     * The contents as they are now, for good. Taking an image copies one reference for every few hundred entries, and
+     * it needs no closing.
+     */
+    RowMapView image();
+
+    /** Moves out the entries of the page that holds this place, and returns the place at which the next page starts. */
+    long drainPage(long place, Visitor visitor);
+}

@@ -1,0 +1,43 @@
+package io.freshet.core.storage;
+
+import io.freshet.core.row.RowBatch;
+import io.freshet.core.row.RowFormat;
+
+/** Rows with signed counts. A row whose count reaches zero is forgotten, so it also consolidates changes. */
+public final class RowMultiset extends RowCounts {
+    private final RowMap counts;
+    private final byte[] encoded = new byte[RowFormat.SLACK];
+
+    /** An empty multiset on the heap. */
+    public RowMultiset() {
+        this(RowMap.inMemory());
+    }
+
+    /** A multiset that is kept in this map, which must be empty. */
+    public RowMultiset(RowMap storage) {
+        super(storage);
+        this.counts = storage;
+    }
+
+    /** Adds to a row's count, and returns the new count. The row may not be a slice that this multiset gave out. */
+    public long add(Slice row, long diff) {
+        long count = Math.addExact(count(row), diff);
+        if (count == 0) {
+            counts.remove(row);
+        } else {
+            counts.put(row, new Slice(encoded, 0, RowFormat.putWord(encoded, 0, count)));
+        }
+        return count;
+    }
+
+    public void addAll(RowBatch batch) {
+        for (RowBatch.Cursor entry = batch.cursor(); entry.next(); ) {
+            add(Slice.of(entry), entry.diff());
+        }
+    }
+
+    /** The contents as they are now, for good and for any thread. See {@link RowMap#image}. */
+    public RowCounts image() {
+        return new RowCounts(counts.image());
+    }
+}
