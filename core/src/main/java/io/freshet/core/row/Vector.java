@@ -159,6 +159,7 @@ public final class Vector {
         return result;
     }
 
+    @SuppressWarnings("ReferenceEquality") // Bytes that already lie in this very heap need no copy.
     private void setPayload(int row, byte tag, byte[] bytes, int offset, int length) {
         int start = offset;
         if (bytes != heap) {
