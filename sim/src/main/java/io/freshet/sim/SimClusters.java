@@ -1,0 +1,43 @@
+package io.freshet.sim;
+
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.NodeSpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Cluster files for simulations, in which hosts and ports mean nothing. */
+public final class SimClusters {
+    private static final String HOST = "simulated";
+    private static final int PORT = 1;
+    private static final int VOTERS = 3;
+    private static final int REPLICAS = 2;
+
+    private SimClusters() {}
+
+    /** A cluster with the usual names: three voters in each group, the controller's too, and two replicas a source. */
+    public static ClusterConfig of(List<String> sources, int shards, int workers, int gateways) {
+        List<NodeSpec> nodes = new ArrayList<>();
+        for (int voter = 1; voter <= VOTERS; voter++) {
+            nodes.add(NodeSpec.controller(voter, HOST, PORT));
+            for (String source : sources) {
+                nodes.add(NodeSpec.sourceVoter(source, voter, HOST, PORT));
+            }
+            for (int shard = 1; shard <= shards; shard++) {
+                nodes.add(NodeSpec.store(shard, voter, HOST, PORT));
+            }
+        }
+        for (String source : sources) {
+            for (int replica = 1; replica <= REPLICAS; replica++) {
+                nodes.add(NodeSpec.replica(source, replica, HOST, PORT));
+            }
+        }
+        for (int worker = 1; worker <= workers; worker++) {
+            nodes.add(NodeSpec.worker(worker, HOST, PORT));
+        }
+        for (int gateway = 1; gateway <= gateways; gateway++) {
+            nodes.add(NodeSpec.gateway(gateway, HOST, PORT, PORT, PORT));
+        }
+        return new ClusterConfig(ClusterConfig.VERSION, "simulated", true, Map.of(), nodes);
+    }
+}

@@ -1,0 +1,157 @@
+package io.freshet.sim;
+
+import io.freshet.core.Check;
+import io.freshet.runtime.disk.Disk;
+import io.freshet.runtime.disk.DiskException;
+import io.freshet.runtime.disk.DiskFile;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+
+/** A node's simulated folder. Replace its contents only while the node is not running. */
+public final class SimDisk implements Disk {
+    private final SplittableRandom random;
+    private final TreeMap<String, SimFile> files = new TreeMap<>();
+    private long capacity = 1L << 40;
+
+    /** What a disk held at one time. */
+    public static final class Copy {
+        private final TreeMap<String, SimFile> files = new TreeMap<>();
+
+        private Copy() {}
+    }
+
+    SimDisk(SplittableRandom random) {
+        this.random = random;
+    }
+
+    /** Deletes everything. */
+    public void wipe() {
+        files.clear();
+    }
+
+    /** Copies everything, synced or not. */
+    public Copy copy() {
+        Copy copy = new Copy();
+        files.forEach((path, file) -> copy.files.put(path, file.copy()));
+        return copy;
+    }
+
+    /** Replaces everything with an earlier copy. */
+    public void restore(Copy copy) {
+        files.clear();
+        copy.files.forEach((path, file) -> files.put(path, file.copy()));
+    }
+
+    /** Flips one bit in one of the files whose path starts with the prefix, if any has contents. */
+    public void flipBit(String prefix) {
+        List<SimFile> candidates = files.subMap(prefix, prefix + Character.MAX_VALUE).values().stream()
+                .filter(file -> file.size() > 0)
+                .toList();
+        if (!candidates.isEmpty()) {
+            candidates.get(random.nextInt(candidates.size())).flipBit(random);
+        }
+    }
+
+    /** Sets the disk's size. A write that would pass it is cut short and fails. */
+    public void setCapacity(long bytes) {
+        capacity = bytes;
+    }
+
+    /** The size of all files together. */
+    public long usedBytes() {
+        return files.values().stream().mapToLong(SimFile::size).sum();
+    }
+
+    @Override
+    public DiskFile open(String path) {
+        return new Handle(path, files.computeIfAbsent(path, _ -> new SimFile()));
+    }
+
+    @Override
+    public boolean exists(String path) {
+        return files.containsKey(path);
+    }
+
+    @Override
+    public List<String> list(String folder) {
+        String prefix = folder.isEmpty() ? "" : folder + "/";
+        return files.subMap(prefix, prefix + Character.MAX_VALUE).keySet().stream()
+                .map(path -> path.substring(prefix.length()))
+                .filter(name -> !name.contains("/"))
+                .toList();
+    }
+
+    @Override
+    public void rename(String from, String to) {
+        files.put(to, Check.notNull(files.remove(from), from));
+    }
+
+    @Override
+    public void delete(String path) {
+        files.remove(path);
+    }
+
+    @Override
+    public long freeBytes() {
+        return Math.max(0, capacity - usedBytes());
+    }
+
+    void losePower() {
+        files.values().forEach(file -> file.losePower(random));
+    }
+
+    private final class Handle implements DiskFile {
+        private final String path;
+        private final SimFile file;
+        private boolean closed;
+
+        Handle(String path, SimFile file) {
+            this.path = path;
+            this.file = file;
+        }
+
+        @Override
+        public long size() {
+            return file().size();
+        }
+
+        @Override
+        public byte[] read(long position, int length) {
+            return file().read(Math.toIntExact(position), length);
+        }
+
+        @Override
+        public void write(long position, ByteBuffer bytes) {
+            Check.that(position <= size(), "a write at %d leaves a hole in %s", position, path);
+            long room = size() - position + freeBytes();
+            byte[] fitting = new byte[(int) Math.min(bytes.remaining(), room)];
+            bytes.get(fitting);
+            file.write(Math.toIntExact(position), fitting);
+            if (bytes.hasRemaining()) {
+                throw new DiskException("cannot write " + path + ": No space left on device", null);
+            }
+        }
+
+        @Override
+        public void truncate(long size) {
+            file().truncate(Math.toIntExact(size));
+        }
+
+        @Override
+        public void sync() {
+            file().sync();
+        }
+
+        @Override
+        public void close() {
+            closed = true;
+        }
+
+        private SimFile file() {
+            Check.that(!closed, "%s is closed", path);
+            return file;
+        }
+    }
+}

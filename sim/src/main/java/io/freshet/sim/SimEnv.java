@@ -1,0 +1,185 @@
+package io.freshet.sim;
+
+import io.freshet.core.Check;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.Timer;
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.disk.Disk;
+import io.freshet.runtime.net.Link;
+import io.freshet.runtime.net.Network;
+import io.freshet.runtime.net.Protocol;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One simulated loop. Using it from another loop, other than through {@link #execute}, fails the run. */
+final class SimEnv implements Env, Network {
+    final SimProcess process;
+    final Set<SimLink<?, ?>> links = new LinkedHashSet<>();
+
+    private final String name;
+    private final SplittableRandom random;
+    private final Scheduler scheduler;
+    private boolean closed;
+
+    /** A protocol, and the loop that serves it. */
+    record Server<Q, R>(SimEnv env, Protocol<Q, R> protocol, Acceptor<Q, R> acceptor) {}
+
+    SimEnv(SimProcess process, String name, SplittableRandom random) {
+        this.process = process;
+        this.name = process.node.name() + "/" + name;
+        this.random = random;
+        this.scheduler = process.simulation.scheduler();
+    }
+
+    @Override
+    public ClusterConfig config() {
+        return process.config;
+    }
+
+    @Override
+    public NodeSpec self() {
+        return process.node.spec();
+    }
+
+    @Override
+    public long nanoTime() {
+        return process.nanoOrigin + scheduler.now();
+    }
+
+    @Override
+    public long wallMicros() {
+        return process.node.wallMicros();
+    }
+
+    @Override
+    public RandomGenerator random() {
+        checkThread();
+        return random;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        scheduler.add(0, () -> run(task));
+    }
+
+    @Override
+    public boolean inLoop() {
+        return equals(scheduler.thread());
+    }
+
+    @Override
+    public Timer schedule(Duration delay, Runnable task) {
+        checkThread();
+        return new LoopTimer(delay, task);
+    }
+
+    @Override
+    public <T extends @Nullable Object> void offload(Supplier<T> work, Consumer<T> done) {
+        checkThread();
+        Runnable job = () -> {
+            T result = work.get();
+            scheduler.add(process.node.drawHalfOffloadNanos(), () -> run(() -> done.accept(result)));
+        };
+        scheduler.add(process.node.drawHalfOffloadNanos(), () -> process.run(name + " (offloaded)", job));
+    }
+
+    @Override
+    public Env fork(String loopName) {
+        return process.newLoop(loopName);
+    }
+
+    @Override
+    public void close() {
+        checkThread();
+        List.copyOf(links).forEach(SimLink::close);
+        abort();
+    }
+
+    @Override
+    public Network network() {
+        return this;
+    }
+
+    @Override
+    public Disk disk() {
+        return process.node.disk();
+    }
+
+    @Override
+    public MeterRegistry metrics() {
+        return process.metrics;
+    }
+
+    @Override
+    public <Q, R> Service serve(Protocol<Q, R> protocol, Acceptor<Q, R> acceptor) {
+        checkThread();
+        Server<Q, R> server = new Server<>(this, protocol, acceptor);
+        Check.that(process.servers.putIfAbsent(protocol.id(), server) == null, "%s is already served", protocol.id());
+        return () -> process.servers.remove(protocol.id(), server);
+    }
+
+    @Override
+    public <Q, R> Link<Q> connect(String node, Protocol<Q, R> protocol, Link.Listener<R> listener) {
+        checkThread();
+        return process.simulation.network().connect(this, node, protocol, listener);
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+
+    /** Runs code on this loop, now or when the process's pause is over. */
+    void run(Runnable code) {
+        process.run(this, () -> {
+            if (!closed) {
+                code.run();
+            }
+        });
+    }
+
+    void abort() {
+        closed = true;
+        process.forget(this);
+        process.servers.values().removeIf(server -> equals(server.env()));
+        List.copyOf(links).forEach(SimLink::abort);
+    }
+
+    void checkThread() {
+        Object thread = scheduler.thread();
+        if (thread != null && !equals(thread)) {
+            throw new IllegalStateException(thread + " used the loop " + name + " without execute()");
+        }
+    }
+
+    /** A timer can be cancelled even after it fell due during a pause. */
+    private final class LoopTimer implements Timer {
+        private final Timer event;
+        private boolean cancelled;
+
+        LoopTimer(Duration delay, Runnable task) {
+            event = scheduler.add(
+                    delay.toNanos(),
+                    () -> run(() -> {
+                        if (!cancelled) {
+                            task.run();
+                        }
+                    }));
+        }
+
+        @Override
+        public void cancel() {
+            cancelled = true;
+            event.cancel();
+        }
+    }
+}

@@ -1,0 +1,138 @@
+package io.freshet.sim;
+
+import io.freshet.core.Check;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.config.NodeSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One simulated machine: its disk, its wall clock, and the process that runs on it, if any. */
+public final class SimNode {
+    private static final long START_MICROS =
+            Instant.parse("2027-01-01T00:00:00Z").toEpochMilli() * 1000;
+
+    private final Simulation simulation;
+    private final NodeSpec spec;
+    private final SplittableRandom random;
+    private final SimDisk disk;
+    private @Nullable Function<Env, ?> program;
+    private @Nullable SimProcess process;
+    private @Nullable Object instance;
+    private boolean powered = true;
+    private long clockErrorMicros;
+    private long longestOffloadNanos = 1_000_000;
+
+    SimNode(Simulation simulation, NodeSpec spec, SplittableRandom random) {
+        this.simulation = simulation;
+        this.spec = spec;
+        this.random = random;
+        this.disk = new SimDisk(random.split());
+    }
+
+    /** The node's name. */
+    public String name() {
+        return spec.name();
+    }
+
+    /** The node's disk, with its faults. */
+    public SimDisk disk() {
+        return disk;
+    }
+
+    /** Starts a process that runs this program on its first loop, and returns what the program does. */
+    public <T> T start(Function<Env, T> newProgram) {
+        Check.that(!isRunning(), "%s is already running", name());
+        program = newProgram;
+        powered = true;
+        process = new SimProcess(simulation, this, random.split());
+        SimEnv env = process.newLoop("main");
+        List<T> result = new ArrayList<>();
+        simulation.scheduler().runAs(env, () -> result.add(newProgram.apply(env)));
+        instance = result.getFirst();
+        simulation.network().wakeAll();
+        return result.getFirst();
+    }
+
+    /** Kills the process if it is running, and starts the same program again on whatever the disk holds. */
+    public void restart() {
+        kill();
+        start(Check.notNull(program, "the program of " + name()));
+    }
+
+    /** What the program returned when it was last started. */
+    public <T> T instance(Class<T> type) {
+        return type.cast(Check.notNull(instance, "the program of " + name()));
+    }
+
+    /** Whether a process exists, paused or not. A full or failing disk can end it. */
+    public boolean isRunning() {
+        return process != null;
+    }
+
+    /** Like SIGKILL: links close, and what was written stays, though it is still not synced. */
+    public void kill() {
+        SimProcess victim = process;
+        process = null;
+        if (victim != null) {
+            victim.end();
+        }
+    }
+
+    /** Ends the process without closing its links, and drops or tears what the disk had not synced. */
+    public void losePower() {
+        powered = false;
+        kill();
+        disk.losePower();
+    }
+
+    /** Like SIGSTOP: nothing runs until {@link #resume}, and links stay open. */
+    public void pause() {
+        if (process != null) {
+            process.pause();
+        }
+    }
+
+    /** Like SIGCONT. */
+    public void resume() {
+        if (process != null) {
+            process.resume();
+            simulation.network().wakeAll();
+        }
+    }
+
+    /** Moves the wall clock, forward or back. */
+    public void jumpClock(Duration by) {
+        clockErrorMicros += by.toNanos() / 1000;
+    }
+
+    /** Makes offloaded work, and so every sync, take up to this long. It starts at 1 ms. */
+    public void setOffloadTime(Duration longest) {
+        longestOffloadNanos = longest.toNanos();
+    }
+
+    NodeSpec spec() {
+        return spec;
+    }
+
+    @Nullable
+    SimProcess process() {
+        return process;
+    }
+
+    boolean isPowered() {
+        return powered;
+    }
+
+    long wallMicros() {
+        return START_MICROS + simulation.scheduler().now() / 1000 + clockErrorMicros;
+    }
+
+    long drawHalfOffloadNanos() {
+        return random.nextLong(longestOffloadNanos / 2 + 1);
+    }
+}
