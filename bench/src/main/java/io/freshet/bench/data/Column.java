@@ -1,0 +1,105 @@
+package io.freshet.bench.data;
+
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
+/** The columns of {@code lumen/schema.sql}. Each is named after its table, in the singular, and its SQL name. */
+@SuppressWarnings("ImmutableEnumChecker") // Formats are stateless.
+public enum Column {
+    CUSTOMER_ID(Table.CUSTOMERS, 0, Format.INTEGER),
+    CUSTOMER_NAME(Table.CUSTOMERS, 1, Format.numbered("Customer")),
+    CUSTOMER_TIER(Table.CUSTOMERS, 2, Format.oneOf("standard", "silver", "gold")),
+    CUSTOMER_REGION(Table.CUSTOMERS, 3, Format.REGION),
+
+    ORDER_ID(Table.ORDERS, 0, Format.INTEGER),
+    ORDER_CUSTOMER_ID(Table.ORDERS, 1, Format.INTEGER),
+    ORDER_REGION(Table.ORDERS, 2, Format.REGION),
+    ORDER_STATUS(Table.ORDERS, 3, Status.OF_ORDER),
+    ORDER_PRIORITY(Table.ORDERS, 4, Format.INTEGER),
+    ORDER_AMOUNT(Table.ORDERS, 5, Format.MONEY),
+    ORDER_PLACED_AT(Table.ORDERS, 6, Format.TIMESTAMP),
+
+    DEPOT_ID(Table.DEPOTS, 0, Format.INTEGER),
+    DEPOT_NAME(Table.DEPOTS, 1, Format.numbered("Depot")),
+    DEPOT_REGION(Table.DEPOTS, 2, Format.REGION),
+
+    SHIPMENT_ID(Table.SHIPMENTS, 0, Format.INTEGER),
+    SHIPMENT_ORDER_ID(Table.SHIPMENTS, 1, Format.INTEGER),
+    SHIPMENT_CARRIER_ID(Table.SHIPMENTS, 2, Format.INTEGER),
+    SHIPMENT_TRUCK_ID(Table.SHIPMENTS, 3, Format.INTEGER),
+    SHIPMENT_ORIGIN_DEPOT(Table.SHIPMENTS, 4, Format.INTEGER),
+    SHIPMENT_DEST_DEPOT(Table.SHIPMENTS, 5, Format.INTEGER),
+    SHIPMENT_REGION(Table.SHIPMENTS, 6, Format.REGION),
+    SHIPMENT_STATUS(Table.SHIPMENTS, 7, Status.OF_SHIPMENT),
+    SHIPMENT_WEIGHT_KG(Table.SHIPMENTS, 8, Format.INTEGER),
+    SHIPMENT_COST(Table.SHIPMENTS, 9, Format.MONEY),
+    SHIPMENT_PROMISED_AT(Table.SHIPMENTS, 10, Format.TIMESTAMP),
+    SHIPMENT_ETA(Table.SHIPMENTS, 11, Format.TIMESTAMP),
+    SHIPMENT_DELIVERED_AT(Table.SHIPMENTS, 12, Format.TIMESTAMP),
+
+    INCIDENT_ID(Table.INCIDENTS, 0, Format.INTEGER),
+    INCIDENT_SHIPMENT_ID(Table.INCIDENTS, 1, Format.INTEGER),
+    INCIDENT_KIND(Table.INCIDENTS, 2, Format.oneOf("damage", "delay", "customs", "address", "theft")),
+    INCIDENT_SEVERITY(Table.INCIDENTS, 3, Format.INTEGER),
+    INCIDENT_RESOLVED(Table.INCIDENTS, 4, Format.BOOLEAN),
+    INCIDENT_OPENED_AT(Table.INCIDENTS, 5, Format.TIMESTAMP),
+
+    CARRIER_ID(Table.CARRIERS, 0, Format.INTEGER),
+    CARRIER_NAME(Table.CARRIERS, 1, Format.numbered("Carrier")),
+    CARRIER_SERVICE(Table.CARRIERS, 2, Format.oneOf("parcel", "pallet", "full_load", "chilled")),
+    CARRIER_STATUS(Table.CARRIERS, 3, Format.oneOf("active", "suspended")),
+    CARRIER_RATING(Table.CARRIERS, 4, Format.INTEGER),
+
+    TRUCK_ID(Table.TRUCKS, 0, Format.INTEGER),
+    TRUCK_CARRIER_ID(Table.TRUCKS, 1, Format.INTEGER),
+    TRUCK_DEPOT_ID(Table.TRUCKS, 2, Format.INTEGER),
+    TRUCK_REGION(Table.TRUCKS, 3, Format.REGION),
+    TRUCK_STATUS(Table.TRUCKS, 4, Format.oneOf("idle", "driving", "loading", "repair")),
+    TRUCK_CAPACITY_KG(Table.TRUCKS, 5, Format.INTEGER),
+    TRUCK_FUEL_PCT(Table.TRUCKS, 6, Format.INTEGER),
+    TRUCK_SEEN_AT(Table.TRUCKS, 7, Format.TIMESTAMP),
+
+    CAPACITY_CARRIER_ID(Table.CAPACITY, 0, Format.INTEGER),
+    CAPACITY_REGION(Table.CAPACITY, 1, Format.REGION),
+    CAPACITY_FREE_KG(Table.CAPACITY, 2, Format.INTEGER);
+
+    private static final Map<Table, List<Column>> BY_TABLE = Arrays.stream(values())
+            .collect(Collectors.groupingBy(
+                    Column::table, () -> new EnumMap<>(Table.class), Collectors.toUnmodifiableList()));
+
+    private final Table table;
+    private final int index;
+    private final Format format;
+
+    Column(Table table, int index, Format format) {
+        this.table = table;
+        this.index = index;
+        this.format = format;
+    }
+
+    static List<Column> of(Table table) {
+        return Objects.requireNonNull(BY_TABLE.get(table));
+    }
+
+    public Table table() {
+        return table;
+    }
+
+    /** The column's place in a row of its table. */
+    public int index() {
+        return index;
+    }
+
+    public Format format() {
+        return format;
+    }
+
+    public String sqlName() {
+        return name().substring(name().indexOf('_') + 1).toLowerCase(Locale.ROOT);
+    }
+}
