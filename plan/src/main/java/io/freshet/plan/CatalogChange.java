@@ -1,0 +1,12 @@
+package io.freshet.plan;
+
+/** One step of DDL. A statement's steps are applied together or not at all. */
+public sealed interface CatalogChange {
+    record CreateTable(TableDef table) implements CatalogChange {}
+
+    record DropTable(long id) implements CatalogChange {}
+
+    record CreateView(ViewDef view) implements CatalogChange {}
+
+    record DropView(long id) implements CatalogChange {}
+}

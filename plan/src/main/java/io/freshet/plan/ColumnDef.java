@@ -1,0 +1,37 @@
+package io.freshet.plan;
+
+import io.freshet.expr.Expr;
+import io.freshet.expr.SqlType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A column of a table, a view or a result.
+ *
+ * @param notNull whether the column is declared, or for a view known, never to be NULL
+ * @param defaultValue a table column's default, already of the column's type
+ */
+public record ColumnDef(
+        String name,
+        SqlType type,
+        boolean notNull,
+        @Nullable Expr defaultValue) {
+    /** A nullable column without a default. */
+    public static ColumnDef of(String name, SqlType type) {
+        return new ColumnDef(name, type, false, null);
+    }
+
+    public static List<SqlType> types(List<ColumnDef> columns) {
+        return columns.stream().map(ColumnDef::type).toList();
+    }
+
+    /** The place of the first column with this name, or -1. */
+    public static int indexOf(List<ColumnDef> columns, String name) {
+        for (int i = 0; i < columns.size(); i++) {
+            if (columns.get(i).name.equals(name)) {
+                return i;
+            }
+        }
+        return -1;
+    }
+}

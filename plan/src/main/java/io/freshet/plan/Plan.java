@@ -1,0 +1,166 @@
+package io.freshet.plan;
+
+import io.freshet.expr.Expr;
+import io.freshet.expr.SqlType;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * A query over bags of rows. In each operator's expressions, a column is a place in that operator's input row.
+ *
+ * <p>A plan is as the query was written: filters sit above the joins that they restrict, and scans give every column.
+ * Pushing filters, ordering joins and pruning columns are left to the dataflow compiler.
+ */
+public sealed interface Plan {
+    /** The types of the output's columns. There may be none. */
+    List<SqlType> types();
+
+    default List<Plan> inputs() {
+        return switch (this) {
+            case TableScan _, ViewScan _, SystemScan _, Values _ -> List.of();
+            case Filter filter -> List.of(filter.input);
+            case Project project -> List.of(project.input);
+            case Join join -> List.of(join.left, join.right);
+            case Aggregate aggregate -> List.of(aggregate.input);
+            case UnionAll union -> union.branches;
+            case TopK top -> List.of(top.input);
+        };
+    }
+
+    /** This operator over rewritten inputs, which must keep their columns. */
+    default Plan mapInputs(UnaryOperator<Plan> rewrite) {
+        return switch (this) {
+            case TableScan _, ViewScan _, SystemScan _, Values _ -> this;
+            case Filter f -> new Filter(rewrite.apply(f.input), f.predicate);
+            case Project p -> new Project(rewrite.apply(p.input), p.outputs);
+            case Join j -> new Join(j.kind, rewrite.apply(j.left), rewrite.apply(j.right), j.condition);
+            case Aggregate a -> new Aggregate(rewrite.apply(a.input), a.keys, a.calls);
+            case UnionAll u -> new UnionAll(u.branches.stream().map(rewrite).toList());
+            case TopK t -> new TopK(rewrite.apply(t.input), t.partition, t.order, t.offset, t.limit, t.numbered);
+        };
+    }
+
+    /** The distinct operators of one kind in this tree, from left to right. */
+    default <T extends Plan> List<T> find(Class<T> kind) {
+        Set<T> found = new LinkedHashSet<>();
+        collect(kind, found);
+        return List.copyOf(found);
+    }
+
+    private <T extends Plan> void collect(Class<T> kind, Set<T> found) {
+        if (kind.isInstance(this)) {
+            found.add(kind.cast(this));
+        }
+        inputs().forEach(input -> input.collect(kind, found));
+    }
+
+    /** Whether this tree scans the table or view with this id. */
+    default boolean reads(long id) {
+        return switch (this) {
+            case TableScan scan -> scan.table.id() == id;
+            case ViewScan scan -> scan.viewId == id;
+            default -> inputs().stream().anyMatch(input -> input.reads(id));
+        };
+    }
+
+    record TableScan(TableDef table) implements Plan {
+        @Override
+        public List<SqlType> types() {
+            return table.types();
+        }
+    }
+
+    record ViewScan(long viewId, String name, List<SqlType> types) implements Plan {}
+
+    /**
+     * Rows that a gateway supplies: one of its own relations, or a table function with arguments that read no column.
+     * Never part of a view.
+     */
+    record SystemScan(String schema, String name, List<Expr> arguments, List<SqlType> types) implements Plan {}
+
+    /** Fixed rows, of expressions that read no column. One empty row is the input of a SELECT without FROM. */
+    record Values(List<SqlType> types, List<List<Expr>> rows) implements Plan {}
+
+    /** The rows for which the predicate is true. */
+    record Filter(Plan input, Expr predicate) implements Plan {
+        @Override
+        public List<SqlType> types() {
+            return input.types();
+        }
+    }
+
+    record Project(Plan input, List<Expr> outputs) implements Plan {
+        @Override
+        public List<SqlType> types() {
+            return outputs.stream().map(Expr::type).toList();
+        }
+    }
+
+    /**
+     * A join on any condition, which reads the left row followed by the right row. A pair matches when the condition is
+     * true. Conjuncts that compare the two sides with {@code =} or {@code IS NOT DISTINCT FROM} are its keys; it may
+     * have none.
+     */
+    record Join(JoinKind kind, Plan left, Plan right, Expr condition) implements Plan {
+        @Override
+        public List<SqlType> types() {
+            return kind.keepsRight() ? concat(left.types(), right.types()) : left.types();
+        }
+    }
+
+    /**
+     * One row for each group: the keys, then the calls' results. With no keys there is exactly one row, even for an
+     * empty input. With no calls it is DISTINCT.
+     */
+    record Aggregate(Plan input, List<Expr> keys, List<AggregateCall> calls) implements Plan {
+        @Override
+        public List<SqlType> types() {
+            return concat(
+                    keys.stream().map(Expr::type).toList(),
+                    calls.stream().map(AggregateCall::type).toList());
+        }
+    }
+
+    /** All rows of two or more branches, whose columns have the same types but for their modifiers. */
+    record UnionAll(List<Plan> branches) implements Plan {
+        @Override
+        public List<SqlType> types() {
+            List<SqlType> types = new ArrayList<>(branches.getFirst().types());
+            for (Plan branch : branches.subList(1, branches.size())) {
+                List<SqlType> others = branch.types();
+                for (int i = 0; i < types.size(); i++) {
+                    if (!types.get(i).equals(others.get(i))) {
+                        types.set(i, types.get(i).withoutModifier());
+                    }
+                }
+            }
+            return types;
+        }
+    }
+
+    /**
+     * From each partition in the given order, at most {@code limit} rows after the first {@code offset}. Ties break by
+     * the whole row.
+     *
+     * @param limit {@link #NO_LIMIT} for all rows
+     * @param numbered whether each row gets a last, bigint column with its place in the partition, from 1 and counting
+     *     the rows that the offset skips
+     */
+    record TopK(Plan input, List<Integer> partition, List<SortKey> order, long offset, long limit, boolean numbered)
+            implements Plan {
+        public static final long NO_LIMIT = Long.MAX_VALUE;
+
+        @Override
+        public List<SqlType> types() {
+            return numbered ? concat(input.types(), List.of(SqlType.INT8)) : input.types();
+        }
+    }
+
+    private static List<SqlType> concat(List<SqlType> first, List<SqlType> second) {
+        return Stream.concat(first.stream(), second.stream()).toList();
+    }
+}

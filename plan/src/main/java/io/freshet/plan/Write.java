@@ -1,0 +1,27 @@
+package io.freshet.plan;
+
+import io.freshet.expr.Expr;
+import java.util.List;
+
+/**
+ * A change to one table, prepared once and run with parameters.
+ *
+ * <p>In its expressions a column is a place in the table's row. Every value to be stored already has its column's type
+ * and modifier. The source enforces NOT NULL and the primary key.
+ */
+public sealed interface Write {
+    TableDef table();
+
+    /** Adds rows, each with one expression for every column of the table. The expressions read no column. */
+    record Insert(TableDef table, List<List<Expr>> rows) implements Write {}
+
+    /** Changes the rows for which {@code where} is true. All assignments read the old row. The key may change. */
+    record Update(TableDef table, List<Assignment> assignments, Expr where) implements Write {}
+
+    /** Removes the rows for which {@code where} is true. */
+    record Delete(TableDef table, Expr where) implements Write {}
+
+    record Truncate(TableDef table) implements Write {}
+
+    record Assignment(int column, Expr value) {}
+}

@@ -1,0 +1,10 @@
+/**
+ * The catalog, and the plans and writes that pass between nodes.
+ *
+ * <p>Everything here is an immutable record tree that {@code Codec} can encode, with structural equality. Plans are
+ * typed and hold no correlation: an expression reads only the row of the operator that it belongs to.
+ */
+@NullMarked
+package io.freshet.plan;
+
+import org.jspecify.annotations.NullMarked;
