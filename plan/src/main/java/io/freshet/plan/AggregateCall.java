@@ -5,6 +5,7 @@ import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.aggregate.AggregateKind;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * One aggregate of a {@link Plan.Aggregate}, over its input row.
@@ -19,5 +20,10 @@ public record AggregateCall(
     /** A call without DISTINCT, FILTER or ORDER BY. */
     public static AggregateCall of(AggregateKind kind, List<Expr> arguments, SqlType type) {
         return new AggregateCall(kind, arguments, false, Exprs.TRUE, List.of(), type);
+    }
+
+    public AggregateCall mapExpressions(UnaryOperator<Expr> rewrite) {
+        return new AggregateCall(
+                kind, arguments.stream().map(rewrite).toList(), distinct, rewrite.apply(filter), order, type);
     }
 }

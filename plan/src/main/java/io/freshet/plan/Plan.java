@@ -44,6 +44,26 @@ public sealed interface Plan {
         };
     }
 
+    /** This whole tree with each expression replaced by one of the same type, as when parameters get their values. */
+    default Plan mapExpressions(UnaryOperator<Expr> rewrite) {
+        UnaryOperator<List<Expr>> all = list -> list.stream().map(rewrite).toList();
+        return switch (mapInputs(input -> input.mapExpressions(rewrite))) {
+            case SystemScan s -> new SystemScan(s.schema, s.name, all.apply(s.arguments), s.types);
+            case Values v -> new Values(v.types, v.rows.stream().map(all).toList());
+            case Filter f -> new Filter(f.input, rewrite.apply(f.predicate));
+            case Project p -> new Project(p.input, all.apply(p.outputs));
+            case Join j -> new Join(j.kind, j.left, j.right, rewrite.apply(j.condition));
+            case Aggregate a ->
+                new Aggregate(
+                        a.input,
+                        all.apply(a.keys),
+                        a.calls.stream()
+                                .map(call -> call.mapExpressions(rewrite))
+                                .toList());
+            case Plan other -> other;
+        };
+    }
+
     /** The distinct operators of one kind in this tree, from left to right. */
     default <T extends Plan> List<T> find(Class<T> kind) {
         Set<T> found = new LinkedHashSet<>();

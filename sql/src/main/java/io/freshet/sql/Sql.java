@@ -1,0 +1,40 @@
+package io.freshet.sql;
+
+import io.freshet.expr.SqlType;
+import io.freshet.sql.ast.Parsed;
+import io.freshet.sql.ast.Template;
+import io.freshet.sql.bind.StatementBinder;
+import io.freshet.sql.bound.Environment;
+import io.freshet.sql.bound.Prepared;
+import io.freshet.sql.syntax.Parser;
+import io.freshet.sql.syntax.Templates;
+import java.util.List;
+import java.util.Optional;
+
+/** Parses and binds statements. Whatever is refused is a {@code SqlException} with PostgreSQL's SQLSTATE. */
+public final class Sql {
+    private Sql() {}
+
+    /** The statements of a text, without empty ones. A {@link Command} among them needs no binding. */
+    public static List<Parsed> parse(String text) {
+        return Parser.parse(text);
+    }
+
+    /**
+     * Binds a statement that is not a {@link Command}. Bind DDL afresh for each execution, since binding draws its ids.
+     *
+     * @param declared the client's parameter types, {@link SqlType#UNKNOWN} where it left the choice to us
+     */
+    public static Prepared bind(Parsed parsed, Environment environment, List<SqlType> declared) {
+        return StatementBinder.bind(parsed, environment, declared);
+    }
+
+    /**
+     * Turns the plain literals of a single SELECT, INSERT, UPDATE or DELETE into parameters, so that statements which
+     * differ only in them can share one binding. It only lexes. If the template's text fails to parse or bind, use the
+     * original text, whose error is the one to report.
+     */
+    public static Optional<Template> template(String text) {
+        return Templates.of(text);
+    }
+}

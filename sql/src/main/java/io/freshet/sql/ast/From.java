@@ -1,0 +1,40 @@
+package io.freshet.sql.ast;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An item of a FROM clause. */
+public sealed interface From {
+    record Relation(Name name, @Nullable Alias alias) implements From {}
+
+    record Derived(Query query, boolean lateral, @Nullable Alias alias) implements From {}
+
+    record TableFunction(
+            Name name, List<Expression> arguments, @Nullable Alias alias) implements From {}
+
+    record Joined(
+            Side keeps,
+            From left,
+            From right,
+            Condition condition,
+            @Nullable Alias alias) implements From {}
+
+    /** The side whose unmatched rows a join keeps. */
+    enum Side {
+        NEITHER,
+        LEFT,
+        RIGHT,
+        BOTH
+    }
+
+    sealed interface Condition {}
+
+    record On(Expression predicate) implements Condition {}
+
+    /** USING, or with no columns CROSS JOIN. */
+    record Using(List<String> columns) implements Condition {}
+
+    record Natural() implements Condition {}
+
+    record Alias(String name, List<String> columns) {}
+}

@@ -1,0 +1,80 @@
+package io.freshet.sql.ast;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One SQL statement. A {@link Command} is complete as it stands. All others are bound against a catalog. */
+public sealed interface Statement permits Command, Statement.Unbound {
+    /** A statement that names things in the catalog. */
+    sealed interface Unbound extends Statement {}
+
+    record Select(Query query) implements Unbound {}
+
+    /** INSERT. DEFAULT VALUES is a VALUES list of one empty row. */
+    record Insert(
+            Query.With with,
+            From.Relation table,
+            List<String> columns,
+            Query rows,
+            @Nullable OnConflict onConflict,
+            List<Query.Item> returning)
+            implements Unbound {}
+
+    /** DO UPDATE, or with no assignments DO NOTHING. The target is a list of columns, a constraint, or absent. */
+    record OnConflict(
+            List<String> columns,
+            @Nullable String constraint,
+            List<Assignment> assignments,
+            @Nullable Expression where) {}
+
+    record Update(
+            Query.With with,
+            From.Relation table,
+            List<Assignment> assignments,
+            List<From> from,
+            @Nullable Expression where,
+            List<Query.Item> returning)
+            implements Unbound {}
+
+    record Assignment(String column, Expression value) {}
+
+    record Delete(
+            Query.With with,
+            From.Relation table,
+            List<From> using,
+            @Nullable Expression where,
+            List<Query.Item> returning)
+            implements Unbound {}
+
+    record Truncate(List<Name> tables) implements Unbound {}
+
+    /** CREATE TABLE, with each PRIMARY KEY that it declares, of which there must be one. */
+    record CreateTable(Name name, boolean ifNotExists, List<Column> columns, List<List<String>> primaryKeys)
+            implements Unbound {}
+
+    record Column(
+            String name,
+            TypeName type,
+            boolean notNull,
+            @Nullable Expression defaultValue) {}
+
+    /** CREATE MATERIALIZED VIEW, with the text of its query as it was written. */
+    record CreateView(Name name, boolean ifNotExists, List<String> columns, Query query, String text)
+            implements Unbound {}
+
+    record CreateSchema(String name, boolean ifNotExists) implements Unbound {}
+
+    /** DROP MATERIALIZED VIEW or DROP TABLE. */
+    record Drop(boolean views, List<Name> names, boolean ifExists, boolean cascade) implements Unbound {}
+
+    record CopyIn(Name table, List<String> columns, List<CopyOption> options) implements Unbound {}
+
+    /** The rows are a {@link Select} or a {@link Subscribe}. */
+    record CopyOut(Unbound rows, List<CopyOption> options) implements Unbound {}
+
+    record Subscribe(
+            Name view, @Nullable Expression where, @Nullable Expression after) implements Unbound {}
+
+    /** The rows are a {@link Select} or a {@link Subscribe}. */
+    record DeclareCursor(String name, boolean binary, boolean withHold, Unbound rows) implements Unbound {}
+}

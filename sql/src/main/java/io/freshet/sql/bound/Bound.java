@@ -1,0 +1,77 @@
+package io.freshet.sql.bound;
+
+import io.freshet.expr.Expr;
+import io.freshet.expr.SqlType;
+import io.freshet.plan.CatalogChange;
+import io.freshet.plan.ColumnDef;
+import io.freshet.plan.Plan;
+import io.freshet.plan.SortKey;
+import io.freshet.plan.TableDef;
+import io.freshet.plan.ViewDef;
+import io.freshet.plan.Write;
+import io.freshet.sql.ast.CopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A statement that is ready to run. */
+public sealed interface Bound {
+    /** A statement that gives rows. */
+    sealed interface Rows extends Bound {
+        List<ColumnDef> columns();
+    }
+
+    /**
+     * Computes the plan, sorts its rows, and cuts them. A query of one relation is a Project over at most one Filter
+     * over the scan.
+     *
+     * @param plan it gives the result's columns, and after them any that only the order needs
+     * @param offset a bigint that reads no column; NULL for none, and an ERROR if it is negative
+     * @param limit likewise
+     */
+    record Select(List<ColumnDef> columns, Plan plan, List<SortKey> order, Expr offset, Expr limit) implements Rows {}
+
+    /**
+     * A subscription.
+     *
+     * @param filter a condition on the view's row; the literal TRUE for none. See {@link RowFilter}.
+     * @param after a text that reads no column: the frontier to resume from
+     */
+    record Subscribe(ViewDef view, Expr filter, @Nullable Expr after) implements Rows {
+        /** The frontier, the diff, and the view's columns. */
+        @Override
+        public List<ColumnDef> columns() {
+            List<ColumnDef> columns = new ArrayList<>();
+            columns.add(ColumnDef.of("frontier", SqlType.TEXT));
+            columns.add(ColumnDef.of("diff", SqlType.INT8));
+            view.columns().forEach(column -> columns.add(ColumnDef.of(column.name(), column.type())));
+            return columns;
+        }
+    }
+
+    /** Writes to one source, to be made together. Only TRUNCATE has more than one. */
+    record Modify(List<Write> writes) implements Bound {}
+
+    /**
+     * A write that depends on a query: INSERT ... SELECT, or a write with a subquery, FROM or USING. Compute all the
+     * query's rows first, then run the write once for each, in one transaction. The row's result columns are the
+     * write's only parameters. An UPDATE or DELETE here names one row, by its key.
+     */
+    record ModifyEach(Select rows, Write write) implements Bound {}
+
+    /**
+     * A change to the catalog.
+     *
+     * @param tag the command tag, such as {@code CREATE TABLE}
+     * @param changes already checked against the catalog; none if IF [NOT] EXISTS left nothing to do
+     * @param notices messages for the client
+     */
+    record Define(String tag, List<CatalogChange> changes, List<String> notices) implements Bound {}
+
+    /** The data's fields go to these columns of the table, and the others take their defaults. */
+    record CopyIn(TableDef table, List<Integer> columns, List<CopyOption> options) implements Bound {}
+
+    record CopyOut(Rows rows, List<CopyOption> options) implements Bound {}
+
+    record DeclareCursor(String name, boolean binary, boolean withHold, Rows rows) implements Bound {}
+}

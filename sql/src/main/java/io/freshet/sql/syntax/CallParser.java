@@ -1,0 +1,115 @@
+package io.freshet.sql.syntax;
+
+import io.freshet.sql.ast.Expression;
+import io.freshet.sql.ast.Expression.Call;
+import io.freshet.sql.ast.Expression.CallOptions;
+import io.freshet.sql.ast.Name;
+import io.freshet.sql.ast.OrderItem;
+import io.freshet.sql.ast.TypeName;
+import io.freshet.sql.ast.WindowSpec;
+import io.freshet.sql.syntax.Token.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Calls, from their opening parenthesis: plain ones, those with keywords among their arguments, and aggregates. */
+final class CallParser {
+    private final Tokens in;
+    private final ExpressionParser expressions;
+    private final QueryParser queries;
+
+    CallParser(Tokens in, ExpressionParser expressions, QueryParser queries) {
+        this.in = in;
+        this.expressions = expressions;
+        this.queries = queries;
+    }
+
+    /** A name that was a bare {@code keyword} may bring a syntax of its own. */
+    Expression call(Name name, boolean keyword) {
+        return switch (keyword ? name.name() : "") {
+            case "extract" -> special(name, this::extract);
+            case "position" -> special(name, this::position);
+            case "substring" -> special(name, this::substring);
+            case "overlay" -> special(name, this::overlay);
+            case "trim" -> in.parenthesized(() -> trim());
+            default -> general(name);
+        };
+    }
+
+    private Expression special(Name name, Supplier<List<Expression>> arguments) {
+        return new Call(name, in.parenthesized(arguments), CallOptions.NONE);
+    }
+
+    private List<Expression> extract() {
+        Expression field = new Expression.Text(in.sees(Kind.STRING) ? in.next().text() : in.name());
+        in.expect("from");
+        return List.of(field, expressions.expression());
+    }
+
+    private List<Expression> position() {
+        Expression sought = expressions.tighterThan(Precedence.MEMBERSHIP);
+        in.expect("in");
+        return List.of(expressions.expression(), sought);
+    }
+
+    private List<Expression> substring() {
+        List<Expression> arguments = expressions.list();
+        Expression length = expressions.after("for");
+        Expression start = expressions.after("from");
+        if (length == null) {
+            length = expressions.after("for");
+        }
+        if (start != null || length != null) {
+            arguments.add(start == null ? new Expression.Numeral("1") : start);
+        }
+        if (length != null) {
+            arguments.add(start == null ? new Expression.Cast(length, new TypeName("int4", List.of(), false)) : length);
+        }
+        return arguments;
+    }
+
+    private List<Expression> overlay() {
+        List<Expression> arguments = expressions.list();
+        if (in.accept("placing")) {
+            arguments.add(expressions.expression());
+            in.expect("from");
+            arguments.add(expressions.expression());
+            if (in.accept("for")) {
+                arguments.add(expressions.expression());
+            }
+        }
+        return arguments;
+    }
+
+    private Expression trim() {
+        String function = in.sees("leading") ? "ltrim" : in.sees("trailing") ? "rtrim" : "btrim";
+        in.acceptAny("leading", "trailing", "both");
+        List<Expression> arguments = in.sees("from") ? new ArrayList<>() : expressions.list();
+        if (in.accept("from")) {
+            arguments.addAll(0, expressions.list());
+        }
+        return Call.of(function, arguments);
+    }
+
+    private Expression general(Name name) {
+        in.expect("(");
+        in.refuse("variadic");
+        boolean star = in.accept("*");
+        boolean distinct = !star && in.accept("distinct");
+        boolean quantified = distinct || (!star && in.accept("all"));
+        List<Expression> arguments = star || (!quantified && in.sees(")")) ? List.of() : expressions.list();
+        List<OrderItem> order = arguments.isEmpty() ? List.of() : queries.orderBy();
+        in.expect(")");
+        boolean withinGroup = order.isEmpty() && in.accept("within", "group");
+        if (withinGroup) {
+            order = in.parenthesized(queries::orderBy);
+        }
+        Expression filter = null;
+        if (in.accept("filter", "(", "where")) {
+            filter = expressions.expression();
+            in.expect(")");
+        }
+        WindowSpec over = in.accept("over") ? new WindowParser(in, expressions, queries).over() : null;
+        return new Call(name, arguments, new CallOptions(star, distinct, order, withinGroup, filter, over));
+    }
+}

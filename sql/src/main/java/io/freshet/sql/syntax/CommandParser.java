@@ -1,0 +1,161 @@
+package io.freshet.sql.syntax;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.sql.ast.Command;
+import io.freshet.sql.syntax.Token.Kind;
+import java.util.List;
+import java.util.Locale;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
+/** Statements about the session: transactions, settings and cursors, each from after its first keyword. */
+final class CommandParser {
+    private final Tokens in;
+
+    CommandParser(Tokens in) {
+        this.in = in;
+    }
+
+    Command begin() {
+        in.acceptAny("work", "transaction");
+        return new Command.Begin("BEGIN", modes());
+    }
+
+    Command start() {
+        in.expect("transaction");
+        return new Command.Begin("START TRANSACTION", modes());
+    }
+
+    /** The rest of COMMIT or ROLLBACK; returns whether it chains. */
+    boolean ending() {
+        in.acceptAny("work", "transaction");
+        if (in.sees("to") || in.sees("prepared")) {
+            throw SqlException.unsupported(in.sees("to") ? "ROLLBACK TO SAVEPOINT" : "a prepared transaction");
+        }
+        return !in.accept("and", "no", "chain") && in.accept("and", "chain");
+    }
+
+    private Command.TransactionModes modes() {
+        String isolation = null;
+        Boolean readOnly = null;
+        for (boolean more = in.sees(Kind.WORD); more; more = in.accept(",") || in.sees(Kind.WORD)) {
+            if (in.accept("isolation", "level")) {
+                isolation = isolation();
+            } else if (in.accept("read", "only")) {
+                readOnly = true;
+            } else if (in.accept("read", "write")) {
+                readOnly = false;
+            } else if (!in.accept("not", "deferrable")) {
+                in.expect("deferrable");
+            }
+        }
+        return new Command.TransactionModes(isolation, readOnly);
+    }
+
+    private String isolation() {
+        if (in.sees("read", "committed") || in.sees("read", "uncommitted") || in.sees("repeatable", "read")) {
+            return in.label() + " " + in.label();
+        }
+        in.expect("serializable");
+        return "serializable";
+    }
+
+    Command set() {
+        in.refuse("transaction", "snapshot");
+        in.refuse("constraints");
+        if (in.accept("session", "characteristics", "as", "transaction")) {
+            return new Command.SetTransaction(true, modes());
+        }
+        boolean local = in.accept("local");
+        if (!local && !in.sees("session", "authorization")) {
+            in.accept("session");
+        }
+        if (in.accept("transaction")) {
+            return new Command.SetTransaction(false, modes());
+        }
+        if (in.accept("time", "zone")) {
+            return new Command.SetSetting("timezone", in.accept("local") ? null : value(), local);
+        }
+        boolean special = in.sees("names") || in.sees("schema") || in.sees("role") || in.sees("session");
+        String name = in.accept("names") ? "client_encoding" : in.accept("schema") ? "search_path" : setting();
+        if (!in.acceptAny("to", "=") && !special) {
+            throw in.syntaxError();
+        }
+        return new Command.SetSetting(name, value(), local);
+    }
+
+    private @Nullable String value() {
+        return in.accept("default") ? null : String.join(", ", in.commaList(this::valueItem));
+    }
+
+    private String valueItem() {
+        if (in.accept("-")) {
+            return "-" + in.expect(Kind.NUMBER);
+        }
+        in.accept("+");
+        return in.sees(Kind.STRING) || in.sees(Kind.NUMBER) ? in.next().text() : in.label();
+    }
+
+    @Nullable
+    String settingOrAll() {
+        return in.accept("all") ? null : setting();
+    }
+
+    private String setting() {
+        if (in.accept("time", "zone")) {
+            return "timezone";
+        } else if (in.accept("transaction", "isolation", "level")) {
+            return "transaction_isolation";
+        } else if (in.accept("session", "authorization")) {
+            return "session_authorization";
+        }
+        StringJoiner name = new StringJoiner(".");
+        do {
+            name.add(in.label());
+        } while (in.accept("."));
+        return name.toString().toLowerCase(Locale.ROOT);
+    }
+
+    Command fetch(boolean move) {
+        for (String direction : List.of("prior", "first", "last", "absolute", "relative", "backward")) {
+            if (in.sees(direction)
+                    && in.peek(1).kind() != Kind.END
+                    && !in.peek(1).is(";")) {
+                throw SqlException.unsupported("FETCH " + direction.toUpperCase(Locale.ROOT));
+            }
+        }
+        long count = 1;
+        if (!in.accept("next")) {
+            in.accept("forward");
+            if (in.accept("all")) {
+                count = Command.Fetch.ALL;
+            } else if (in.sees(Kind.NUMBER) || in.sees(Kind.OPERATOR)) {
+                count = in.integer();
+            }
+        }
+        if (count <= 0) {
+            throw new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "cursor can only scan forward");
+        }
+        in.acceptAny("from", "in");
+        return new Command.Fetch(in.name(), count, move);
+    }
+
+    Command discard() {
+        return switch (in.peek().syntax()) {
+            case "all", "plans", "sequences", "temp", "temporary" ->
+                new Command.Discard(in.label().replace("temporary", "temp"));
+            default -> throw in.syntaxError();
+        };
+    }
+
+    Command deallocate() {
+        in.accept("prepare");
+        return new Command.Deallocate(nameOrAll());
+    }
+
+    @Nullable
+    String nameOrAll() {
+        return in.accept("all") ? null : in.name();
+    }
+}

@@ -1,0 +1,146 @@
+package io.freshet.sql.syntax;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.sql.ast.Expression;
+import io.freshet.sql.ast.Name;
+import io.freshet.sql.ast.Query;
+import io.freshet.sql.ast.Statement;
+import io.freshet.sql.ast.TypeName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** CREATE and DROP, each from after its first keyword. */
+final class DefinitionParser {
+    private final Tokens in;
+    private final QueryParser queries;
+
+    DefinitionParser(Tokens in, QueryParser queries) {
+        this.in = in;
+        this.queries = queries;
+    }
+
+    Statement create() {
+        if (in.accept("table")) {
+            return table();
+        } else if (in.accept("materialized", "view")) {
+            return view();
+        } else if (in.accept("schema")) {
+            boolean ifNotExists = ifNotExists();
+            return new Statement.CreateSchema(in.name(), ifNotExists);
+        } else if (in.sees("view")) {
+            throw SqlException.unsupported("CREATE VIEW without MATERIALIZED");
+        }
+        throw unsupportedObject(in.accept("or", "replace") ? "CREATE OR REPLACE" : "CREATE");
+    }
+
+    Statement drop() {
+        boolean views = in.accept("materialized", "view");
+        if (!views && !in.accept("table")) {
+            throw unsupportedObject("DROP");
+        }
+        boolean ifExists = in.accept("if", "exists");
+        List<Name> names = in.commaList(in::qualifiedName);
+        return new Statement.Drop(views, names, ifExists, !in.accept("restrict") && in.accept("cascade"));
+    }
+
+    Statement alter() {
+        throw unsupportedObject("ALTER");
+    }
+
+    private SqlException unsupportedObject(String verb) {
+        String object = in.label();
+        if (object.equals("materialized") || object.equals("unique") || object.startsWith("temp")) {
+            object += " " + in.label();
+        }
+        return SqlException.unsupported(verb + " " + object.toUpperCase(Locale.ROOT));
+    }
+
+    private boolean ifNotExists() {
+        return in.accept("if", "not", "exists");
+    }
+
+    private Statement view() {
+        boolean ifNotExists = ifNotExists();
+        Name name = in.qualifiedName();
+        List<String> columns = in.optionalNames();
+        in.expect("as");
+        Token first = in.peek();
+        Query query = queries.query();
+        String text = in.textSince(first);
+        in.refuse("with", "no", "data");
+        in.accept("with", "data");
+        return new Statement.CreateView(name, ifNotExists, columns, query, text);
+    }
+
+    private Statement table() {
+        boolean ifNotExists = ifNotExists();
+        Name name = in.qualifiedName();
+        if (in.sees("as")) {
+            throw SqlException.unsupported("CREATE TABLE AS");
+        }
+        List<Statement.Column> columns = new ArrayList<>();
+        List<List<String>> keys = new ArrayList<>();
+        in.expect("(");
+        for (boolean more = !in.sees(")"); more; more = in.accept(",")) {
+            in.refuse("like");
+            if (in.peek().isName()) {
+                columns.add(column(keys));
+            } else {
+                startConstraint();
+                in.expect("primary", "key");
+                keys.add(in.parenthesizedList(in::name));
+            }
+        }
+        in.expect(")");
+        in.refuse("partition", "by");
+        in.refuse("inherits");
+        if (in.sees("with")) {
+            throw SqlException.unsupported("a storage parameter");
+        }
+        return new Statement.CreateTable(name, ifNotExists, columns, keys);
+    }
+
+    private Statement.Column column(List<List<String>> keys) {
+        String name = in.name();
+        TypeParser types = new TypeParser(in);
+        TypeName type = types.type();
+        boolean notNull = false;
+        boolean nullable = false;
+        Expression defaultValue = null;
+        while (!in.sees(",") && !in.sees(")")) {
+            startConstraint();
+            if (in.accept("not", "null")) {
+                notNull = true;
+            } else if (in.accept("null")) {
+                nullable = true;
+            } else if (defaultValue == null && in.accept("default")) {
+                defaultValue = queries.expressions().tighterThan(Precedence.NOT);
+            } else if (in.sees("collate")) {
+                types.collation();
+            } else {
+                in.expect("primary", "key");
+                keys.add(List.of(name));
+            }
+        }
+        if (notNull && nullable) {
+            throw new SqlException(
+                    SqlState.SYNTAX_ERROR, "conflicting NULL/NOT NULL declarations for column \"" + name + "\"");
+        }
+        return new Statement.Column(name, type, notNull, defaultValue);
+    }
+
+    /** Skips a constraint's name, and refuses the kinds that nothing would enforce. */
+    private void startConstraint() {
+        if (in.accept("constraint")) {
+            in.name();
+        }
+        in.refuse("unique");
+        in.refuse("check");
+        in.refuse("references");
+        in.refuse("foreign", "key");
+        in.refuse("generated");
+        in.refuse("deferrable");
+    }
+}

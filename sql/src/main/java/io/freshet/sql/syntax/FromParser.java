@@ -1,0 +1,124 @@
+package io.freshet.sql.syntax;
+
+import io.freshet.core.SqlException;
+import io.freshet.sql.ast.Expression;
+import io.freshet.sql.ast.From;
+import io.freshet.sql.ast.From.Side;
+import io.freshet.sql.ast.Name;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The items of a FROM clause and their joins. */
+final class FromParser {
+    private final Tokens in;
+    private final ExpressionParser expressions;
+    private final QueryParser queries;
+
+    FromParser(Tokens in, ExpressionParser expressions, QueryParser queries) {
+        this.in = in;
+        this.expressions = expressions;
+        this.queries = queries;
+    }
+
+    /** The items after this keyword, or none if it doesn't come next. */
+    List<From> listAfter(String keyword) {
+        return in.accept(keyword) ? in.commaList(this::joins) : List.of();
+    }
+
+    /** The table that a write changes. */
+    From.Relation target() {
+        in.accept("only");
+        Name name = in.qualifiedName();
+        boolean aliased = in.accept("as") || (in.peek().isName() && !in.sees("set"));
+        return new From.Relation(name, aliased ? new From.Alias(in.name(), List.of()) : null);
+    }
+
+    private From joins() {
+        int outer = in.enter(1);
+        From left = primary();
+        while (seesJoin()) {
+            in.enter(1);
+            left = join(left);
+        }
+        in.leave(outer);
+        return left;
+    }
+
+    private boolean seesJoin() {
+        return switch (in.peek().syntax()) {
+            case "join", "inner", "left", "right", "full", "cross", "natural" -> true;
+            default -> false;
+        };
+    }
+
+    private From join(From left) {
+        if (in.accept("cross", "join")) {
+            return new From.Joined(Side.NEITHER, left, primary(), new From.Using(List.of()), null);
+        }
+        boolean natural = in.accept("natural");
+        Side keeps = keptSide();
+        in.expect("join");
+        if (natural) {
+            return new From.Joined(keeps, left, primary(), new From.Natural(), null);
+        }
+        // A join that still lacks its condition takes the joins that follow into its right side.
+        From right = joins();
+        if (in.accept("using")) {
+            From.Using using = new From.Using(in.parenthesizedList(in::name));
+            if (in.sees("as")) {
+                throw SqlException.unsupported("an alias for USING");
+            }
+            return new From.Joined(keeps, left, right, using, null);
+        }
+        in.expect("on");
+        return new From.Joined(keeps, left, right, new From.On(expressions.expression()), null);
+    }
+
+    private Side keptSide() {
+        Side side = switch (in.peek().syntax()) {
+            case "left" -> Side.LEFT;
+            case "right" -> Side.RIGHT;
+            case "full" -> Side.BOTH;
+            default -> Side.NEITHER;
+        };
+        if (side == Side.NEITHER) {
+            in.accept("inner");
+        } else {
+            in.next();
+            in.accept("outer");
+        }
+        return side;
+    }
+
+    private From primary() {
+        boolean lateral = in.accept("lateral");
+        if (in.seesParenthesizedQuery()) {
+            return new From.Derived(queries.parenthesized(), lateral, alias());
+        }
+        if (!lateral && in.accept("(")) {
+            if (!(joins() instanceof From.Joined join)) {
+                throw in.syntaxError();
+            }
+            in.expect(")");
+            From.Alias alias = alias();
+            return alias == null
+                    ? join
+                    : new From.Joined(join.keeps(), join.left(), join.right(), join.condition(), alias);
+        }
+        in.refuse("rows", "from");
+        in.accept("only");
+        Name name = in.qualifiedName();
+        if (lateral || in.sees("(")) {
+            List<Expression> arguments = in.parenthesized(() -> in.sees(")") ? List.of() : expressions.list());
+            in.refuse("with", "ordinality");
+            return new From.TableFunction(name, arguments, alias());
+        }
+        From relation = new From.Relation(name, alias());
+        in.refuse("tablesample");
+        return relation;
+    }
+
+    private From.@Nullable Alias alias() {
+        return in.accept("as") || in.peek().isName() ? new From.Alias(in.name(), in.optionalNames()) : null;
+    }
+}

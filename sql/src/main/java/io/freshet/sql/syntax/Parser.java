@@ -1,0 +1,131 @@
+package io.freshet.sql.syntax;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.sql.ast.Command;
+import io.freshet.sql.ast.Parsed;
+import io.freshet.sql.ast.Query;
+import io.freshet.sql.ast.Statement;
+import io.freshet.sql.syntax.Token.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** Splits a text into statements, and gives each to the parser for its first keyword. */
+public final class Parser {
+    /** The most columns of a table, a result or a GROUP BY. */
+    public static final int MAX_COLUMNS = 1600;
+
+    private static final Set<String> UNSUPPORTED_STATEMENTS = Set.of(
+            "analyse",
+            "analyze",
+            "call",
+            "checkpoint",
+            "cluster",
+            "comment",
+            "do",
+            "execute",
+            "explain",
+            "grant",
+            "import",
+            "listen",
+            "load",
+            "lock",
+            "merge",
+            "notify",
+            "prepare",
+            "reassign",
+            "refresh",
+            "reindex",
+            "release",
+            "revoke",
+            "savepoint",
+            "security",
+            "unlisten",
+            "vacuum");
+
+    private final Tokens in;
+    private final QueryParser queries;
+    private final CommandParser commands;
+    private final StreamParser streams;
+    private final DefinitionParser definitions;
+    private final WriteParser writes;
+
+    private Parser(String text) {
+        this.in = new Tokens(text);
+        this.queries = new QueryParser(in);
+        this.commands = new CommandParser(in);
+        this.streams = new StreamParser(in, queries);
+        this.definitions = new DefinitionParser(in, queries);
+        this.writes = new WriteParser(in, queries);
+    }
+
+    public static List<Parsed> parse(String text) {
+        return new Parser(text).statements();
+    }
+
+    public static SqlException tooManyColumns(String what) {
+        return new SqlException(SqlState.TOO_MANY_COLUMNS, what + " can have at most " + MAX_COLUMNS + " columns");
+    }
+
+    private List<Parsed> statements() {
+        List<Parsed> statements = new ArrayList<>();
+        while (!in.sees(Kind.END)) {
+            if (in.accept(";")) {
+                continue;
+            }
+            Token first = in.peek();
+            statements.add(new Parsed(statement(), in.textSince(first), in.takeParameterCount()));
+            if (!in.sees(Kind.END)) {
+                in.expect(";");
+            }
+        }
+        return statements;
+    }
+
+    private Statement statement() {
+        String keyword = in.peek().syntax();
+        if (UNSUPPORTED_STATEMENTS.contains(keyword)) {
+            in.refuse(keyword);
+        }
+        Supplier<Statement> rest = switch (keyword) {
+            case "begin" -> commands::begin;
+            case "start" -> commands::start;
+            case "commit", "end" -> () -> new Command.Commit(commands.ending());
+            case "rollback", "abort" -> () -> new Command.Rollback(commands.ending());
+            case "set" -> commands::set;
+            case "reset" -> () -> new Command.Reset(commands.settingOrAll());
+            case "show" -> () -> new Command.Show(commands.settingOrAll());
+            case "fetch", "move" -> () -> commands.fetch(keyword.equals("move"));
+            case "close" -> () -> new Command.Close(commands.nameOrAll());
+            case "discard" -> commands::discard;
+            case "deallocate" -> commands::deallocate;
+            case "copy" -> streams::copy;
+            case "subscribe" -> streams::subscribe;
+            case "declare" -> streams::declare;
+            case "truncate" -> writes::truncate;
+            case "create" -> definitions::create;
+            case "drop" -> definitions::drop;
+            case "alter" -> definitions::alter;
+            default -> null;
+        };
+        if (rest == null) {
+            return queryOrWrite();
+        }
+        in.next();
+        return rest.get();
+    }
+
+    private Statement queryOrWrite() {
+        Query.With with = queries.with();
+        if (in.accept("insert")) {
+            return writes.insert(with);
+        } else if (in.accept("update")) {
+            return writes.update(with);
+        } else if (in.accept("delete")) {
+            return writes.delete(with);
+        }
+        return new Statement.Select(queries.queryAfter(with));
+    }
+}

@@ -1,0 +1,117 @@
+package io.freshet.sql.syntax;
+
+import io.freshet.core.SqlException;
+import io.freshet.sql.ast.Expression;
+import io.freshet.sql.ast.TypeName;
+import io.freshet.sql.syntax.Token.Kind;
+import java.util.List;
+import java.util.Set;
+
+/** Names of types, and literals that begin with one. */
+final class TypeParser {
+    private static final Set<String> INTERVAL_FIELDS = Set.of("year", "month", "day", "hour", "minute", "second");
+    private static final Set<String> BYTE_ORDER_COLLATIONS = Set.of("C", "POSIX", "default");
+
+    private final Tokens in;
+
+    TypeParser(Tokens in) {
+        this.in = in;
+    }
+
+    TypeName type() {
+        TypeName type = scalarType();
+        boolean array = in.accept("array");
+        while (in.accept("[")) {
+            if (in.sees(Kind.NUMBER)) {
+                in.integer();
+            }
+            in.expect("]");
+            array = true;
+        }
+        return array ? new TypeName(type.name(), type.modifiers(), true) : type;
+    }
+
+    /** Whether something like {@code timestamp(3) with time zone '...'} comes next. */
+    boolean seesTypedLiteral() {
+        int ahead = 1;
+        if (in.peek(1).is(".") || in.peek(1).is("precision") || in.peek(1).is("varying")) {
+            ahead += in.peek(1).is(".") ? 2 : 1;
+        }
+        if (in.peek(ahead).is("(")) {
+            do {
+                ahead += 2;
+            } while (in.peek(ahead - 1).kind() == Kind.NUMBER && in.peek(ahead).is(","));
+            if (!in.peek(ahead++).is(")")) {
+                return false;
+            }
+        }
+        if ((in.peek(ahead).is("with") || in.peek(ahead).is("without"))
+                && in.peek(ahead + 1).is("time")) {
+            ahead += 3;
+        }
+        return in.peek(ahead).kind() == Kind.STRING;
+    }
+
+    Expression typedLiteral() {
+        TypeName type = scalarType();
+        Expression text = new Expression.Text(in.expect(Kind.STRING));
+        if (type.modifiers().isEmpty()) {
+            type = switch (type.name()) {
+                case "interval" -> interval();
+                case "char", "character" -> new TypeName("bpchar", List.of(), false);
+                default -> type;
+            };
+        }
+        return new Expression.Cast(text, type);
+    }
+
+    private TypeName scalarType() {
+        boolean exact = in.sees(Kind.QUOTED_NAME) || in.accept("pg_catalog", ".");
+        if (!exact && !Keywords.canBeFunction(in.peek().text())) {
+            throw in.syntaxError();
+        }
+        String name = in.label();
+        if (in.accept(".")) {
+            name += "." + in.label();
+        } else if (exact && name.equals("char")) {
+            name = "pg_catalog.char";
+        } else if (name.equals("interval") && !in.sees("(")) {
+            return interval();
+        } else if (in.sees("precision") || in.sees("varying")) {
+            name += " " + in.label();
+        }
+        List<Integer> modifiers = modifiers();
+        if (in.accept("with", "time", "zone")) {
+            name += " with time zone";
+        } else if (in.accept("without", "time", "zone")) {
+            name += " without time zone";
+        }
+        return new TypeName(name, modifiers, false);
+    }
+
+    private TypeName interval() {
+        String name = "interval";
+        if (INTERVAL_FIELDS.contains(in.peek().syntax())) {
+            name += " " + in.label();
+            if (in.accept("to")) {
+                name += " to " + in.label();
+            }
+        }
+        return new TypeName(name, name.endsWith("second") ? modifiers() : List.of(), false);
+    }
+
+    /** Takes a COLLATE clause, which may only ask for the byte order that all text has anyway. */
+    void collation() {
+        in.expect("collate");
+        String name = in.qualifiedName().name();
+        if (!BYTE_ORDER_COLLATIONS.contains(name)) {
+            throw SqlException.unsupported("collation \"" + name + "\"");
+        }
+    }
+
+    List<Integer> modifiers() {
+        return in.sees("(")
+                ? in.parenthesizedList(() -> Math.clamp(in.integer(), Integer.MIN_VALUE, Integer.MAX_VALUE))
+                : List.of();
+    }
+}
