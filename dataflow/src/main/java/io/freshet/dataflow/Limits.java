@@ -1,0 +1,11 @@
+package io.freshet.dataflow;
+
+/**
+ * What stops a runaway computation. A dataflow that was stopped can't be used again.
+ *
+ * @param stateBytes the most memory for state and pending output; past it, a call fails with SQLSTATE 54000
+ * @param checkpoint called every thousand or so rows of work, and may throw to cancel
+ */
+public record Limits(long stateBytes, Runnable checkpoint) {
+    public static final Limits NONE = new Limits(Long.MAX_VALUE, () -> {});
+}

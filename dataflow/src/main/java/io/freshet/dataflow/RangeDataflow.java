@@ -1,0 +1,67 @@
+package io.freshet.dataflow;
+
+import io.freshet.core.row.RowBatch;
+import java.util.List;
+
+/**
+ * One key range of a running group, owned by one thread. A step, like a first fill, goes:
+ *
+ * <pre>{@code
+ * do {
+ *     range.feed(input, rows);                          // any number of times
+ *     List<byte[]> sent = range.beginPass(moreToFeed);  // stage 0
+ *     while (!sent.isEmpty()) {                         // stages 1 to R - 1
+ *         sent = range.nextStage(exchangeWithPeers(sent));
+ *     }
+ * } while (!range.stepComplete());
+ * while (range.hasOutput()) {
+ *     publish(range.takeOutput(maxBytes));
+ * }
+ * }</pre>
+ *
+ * The messages carry each range's {@code moreInput}, so ranges that exchange rows all see a step complete after the
+ * same pass. With one stage they exchange nothing, and each completes on its own.
+ */
+public interface RangeDataflow {
+    /**
+     * Processes changes to this range's slice of a table, between passes. Any slicing by primary key will do. An update
+     * is cheapest as its old row directly followed by its new row.
+     *
+     * @param input a place in {@link Dataflow#inputs}
+     */
+    void feed(int input, RowBatch changes);
+
+    /**
+     * Sets what {@code now()} stands for, between passes. Every range must be given the same time in a step. It does
+     * nothing if no view uses the time.
+     */
+    void setTime(long microsSince1970);
+
+    /**
+     * Runs stage 0.
+     *
+     * @param moreInput whether this range will be fed again in this step
+     * @return a message of a few megabytes at most for each range, itself included; none if this was the last stage
+     */
+    List<byte[]> beginPass(boolean moreInput);
+
+    /**
+     * Runs the next stage.
+     *
+     * @param received the message that each range, in order, made for this one in the stage before
+     * @return as {@link #beginPass}
+     */
+    List<byte[]> nextStage(List<byte[]> received);
+
+    /** Whether the last pass completed the step. If not, run another, even with nothing to feed. */
+    boolean stepComplete();
+
+    /** Whether {@link #takeOutput} has more. It may turn out to be changes that cancel out. */
+    boolean hasOutput();
+
+    /** Removes about {@code maxBytes} of a completed step's consolidated output. Unchanged views are left out. */
+    List<ViewDelta> takeOutput(int maxBytes);
+
+    /** The memory that state and pending output take. */
+    long stateBytes();
+}
