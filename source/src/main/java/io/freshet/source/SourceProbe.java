@@ -1,0 +1,58 @@
+package io.freshet.source;
+
+import io.freshet.runtime.Env;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/** Asks a source's primary where it stands. The two rounds that find a real moment are made of these questions. */
+public interface SourceProbe {
+    /** A probe for one loop. It connects at once, and follows the primary by itself. */
+    static SourceProbe connect(Env env, String source) {
+        throw new UnsupportedOperationException();
+    }
+
+    /**
+     * Round one: reads the last acknowledged position, which is committed, and holds back the acknowledgement of later
+     * ones. Attempts may overlap. The callback never runs if the primary is missing or silent, so the caller needs a
+     * timeout of its own.
+     *
+     * @param hold how long until the primary lets the hold go by itself
+     */
+    Attempt begin(Duration hold, LongConsumer position);
+
+    /**
+     * Reads the head, confirmed with the quorum. It is at least every position acknowledged before this call. The
+     * callback runs once, within the timeout, and gets nothing if no primary answered.
+     */
+    void summarize(Duration timeout, Consumer<Optional<Summary>> callback);
+
+    /** Whether a primary has been heard from in the last 300 ms or so. If not, an attempt is futile. */
+    boolean isResponsive();
+
+    /** Disconnects for good. No callback runs after this. */
+    void close();
+
+    /** One source's part in one attempt to find a moment. It ends with {@link #confirm}'s callback or is abandoned. */
+    interface Attempt {
+        /**
+         * Round two, to be sent only when round one has been answered by every source: releases the hold, and asks
+         * whether anything later has been acknowledged or made visible. True means that nothing had been when this
+         * request arrived, and that the quorum has since confirmed the same primary. The callback never runs if the
+         * primary stays silent.
+         */
+        void confirm(Consumer<Boolean> stillTheHead);
+
+        /** Releases the hold. No callback runs after this. It may be called at any time, and more than once. */
+        void abandon();
+    }
+
+    /**
+     * A source at its head.
+     *
+     * @param rowCounts the rows of each table, by its id; an unlisted table has none
+     */
+    record Summary(long head, Map<Long, Long> rowCounts) {}
+}

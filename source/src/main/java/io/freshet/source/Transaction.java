@@ -1,0 +1,30 @@
+package io.freshet.source;
+
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Operations that see each other's changes and commit together or not at all.
+ *
+ * <p>Calls may be made before earlier ones are answered. They run in order, and each callback runs once, unless the
+ * transaction is abandoned. A failure ends the transaction, and later calls get the same error. Waiting calls are held
+ * in memory, so a bulk sender keeps only a few unanswered.
+ *
+ * <p>The error is 40001 only if another transaction changed what this one has already been told, and never for a
+ * transaction that is one call to {@link #commit}. It is 57P03 if no primary could be reached for ten seconds, and
+ * 40003 if that happened to a commit that may have been executed. After any error but 40003, nothing was committed.
+ */
+public interface Transaction {
+    /** Runs the operations in one round trip, and keeps the transaction open. */
+    void execute(List<Operation> operations, Consumer<TransactionResult> callback);
+
+    /** Runs the last operations, if there are any, and commits, all in one round trip. */
+    void commit(List<Operation> operations, Consumer<TransactionResult> callback);
+
+    /**
+     * Rolls back, or gives up waiting. No callback runs after this. It may be called at any time, and more than once.
+     *
+     * @return true if nothing was or will be committed, and false if the commit may have reached the primary
+     */
+    boolean abandon();
+}
