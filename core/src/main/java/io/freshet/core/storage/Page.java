@@ -38,6 +38,8 @@ final class Page {
     /** Records before this offset may be in an image. */
     private int sharedEnd;
 
+    private boolean hasFork;
+
     Page(int depth, long epoch) {
         this(depth, epoch, new long[MIN_SLOTS], ByteArrays.EMPTY_ARRAY);
     }
@@ -56,6 +58,11 @@ final class Page {
         fork.end = end;
         fork.liveBytes = liveBytes;
         fork.sharedEnd = end;
+        if (hasFork) {
+            // Only one map can append to the shared records.
+            fork.compact(0);
+        }
+        hasFork = true;
         return fork;
     }
 

@@ -52,6 +52,16 @@ final class PagedRowMap extends PagedView implements RowMap {
     }
 
     @Override
+    public RowMap fork() {
+        PagedRowMap fork = new PagedRowMap();
+        fork.directory = directory.clone();
+        fork.size = size;
+        fork.byteSize = byteSize;
+        fork.epoch = ++epoch;
+        return fork;
+    }
+
+    @Override
     public long drainPage(long place, Visitor visitor) {
         Page page = pageAt(place);
         install(new Page(page.depth, epoch), place);

@@ -52,6 +52,6 @@ sealed class PagedView implements RowMapView permits PagedRowMap {
     }
 
     final int indexOf(long place) {
-        return (int) (place * directory.length >>> Integer.SIZE);
+        return (int) ((place * directory.length) >>> Integer.SIZE);
     }
 }

@@ -19,6 +19,9 @@ public interface RowMap extends RowMapView {
      */
     RowMapView image();
 
+    /** A copy that can be changed on its own, as cheap as an {@link #image}. Both must be changed on one thread. */
+    RowMap fork();
+
     /** Moves out the entries of the page that holds this place, and returns the place at which the next page starts. */
     long drainPage(long place, Visitor visitor);
 }

@@ -13,7 +13,7 @@ public final class RowMultiset extends RowCounts {
         this(RowMap.inMemory());
     }
 
-    /** A multiset that is kept in this map, which must be empty. */
+    /** A multiset that is kept in this map, which must be empty or hold counts. */
     public RowMultiset(RowMap storage) {
         super(storage);
         this.counts = storage;
@@ -34,6 +34,11 @@ public final class RowMultiset extends RowCounts {
         for (RowBatch.Cursor entry = batch.cursor(); entry.next(); ) {
             add(Slice.of(entry), entry.diff());
         }
+    }
+
+    /** A copy that can be changed on its own. See {@link RowMap#fork}. */
+    public RowMultiset fork() {
+        return new RowMultiset(counts.fork());
     }
 
     /** The contents as they are now, for good and for any thread. See {@link RowMap#image}. */
