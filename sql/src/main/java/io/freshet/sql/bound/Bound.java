@@ -34,7 +34,7 @@ public sealed interface Bound {
     /**
      * A subscription.
      *
-     * @param filter a condition on the view's row; the literal TRUE for none. See {@link RowFilter}.
+     * @param filter a condition on the view's row; the literal TRUE for none. See {@link io.freshet.plan.RowFilter}.
      * @param after a text that reads no column: the frontier to resume from
      */
     record Subscribe(ViewDef view, Expr filter, @Nullable Expr after) implements Rows {

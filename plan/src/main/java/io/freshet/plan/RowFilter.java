@@ -1,4 +1,4 @@
-package io.freshet.sql.bound;
+package io.freshet.plan;
 
 import io.freshet.expr.Comparison;
 import io.freshet.expr.Expr;
