@@ -1,0 +1,142 @@
+package io.freshet.store;
+
+import io.freshet.consensus.Checkpoint;
+import io.freshet.consensus.ReplicatedGroup;
+import io.freshet.consensus.Restore;
+import io.freshet.consensus.StateMachine;
+import io.freshet.core.Check;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.Node;
+import io.freshet.runtime.NodeStatus;
+import io.freshet.runtime.net.Calls;
+import io.freshet.store.protocol.Administration;
+import io.freshet.store.protocol.Feed;
+import io.freshet.store.protocol.LogEntry;
+import io.freshet.store.protocol.Publishing;
+import io.freshet.store.protocol.Result;
+import io.freshet.store.serve.Leadership;
+import io.freshet.store.shard.AppliedStep;
+import io.freshet.store.shard.History;
+import io.freshet.store.shard.Shard;
+import io.freshet.store.shard.ShardCheckpoint;
+import io.freshet.store.shard.ShardListener;
+import io.freshet.store.shard.ShardLoader;
+import io.freshet.store.shard.StoredView;
+import io.micrometer.core.instrument.Counter;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
+/** One voter of a view-store shard. */
+public final class StoreNode implements Node {
+    private final Env env;
+    private final History.Limits limits;
+    private final Machine machine = new Machine();
+    private final Counter steps;
+    private final ReplicatedGroup<Result> group;
+    private Shard shard;
+    private @Nullable Leadership leadership;
+
+    private StoreNode(Env env) {
+        this.env = env;
+        this.limits = History.Limits.of(env.config());
+        this.steps = env.metrics().counter("freshet.store.steps");
+        this.shard = new Shard(limits, machine);
+        this.group = ReplicatedGroup.start(env, machine);
+    }
+
+    public static StoreNode start(Env env) {
+        StoreNode node = new StoreNode(env);
+        node.serve();
+        return node;
+    }
+
+    @Override
+    public NodeStatus status() {
+        return group.status(shard.directory().all().stream()
+                .mapToLong(StoredView::version)
+                .max()
+                .orElse(0));
+    }
+
+    private void serve() {
+        group.serve(Publishing.PROTOCOL, link -> leadership().acceptPublisher(link));
+        group.serve(Feed.PROTOCOL, link -> leadership().acceptMirror(link));
+        group.serve(Administration.CONTROL, link -> leadership().acceptController(link));
+        group.serveCalls(Administration.DESCRIBE, (_, responder) -> describe(responder));
+        env.metrics()
+                .gauge(
+                        "freshet.store.history.bytes",
+                        this,
+                        node -> node.shard.history().byteSize());
+    }
+
+    private void describe(Calls.Responder<Administration.Description> responder) {
+        group.readBarrier(confirmed -> {
+            if (confirmed) {
+                responder.accept(leadership().describe());
+            } else {
+                responder.refuse("this voter no longer leads");
+            }
+        });
+    }
+
+    private Leadership leadership() {
+        return Check.notNull(leadership, "the leadership");
+    }
+
+    private final class Machine implements StateMachine<Result>, ShardListener {
+        @Override
+        public Result apply(byte[] command) {
+            return shard.apply(LogEntry.decode(command));
+        }
+
+        @Override
+        public Checkpoint checkpoint() {
+            return ShardCheckpoint.of(shard);
+        }
+
+        @Override
+        public Restore restore() {
+            // The old state is of no more use, and its memory is.
+            shard = new Shard(limits, this);
+            ShardLoader loader = new ShardLoader(limits, this);
+            return new Restore() {
+                @Override
+                public void accept(byte[] piece) {
+                    loader.accept(piece);
+                }
+
+                @Override
+                public void finish() {
+                    shard = loader.shard();
+                }
+            };
+        }
+
+        @Override
+        public void onLeadershipGained(long term) {
+            leadership = new Leadership(env, group, shard);
+        }
+
+        @Override
+        public void onLeadershipLost() {
+            leadership().end();
+            leadership = null;
+        }
+
+        @Override
+        public void onStep(AppliedStep step) {
+            steps.increment();
+            if (leadership != null) {
+                leadership.onStep(step);
+            }
+        }
+
+        @Override
+        public void onRegrouped(Collection<StoredView> views) {
+            if (leadership != null) {
+                leadership.onRegrouped(views);
+            }
+        }
+    }
+}

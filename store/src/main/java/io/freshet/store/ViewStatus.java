@@ -1,0 +1,13 @@
+package io.freshet.store;
+
+import io.freshet.core.Moment;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a view stands in its store.
+ *
+ * @param published the moment that readers get, or null while the view is filling or recovering from a restore
+ * @param holder the run that holds its lease, or null if none does
+ */
+public record ViewStatus(
+        long view, @Nullable Moment published, @Nullable Long holder) {}

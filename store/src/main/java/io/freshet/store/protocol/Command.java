@@ -1,0 +1,61 @@
+package io.freshet.store.protocol;
+
+import io.freshet.core.Moment;
+import io.freshet.store.ViewRef;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An entry of a shard's log. Each states its own conditions, so it is safe to send late or twice. */
+public sealed interface Command {
+    /** These are the shard's views, unless it has heard of a later catalog. */
+    record Declare(long catalogVersion, List<ViewRef> views) implements Command {}
+
+    /** Puts the claimed views under one new lease, if every claim still holds. */
+    record Acquire(long run, long rank, List<Claim> claims) implements Command {}
+
+    /**
+     * Views, and what the claimant saw of their lease.
+     *
+     * @param token null for views that were free
+     * @param progress the holder's progress, if the claim is that it has stopped there
+     */
+    record Claim(
+            long[] views,
+            @Nullable FencingToken token,
+            @Nullable Long progress) {}
+
+    /** A command that counts only under a current lease. */
+    sealed interface Leased extends Command {
+        FencingToken token();
+    }
+
+    /**
+     * One piece of a step: the sum of what every key range computed between two versions. Nothing of a step shows
+     * until its last piece is applied, and then all of it does. Most steps are one piece.
+     *
+     * @param replace whether the pieces are whole contents, for the views that are empty or older than {@code to}
+     * @param index the piece's place, from 0
+     * @param count how many pieces the step has
+     */
+    record Apply(
+            FencingToken token, long from, Moment to, boolean replace, int index, int count, List<ViewDelta> deltas)
+            implements Leased {
+        public boolean isLast() {
+            return index == count - 1;
+        }
+    }
+
+    /** Keeps a lease that has had no step for a while from expiring. */
+    record Renew(FencingToken token) implements Leased {}
+
+    record Release(FencingToken token) implements Leased {}
+
+    /** Frees one view that the holder no longer computes, lest later steps move its frontier without its rows. */
+    record Abandon(FencingToken token, long view) implements Leased {}
+
+    /** The leader has seen no use of the lease for its whole term, since its count of uses was this. */
+    record Expire(FencingToken token, long uses) implements Command {}
+
+    /** Ends the wait after a restore: nothing later than this moment can have been published before it. */
+    record Reopen(long lastSeq) implements Command {}
+}

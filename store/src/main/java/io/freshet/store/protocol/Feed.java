@@ -1,0 +1,83 @@
+package io.freshet.store.protocol;
+
+import io.freshet.core.Frontier;
+import io.freshet.core.Moment;
+import io.freshet.core.row.RowBatch;
+import io.freshet.runtime.net.Protocol;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The conversation between a mirror and a shard's leader.
+ *
+ * <p>A followed view is either <em>live</em> or catching up. A live view gets each {@link Step} of its lease as it is
+ * applied, so when {@link Confirmed} arrives, every live view is current. Snapshots, big deltas and missed steps travel
+ * as {@link Bulk} under a small window, between the steps of the live views, until the view is live again.
+ */
+public final class Feed {
+    public static final Protocol<Request, Event> PROTOCOL = Protocol.of("store.feed", 1, Request.class, Event.class);
+
+    private Feed() {}
+
+    public sealed interface Request {}
+
+    /**
+     * Starts to follow a view, which need not exist yet.
+     *
+     * @param handle names the view in later messages; never reused, so that those of an ended follow are recognised
+     * @param version what the mirror already has, or 0
+     */
+    public record Follow(int handle, long view, long version) implements Request {}
+
+    public record Unfollow(int handle) implements Request {}
+
+    /** Asks for the steps between two frontiers of the view, newest first. */
+    public record Recall(int handle, Frontier from, Frontier to) implements Request {}
+
+    /** Asks the leader to confirm with its quorum that it still leads. */
+    public record Confirm() implements Request {}
+
+    /** One {@link Bulk} has been dealt with. */
+    public record Consumed() implements Request {}
+
+    public sealed interface Event {}
+
+    /** Every view that is live under this token is now at this moment. Only those that changed are listed. */
+    public record Step(FencingToken token, Moment moment, List<Piece> changes) implements Event {}
+
+    /** These views are no longer live. */
+    public record Paused(int[] handles) implements Event {}
+
+    public record Confirmed() implements Event {}
+
+    public record Bulk(List<Item> items) implements Event {}
+
+    public sealed interface Item {
+        int handle();
+    }
+
+    /**
+     * The pieces up to the next {@link Advance} are whole contents instead of a delta.
+     *
+     * @param tombstones the last frontiers of earlier views of the same name
+     */
+    public record Reset(int handle, List<Frontier> tombstones) implements Item {}
+
+    public record Piece(int handle, RowBatch rows) implements Item {}
+
+    /** The pieces since the last advance lead to this moment. */
+    public record Advance(int handle, Moment moment) implements Item {}
+
+    /** The view is current, and moves with the steps of this token, or with none if it is null. */
+    public record Live(int handle, @Nullable FencingToken token) implements Item {}
+
+    public record Dropped(int handle) implements Item {}
+
+    public record EarlierPiece(int handle, RowBatch rows) implements Item {}
+
+    /** The earlier pieces since the last such item lead from one moment to a frontier. */
+    public record Earlier(int handle, Moment from, Frontier to) implements Item {}
+
+    /** Ends the answer to a {@link Recall}. It had no steps if one of its frontiers is not in the kept history. */
+    public record Recalled(int handle, boolean kept) implements Item {}
+}

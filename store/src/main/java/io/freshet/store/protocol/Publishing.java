@@ -1,0 +1,44 @@
+package io.freshet.store.protocol;
+
+import io.freshet.runtime.net.Protocol;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The conversation between a publisher and a shard's leader. */
+public final class Publishing {
+    public static final Protocol<Request, Reply> PROTOCOL = Protocol.of("store.publish", 1, Request.class, Reply.class);
+
+    private Publishing() {}
+
+    public sealed interface Request {}
+
+    /** Asks for reports on these views. */
+    public record Watch(long[] views) implements Request {}
+
+    public record Submit(long id, Command command) implements Request {}
+
+    public sealed interface Reply {}
+
+    /** Answers come in the order of submission, and in order with reports. */
+    public record Answer(long id, Result result) implements Reply {}
+
+    /**
+     * Where the watched views that exist stand. A cohort is the views that share a lease and a version.
+     *
+     * @param cohorts each cohort's views, or null if they are as last reported
+     * @param standings one for each cohort
+     */
+    public record Report(@Nullable List<long[]> cohorts, List<Standing> standings) implements Reply {}
+
+    /** A cohort's version, and its lease unless it is free. */
+    public record Standing(long version, @Nullable Holder holder) {}
+
+    /**
+     * A lease as others see it.
+     *
+     * @param rank the run's preference when it took the lease; 0 for a standby
+     * @param progress how many pieces have been applied under it
+     * @param staging whether it is in the middle of a step of many pieces
+     */
+    public record Holder(FencingToken token, long run, long rank, long progress, boolean staging) {}
+}

@@ -1,0 +1,27 @@
+package io.freshet.store.protocol;
+
+/** What came of a {@link Command}. */
+public sealed interface Result {
+    record Applied() implements Result {}
+
+    /** The same command was applied before: this is a retry after a lost reply. */
+    record AlreadyApplied() implements Result {}
+
+    /** The lease is granted, and these are its views and their versions. Views that don't exist are left out. */
+    record Granted(FencingToken token, long[] views, long[] versions) implements Result {}
+
+    /** A claim no longer holds, so nothing was granted. */
+    record Contested() implements Result {}
+
+    /** The token's lease has expired, or all of its views have been taken or dropped. */
+    record Fenced() implements Result {}
+
+    /** The piece is not the one that comes next: the lease stands at this version, with this many pieces staged. */
+    record OutOfOrder(long version, int staged) implements Result {}
+
+    /** The step would leave the view with fewer than no copies of some row. None of it was applied. */
+    record NegativeCount(String view) implements Result {}
+
+    /** The step would skip the view's version, or take its frontier back. None of it was applied. */
+    record OffSchedule(String view) implements Result {}
+}

@@ -1,0 +1,87 @@
+package io.freshet.store.publish;
+
+import io.freshet.store.protocol.ViewDelta;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a run has computed for one shard and the shard may still lack. A standby keeps it too, to take over with. */
+final class Backlog {
+    private static final long MAX_BYTES = 64 << 20;
+    private static final long STEP_BYTES = 4 << 10;
+
+    private final Deque<Entry> steps = new ArrayDeque<>();
+    private @Nullable Entry fill;
+    private long base;
+    private long head;
+    private long bytes;
+
+    private record Entry(ComputedStep step, long bytes, long tick) {}
+
+    /** The latest version computed, or 0 before the fill. */
+    long head() {
+        return head;
+    }
+
+    boolean hasFill() {
+        return fill != null;
+    }
+
+    /** Whether a view at this version needs the fill to go on, rather than only steps. */
+    boolean needsFill(long version) {
+        return version < base;
+    }
+
+    boolean hasRoom() {
+        return bytes < MAX_BYTES;
+    }
+
+    void add(ComputedStep step, long tick) {
+        Entry entry = new Entry(step, ViewDelta.byteSize(step.deltas()) + STEP_BYTES, tick);
+        head = step.to().seq();
+        if (step.isFill()) {
+            fill = entry;
+            base = head;
+        } else {
+            steps.addLast(entry);
+            bytes += entry.bytes;
+        }
+    }
+
+    /** Forgets what no view needs, given that none is older than this version. */
+    void trim(long version) {
+        if (version >= base) {
+            fill = null;
+        }
+        while (!steps.isEmpty() && steps.getFirst().step.to().seq() <= version) {
+            Entry dropped = steps.removeFirst();
+            base = dropped.step.to().seq();
+            bytes -= dropped.bytes;
+        }
+    }
+
+    /** The fill, if it is kept, and the steps after it. */
+    List<ComputedStep> all() {
+        List<ComputedStep> all = new ArrayList<>();
+        if (fill != null) {
+            all.add(fill.step);
+        }
+        steps.forEach(entry -> all.add(entry.step));
+        return all;
+    }
+
+    /** The tick at which the run first got ahead of this version, or {@code otherwise} if it hasn't. */
+    long aheadSince(long version, long otherwise) {
+        if (fill != null && version < base) {
+            return fill.tick;
+        }
+        for (Entry entry : steps) {
+            if (entry.step.to().seq() > version) {
+                return entry.tick;
+            }
+        }
+        return otherwise;
+    }
+}

@@ -1,0 +1,25 @@
+package io.freshet.store.publish;
+
+import io.freshet.core.Moment;
+import io.freshet.store.protocol.ViewDelta;
+import java.util.List;
+import java.util.function.LongPredicate;
+
+/**
+ * A step that every key range has delivered.
+ *
+ * @param from the version that it starts at, or 0 for the fill
+ * @param deltas sorted by view, in small batches. Except in the fill, each row of a view appears once.
+ */
+record ComputedStep(long from, Moment to, List<ViewDelta> deltas) {
+    boolean isFill() {
+        return from == 0;
+    }
+
+    ComputedStep only(LongPredicate views) {
+        return new ComputedStep(
+                from,
+                to,
+                deltas.stream().filter(delta -> views.test(delta.view())).toList());
+    }
+}

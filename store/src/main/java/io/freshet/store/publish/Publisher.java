@@ -1,0 +1,120 @@
+package io.freshet.store.publish;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import io.freshet.core.Check;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.Timer;
+import io.freshet.store.ViewRef;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** Publishes one run's output to the stores. It starts as a standby. */
+public final class Publisher {
+    private final Env env;
+    private final Runnable onRoom;
+    private final List<ShardPublisher> shards = new ArrayList<>();
+    private final StepAssembler assembler;
+    private final Timer ticker;
+    private boolean wasFull;
+    private boolean closed;
+
+    /**
+     * Connects to the shards of these views.
+     *
+     * @param run an id that no other live run has
+     * @param ranges how many key ranges deliver each step
+     * @param onRoom called when {@link #hasRoom} has turned true again
+     */
+    public Publisher(Env env, long run, List<ViewRef> views, int ranges, Runnable onRoom) {
+        this.env = env;
+        this.onRoom = onRoom;
+        int shardCount = env.config().shardCount();
+        views.stream()
+                .collect(groupingBy(view -> view.shard(shardCount), TreeMap::new, toList()))
+                .forEach((shard, own) -> {
+                    long[] ids = own.stream().mapToLong(ViewRef::id).toArray();
+                    shards.add(new ShardPublisher(env, run, shard, ids, this::watchRoom));
+                });
+        this.assembler = new StepAssembler(env, ranges, this::publish);
+        this.ticker = env.every(TakeoverPolicy.TICK, () -> shards.forEach(ShardPublisher::tick));
+    }
+
+    /** Takes a range's next piece. Each range's pieces come in order, but one range may be steps ahead of another. */
+    public void offer(int range, RangeOutput output) {
+        assembler.offer(range, output);
+        watchRoom();
+    }
+
+    /** False while too much waits for the stores. Finish the step in hand, but start no other. */
+    public boolean hasRoom() {
+        return !assembler.isBusy() && shards.stream().allMatch(ShardPublisher::hasRoom);
+    }
+
+    /**
+     * Makes this the run that should hold the leases: it takes free ones at once, and held ones when it has caught up.
+     *
+     * @param rank positive, and higher than any given to an earlier preferred run of these views, such as the version
+     *     of the placement. Two runs that both believe themselves preferred settle it by this.
+     */
+    public void prefer(long rank) {
+        Check.that(rank > 0, "a preferred run needs a positive rank, not %d", rank);
+        shards.forEach(shard -> shard.setRank(rank));
+    }
+
+    /** Makes this a run that takes leases only from a holder that has stopped. It keeps those that it has. */
+    public void standBy() {
+        shards.forEach(shard -> shard.setRank(0));
+    }
+
+    /** Forgets a view that was dropped. Later output for it is ignored. */
+    public void drop(long view) {
+        shards.forEach(shard -> shard.drop(view));
+        watchRoom();
+    }
+
+    public PublisherStatus status() {
+        List<PublisherStatus> parts = shards.stream()
+                .map(ShardPublisher::status)
+                .filter(part -> part.views() > 0)
+                .toList();
+        return new PublisherStatus(
+                parts.stream().mapToInt(PublisherStatus::views).sum(),
+                parts.stream().mapToInt(PublisherStatus::leased).sum(),
+                parts.stream().allMatch(PublisherStatus::caughtUp),
+                parts.stream().mapToLong(PublisherStatus::storeVersion).min().orElse(0),
+                parts.stream()
+                        .map(PublisherStatus::rebuildReason)
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .orElse(null));
+    }
+
+    /** Gives up the leases and disconnects. */
+    public void close() {
+        closed = true;
+        ticker.cancel();
+        shards.forEach(ShardPublisher::close);
+        shards.clear();
+    }
+
+    private void publish(ComputedStep step) {
+        shards.forEach(shard -> shard.add(step));
+        watchRoom();
+    }
+
+    private void watchRoom() {
+        boolean full = !hasRoom();
+        if (wasFull && !full) {
+            env.execute(() -> {
+                if (!closed) {
+                    onRoom.run();
+                }
+            });
+        }
+        wasFull = full;
+    }
+}

@@ -1,0 +1,21 @@
+package io.freshet.store.publish;
+
+import io.freshet.core.Moment;
+import io.freshet.core.row.RowBatch;
+import java.util.List;
+
+/**
+ * One piece of what a key range computed for one step. A range's first step is its fill: its whole contents.
+ *
+ * @param moment where the step ends, restricted to the run's sources
+ * @param changes only the views that changed. Over all of a step's pieces, a range gives each row of a view once.
+ * @param last whether this ends the range's share of the step
+ */
+public record RangeOutput(Moment moment, List<ViewChanges> changes, boolean last) {
+    /**
+     * Changes to one view. The batches may be of any size.
+     *
+     * @param errors rows of one ERROR value
+     */
+    public record ViewChanges(long view, RowBatch rows, RowBatch errors) {}
+}

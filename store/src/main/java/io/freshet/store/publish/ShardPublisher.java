@@ -1,0 +1,254 @@
+package io.freshet.store.publish;
+
+import io.freshet.consensus.client.LeaderLink;
+import io.freshet.runtime.Env;
+import io.freshet.store.protocol.Command;
+import io.freshet.store.protocol.Publishing;
+import io.freshet.store.protocol.Result;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Publishes a run's views to one shard, under at most one lease. A holder sends steps until the store fences it, even
+ * when a report has shown another holder: the store's refusal is the one way in which a lease is lost.
+ */
+final class ShardPublisher implements LeaderLink.Listener<Publishing.Reply> {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardPublisher.class);
+    private static final int RENEW_AFTER_TICKS = 40;
+
+    private final long run;
+    private final int shard;
+    private final Runnable onTrimmed;
+    private final Standings standings;
+    private final Backlog backlog = new Backlog();
+    private final TakeoverPolicy policy;
+    private final LeaderLink<Publishing.Request, Publishing.Reply> link;
+    private @Nullable Tenure tenure;
+    private @Nullable String rebuildReason;
+    private boolean reported;
+    private boolean acquiring;
+    private long nextId;
+    /** Answers to commands before this one belong to an earlier lease. */
+    private long firstAwaitedId;
+
+    private long lastSentTick;
+
+    ShardPublisher(Env env, long run, int shard, long[] views, Runnable onTrimmed) {
+        this.run = run;
+        this.shard = shard;
+        this.onTrimmed = onTrimmed;
+        this.standings = new Standings(views);
+        this.policy = new TakeoverPolicy(run, backlog);
+        this.link = new LeaderLink<>(env, env.config().storeVoters(shard), Publishing.PROTOCOL, this);
+    }
+
+    void add(ComputedStep whole) {
+        if (rebuildReason != null || standings.views().isEmpty()) {
+            return;
+        }
+        ComputedStep step = whole.only(standings.views()::contains);
+        backlog.add(step, policy.now());
+        queue(step);
+        advance();
+    }
+
+    void tick() {
+        policy.tick(link.isResponsive());
+        if (tenure != null && tenure.isIdle() && policy.now() - lastSentTick > RENEW_AFTER_TICKS) {
+            tenure.queueRenewal();
+        }
+        advance();
+    }
+
+    void setRank(long rank) {
+        policy.setRank(rank);
+        advance();
+    }
+
+    void drop(long view) {
+        if (standings.views().contains(view)) {
+            standings.drop(view);
+            if (tenure != null) {
+                tenure.abandon(view);
+            }
+            advance();
+        }
+    }
+
+    boolean hasRoom() {
+        return backlog.hasRoom() || rebuildReason != null || standings.views().isEmpty();
+    }
+
+    PublisherStatus status() {
+        int views = standings.views().size();
+        boolean caughtUp = backlog.head() > 0
+                && standings.isComplete()
+                && rebuildReason == null
+                && standings.cohorts().stream().allMatch(cohort -> cohort.version() <= backlog.head());
+        long version = standings.isComplete() ? standings.oldestVersion() : 0;
+        return new PublisherStatus(views, tenure == null ? 0 : tenure.views().size(), caughtUp, version, rebuildReason);
+    }
+
+    void close() {
+        release();
+        link.close();
+    }
+
+    @Override
+    public void onConnected(String leader) {
+        reported = false;
+        acquiring = false;
+        policy.onConnected();
+        link.send(new Publishing.Watch(standings.views().toLongArray()));
+        if (tenure != null) {
+            tenure.rewind();
+        }
+        advance();
+    }
+
+    @Override
+    public void onWritable() {
+        advance();
+    }
+
+    @Override
+    public void onMessage(Publishing.Reply reply) {
+        switch (reply) {
+            case Publishing.Report report -> onReport(report);
+            case Publishing.Answer(long id, Result result) -> {
+                if (id >= firstAwaitedId) {
+                    onResult(result);
+                }
+            }
+        }
+        advance();
+    }
+
+    private void onReport(Publishing.Report report) {
+        standings.update(report, policy.now());
+        reported = true;
+        if (tenure != null && report.cohorts() != null) {
+            LongSet held = new LongOpenHashSet();
+            for (Cohort cohort : standings.cohorts()) {
+                if (cohort.isUnder(tenure.token())) {
+                    held.addAll(LongSet.of(cohort.views()));
+                }
+            }
+            // If all are gone, the next step goes out whole and is refused.
+            if (!held.isEmpty() && tenure.views().retainAll(held)) {
+                policy.onLost(true);
+            }
+        }
+    }
+
+    private void onResult(Result result) {
+        switch (result) {
+            case Result.Granted grant -> begin(grant);
+            case Result.Applied _, Result.AlreadyApplied _ -> {
+                if (tenure != null) {
+                    tenure.acknowledge();
+                }
+            }
+            case Result.Contested _ -> acquiring = false;
+            case Result.Fenced _ -> {
+                LOG.info("Run {} no longer holds its lease in shard {}", run, shard);
+                policy.onLost(tenure != null && tenure.hasCommitted());
+                endTenure();
+            }
+            case Result.OutOfOrder _ -> endTenure();
+            case Result.NegativeCount(String view) -> giveUp("its delta removes a row that view " + view + " lacks");
+            case Result.OffSchedule(String view) -> giveUp("its steps don't lead on from the version of view " + view);
+        }
+    }
+
+    private void begin(Result.Granted grant) {
+        LOG.info("Run {} has leased {} views in shard {} with {}", run, grant.views().length, shard, grant.token());
+        acquiring = false;
+        tenure = new Tenure(grant);
+        for (long view : grant.views()) {
+            if (!standings.views().contains(view)) {
+                tenure.abandon(view);
+            }
+        }
+        backlog.all().forEach(this::queue);
+    }
+
+    private void queue(ComputedStep step) {
+        if (tenure != null && !tenure.queue(step)) {
+            giveUp("its steps don't lead on from the version that shard " + shard + " holds");
+        }
+    }
+
+    /** Does whatever the latest event allows. */
+    private void advance() {
+        if (reported && !acquiring && rebuildReason == null && backlog.head() > 0) {
+            followStore();
+        }
+        while (tenure != null && link.isWritable()) {
+            Command command = tenure.nextToSend();
+            if (command == null) {
+                break;
+            }
+            submit(command);
+        }
+    }
+
+    private void followStore() {
+        // A view that the shard has yet to hear of will need the fill.
+        if (standings.cohorts().isEmpty() || (backlog.hasFill() && !standings.isComplete())) {
+            return;
+        }
+        backlog.trim(standings.oldestVersion());
+        if (backlog.needsFill(standings.oldestVersion()) && !backlog.hasFill()) {
+            giveUp("shard " + shard + " has gone back to before the steps that it keeps");
+        } else if (link.isWritable() && (tenure == null || tenure.isKeepingUp())) {
+            List<Command.Claim> claims = policy.claims(standings.cohorts(), tenure);
+            if (!claims.isEmpty()) {
+                acquire(new ArrayList<>(claims));
+            }
+        }
+        onTrimmed.run();
+    }
+
+    private void acquire(List<Command.Claim> claims) {
+        if (tenure != null) {
+            for (Cohort cohort : standings.cohorts()) {
+                if (cohort.isUnder(tenure.token())) {
+                    claims.add(new Command.Claim(cohort.views(), tenure.token(), null));
+                }
+            }
+        }
+        endTenure();
+        acquiring = true;
+        submit(new Command.Acquire(run, policy.rank(), claims));
+    }
+
+    private void giveUp(String reason) {
+        LOG.warn("Run {} must be rebuilt: {}", run, reason);
+        rebuildReason = reason;
+        release();
+        onTrimmed.run();
+    }
+
+    private void release() {
+        if (tenure != null) {
+            submit(new Command.Release(tenure.token()));
+            endTenure();
+        }
+    }
+
+    private void endTenure() {
+        tenure = null;
+        firstAwaitedId = nextId;
+    }
+
+    private void submit(Command command) {
+        lastSentTick = policy.now();
+        link.send(new Publishing.Submit(nextId++, command));
+    }
+}

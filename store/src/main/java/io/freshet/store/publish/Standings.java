@@ -1,0 +1,78 @@
+package io.freshet.store.publish;
+
+import io.freshet.store.protocol.Publishing;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a run knows of its views in one shard, from the leader's reports. */
+final class Standings {
+    private final LongSet views;
+    private List<long[]> members = List.of();
+    private List<Cohort> cohorts = List.of();
+
+    Standings(long[] views) {
+        this.views = new LongLinkedOpenHashSet(views);
+    }
+
+    /** The run's views that have not been dropped. */
+    LongSet views() {
+        return views;
+    }
+
+    List<Cohort> cohorts() {
+        return cohorts;
+    }
+
+    /** Whether the shard has every view. It learns of new ones from the controller, perhaps after the run does. */
+    boolean isComplete() {
+        return cohorts.stream().mapToInt(cohort -> cohort.views().length).sum() == views.size();
+    }
+
+    /** The oldest version among the views that the shard has, or 0 if it has none. */
+    long oldestVersion() {
+        return cohorts.stream().mapToLong(Cohort::version).min().orElse(0);
+    }
+
+    void update(Publishing.Report report, long tick) {
+        if (report.cohorts() != null) {
+            members = report.cohorts().stream().map(this::withoutDropped).toList();
+        }
+        List<Cohort> updated = new ArrayList<>();
+        for (int i = 0; i < members.size(); i++) {
+            Publishing.Standing standing = report.standings().get(i);
+            if (members.get(i).length > 0) {
+                long since = stillSince(standing.holder(), tick);
+                updated.add(new Cohort(members.get(i), standing.version(), standing.holder(), since));
+            }
+        }
+        cohorts = updated;
+    }
+
+    void drop(long view) {
+        views.remove(view);
+        members = members.stream().map(this::withoutDropped).toList();
+        cohorts = cohorts.stream()
+                .map(old -> new Cohort(withoutDropped(old.views()), old.version(), old.holder(), old.stillSince()))
+                .filter(cohort -> cohort.views().length > 0)
+                .toList();
+    }
+
+    private long stillSince(Publishing.@Nullable Holder holder, long now) {
+        if (holder == null) {
+            return 0;
+        }
+        return cohorts.stream()
+                .filter(cohort -> holder.equals(cohort.holder()))
+                .mapToLong(Cohort::stillSince)
+                .findFirst()
+                .orElse(now);
+    }
+
+    private long[] withoutDropped(long[] ids) {
+        return Arrays.stream(ids).filter(views::contains).toArray();
+    }
+}

@@ -1,0 +1,113 @@
+package io.freshet.store.publish;
+
+import io.freshet.core.Check;
+import io.freshet.core.Moment;
+import io.freshet.core.row.RowBatch;
+import io.freshet.runtime.Env;
+import io.freshet.store.protocol.ViewDelta;
+import io.freshet.store.rows.Batches;
+import io.freshet.store.rows.RowSum;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Waits until every key range has delivered a step, adds up their shares, and hands the steps on in order. */
+final class StepAssembler {
+    /** More than this takes over a few milliseconds to add up, so it is done off the loop. */
+    private static final long MAX_INLINE_BYTES = 2 << 20;
+
+    private final Env env;
+    private final Consumer<ComputedStep> output;
+    private final List<Deque<Share>> shares = new ArrayList<>();
+    private long version;
+    private boolean adding;
+
+    /** What one range has delivered of one step. */
+    private static final class Share {
+        final Moment moment;
+        final List<RangeOutput.ViewChanges> changes = new ArrayList<>();
+        long bytes;
+        boolean complete;
+
+        Share(Moment moment) {
+            this.moment = moment;
+        }
+    }
+
+    StepAssembler(Env env, int ranges, Consumer<ComputedStep> output) {
+        this.env = env;
+        this.output = output;
+        for (int range = 0; range < ranges; range++) {
+            shares.add(new ArrayDeque<>());
+        }
+    }
+
+    /** Whether a big step is being added up, and later ones would only pile up behind it. */
+    boolean isBusy() {
+        return adding;
+    }
+
+    void offer(int range, RangeOutput piece) {
+        Deque<Share> queue = shares.get(range);
+        if (queue.isEmpty() || queue.getLast().complete) {
+            queue.addLast(new Share(piece.moment()));
+        }
+        Share share = queue.getLast();
+        Check.that(share.moment.equals(piece.moment()), "range %d left its step to %s open", range, share.moment);
+        for (RangeOutput.ViewChanges changes : piece.changes()) {
+            share.changes.add(changes);
+            share.bytes += changes.rows().byteSize() + changes.errors().byteSize();
+        }
+        share.complete = piece.last();
+        assembleDelivered();
+    }
+
+    private void assembleDelivered() {
+        while (!adding && shares.stream().allMatch(queue -> !queue.isEmpty() && queue.getFirst().complete)) {
+            List<Share> step = shares.stream().map(Deque::removeFirst).toList();
+            Moment to = step.getFirst().moment;
+            Check.that(
+                    to.seq() > version && step.stream().allMatch(share -> share.moment.equals(to)),
+                    "the ranges disagree on the step after version %d",
+                    version);
+            long from = version;
+            version = to.seq();
+            if (step.stream().mapToLong(share -> share.bytes).sum() <= MAX_INLINE_BYTES) {
+                output.accept(addUp(from, to, step));
+            } else {
+                adding = true;
+                env.offload(() -> addUp(from, to, step), this::added);
+            }
+        }
+    }
+
+    private void added(ComputedStep step) {
+        adding = false;
+        output.accept(step);
+        assembleDelivered();
+    }
+
+    private static ComputedStep addUp(long from, Moment to, List<Share> step) {
+        SortedMap<Long, List<RowBatch>> byView = new TreeMap<>();
+        for (Share share : step) {
+            for (RangeOutput.ViewChanges changes : share.changes) {
+                List<RowBatch> batches = byView.computeIfAbsent(changes.view(), _ -> new ArrayList<>());
+                batches.addAll(Batches.split(changes.rows()));
+                batches.addAll(Batches.split(changes.errors()));
+            }
+        }
+        // One range's change can cancel another's. The store adds up a fill anyway, and shows nobody its pieces.
+        boolean mayOverlap = step.size() > 1 && from != 0;
+        List<ViewDelta> deltas = new ArrayList<>();
+        byView.forEach((view, batches) -> {
+            for (RowBatch rows : mayOverlap && batches.size() > 1 ? RowSum.of(batches) : batches) {
+                deltas.add(new ViewDelta(view, rows));
+            }
+        });
+        return new ComputedStep(from, to, deltas);
+    }
+}

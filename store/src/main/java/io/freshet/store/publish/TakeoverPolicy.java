@@ -1,0 +1,107 @@
+package io.freshet.store.publish;
+
+import io.freshet.store.protocol.Command;
+import io.freshet.store.protocol.Publishing;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a run asks one shard for leases. Time is counted in ticks of the run's own loop, so that a run that was
+ * itself paused doesn't blame the holder.
+ */
+final class TakeoverPolicy {
+    static final Duration TICK = Duration.ofMillis(50);
+
+    /** How long a run must be ahead of a holder that does nothing. Reports come every two ticks. */
+    private static final int PATIENCE = 6;
+    /** How long a run must be ahead of a holder that moves, but too slowly. */
+    private static final int LAG_TOLERANCE = 16;
+    /** After losing a lease, how long a run leaves a holder alone as long as it moves at all. */
+    private static final int TRUCE = 60;
+
+    private static final int MAX_DOUBLINGS = 7;
+    private static final int FORGIVEN_AFTER = 1200;
+
+    private final long run;
+    private final Backlog backlog;
+    private long rank;
+    private long now;
+    private long watchingSince;
+    private long lostAt = -TRUCE;
+    private int doublings;
+
+    TakeoverPolicy(long run, Backlog backlog) {
+        this.run = run;
+        this.backlog = backlog;
+    }
+
+    long now() {
+        return now;
+    }
+
+    long rank() {
+        return rank;
+    }
+
+    void setRank(long newRank) {
+        rank = newRank;
+    }
+
+    /** Counts a tick. While the shard is silent no holder can make progress, so none is blamed for that time. */
+    void tick(boolean hearingShard) {
+        now++;
+        if (!hearingShard) {
+            watchingSince = now;
+        }
+        if (now - lostAt > FORGIVEN_AFTER) {
+            doublings = 0;
+        }
+    }
+
+    void onConnected() {
+        watchingSince = now;
+    }
+
+    /** A run that is pre-empted before it finishes one step doubles its patience, so that some run's long step ends. */
+    void onLost(boolean hadCommitted) {
+        lostAt = now;
+        doublings = hadCommitted ? 0 : Math.min(doublings + 1, MAX_DOUBLINGS);
+    }
+
+    /** What to claim now, beside what the run holds. */
+    List<Command.Claim> claims(List<Cohort> cohorts, @Nullable Tenure tenure) {
+        List<Command.Claim> rescues = new ArrayList<>();
+        List<Command.Claim> handovers = new ArrayList<>();
+        for (Cohort cohort : cohorts) {
+            if (cohort.version() > backlog.head() || (tenure != null && cohort.isUnder(tenure.token()))) {
+                continue;
+            }
+            Publishing.Holder holder = cohort.holder();
+            long ahead = now - Math.max(watchingSince, backlog.aheadSince(cohort.version(), now));
+            long patience = (long) PATIENCE << doublings;
+            if (holder == null) {
+                if (rank > 0 || ahead > patience) {
+                    rescues.add(new Command.Claim(cohort.views(), null, null));
+                }
+            } else if (holder.run() == run) {
+                // The run's own lease, whose grant or sequel it lost track of.
+                rescues.add(new Command.Claim(cohort.views(), holder.token(), null));
+            } else if (Math.min(ahead, now - cohort.stillSince()) > patience) {
+                rescues.add(new Command.Claim(cohort.views(), holder.token(), holder.progress()));
+            } else if (mayDisplace(cohort, holder, ahead)) {
+                handovers.add(new Command.Claim(cohort.views(), holder.token(), null));
+            }
+        }
+        // A lease starts from its oldest view, so views that are being served stay where they are until it is current.
+        return rescues.isEmpty() ? handovers : rescues;
+    }
+
+    private boolean mayDisplace(Cohort cohort, Publishing.Holder holder, long ahead) {
+        if (holder.staging() || backlog.needsFill(cohort.version()) || now - lostAt < TRUCE) {
+            return false;
+        }
+        return rank > holder.rank() || ahead > (long) LAG_TOLERANCE << doublings;
+    }
+}

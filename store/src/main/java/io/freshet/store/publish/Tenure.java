@@ -1,0 +1,140 @@
+package io.freshet.store.publish;
+
+import io.freshet.store.protocol.Command;
+import io.freshet.store.protocol.FencingToken;
+import io.freshet.store.protocol.Result;
+import io.freshet.store.protocol.ViewDelta;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One lease in its holder's hands: turns steps into commands, and keeps each until the store has answered it. */
+final class Tenure {
+    /** Bounds how long one command keeps the store's loop from other runs' steps. */
+    private static final long COMMAND_BYTES = 512 << 10;
+
+    private static final long MAX_BYTES_IN_FLIGHT = 2 << 20;
+    private static final int MAX_COMMANDS_IN_FLIGHT = 64;
+
+    private final FencingToken token;
+    private final Long2LongMap grantedAt = new Long2LongLinkedOpenHashMap();
+    private final Deque<Command.Leased> unsent = new ArrayDeque<>();
+    private final Deque<Command.Leased> inFlight = new ArrayDeque<>();
+    private long bytesInFlight;
+    private long version;
+    private boolean hasCommitted;
+
+    Tenure(Result.Granted grant) {
+        token = grant.token();
+        for (int i = 0; i < grant.views().length; i++) {
+            grantedAt.put(grant.views()[i], grant.versions()[i]);
+        }
+        version = Arrays.stream(grant.versions()).min().orElseThrow();
+    }
+
+    FencingToken token() {
+        return token;
+    }
+
+    /** The views believed to be under the lease. */
+    LongSet views() {
+        return grantedAt.keySet();
+    }
+
+    /** Whether a whole step has been applied under it. */
+    boolean hasCommitted() {
+        return hasCommitted;
+    }
+
+    /** Whether all but a few of the latest steps have been applied. */
+    boolean isKeepingUp() {
+        return unsent.isEmpty() && inFlight.size() <= 2;
+    }
+
+    boolean isIdle() {
+        return unsent.isEmpty() && inFlight.isEmpty();
+    }
+
+    /** Queues a step, unless the store has it already. Returns false if it doesn't lead on from the lease's version. */
+    boolean queue(ComputedStep step) {
+        long to = step.to().seq();
+        if (to <= version) {
+            return true;
+        }
+        if (!step.isFill() && step.from() != version) {
+            return false;
+        }
+        List<List<ViewDelta>> pieces = cut(step);
+        for (int index = 0; index < pieces.size(); index++) {
+            unsent.addLast(new Command.Apply(
+                    token, version, step.to(), step.isFill(), index, pieces.size(), pieces.get(index)));
+        }
+        version = to;
+        return true;
+    }
+
+    /** Takes the view out of the lease, after the steps queued so far. */
+    void abandon(long view) {
+        if (grantedAt.containsKey(view)) {
+            grantedAt.remove(view);
+            unsent.addLast(new Command.Abandon(token, view));
+        }
+    }
+
+    void queueRenewal() {
+        unsent.addLast(new Command.Renew(token));
+    }
+
+    /** The next command to send, or null if there is none or enough are in flight. */
+    Command.@Nullable Leased nextToSend() {
+        if (unsent.isEmpty() || bytesInFlight >= MAX_BYTES_IN_FLIGHT || inFlight.size() >= MAX_COMMANDS_IN_FLIGHT) {
+            return null;
+        }
+        Command.Leased command = unsent.removeFirst();
+        inFlight.addLast(command);
+        bytesInFlight += byteSize(command);
+        return command;
+    }
+
+    /** The oldest command in flight has been applied. */
+    void acknowledge() {
+        Command.Leased command = inFlight.removeFirst();
+        bytesInFlight -= byteSize(command);
+        hasCommitted |= command instanceof Command.Apply piece && piece.isLast();
+    }
+
+    /** Sends what was in flight again, unchanged, so that the store can recognise what it has had. */
+    void rewind() {
+        while (!inFlight.isEmpty()) {
+            unsent.addFirst(inFlight.removeLast());
+        }
+        bytesInFlight = 0;
+    }
+
+    private List<List<ViewDelta>> cut(ComputedStep step) {
+        List<List<ViewDelta>> pieces = new ArrayList<>();
+        pieces.add(new ArrayList<>());
+        long bytes = 0;
+        for (ViewDelta delta : step.deltas()) {
+            if (grantedAt.getOrDefault(delta.view(), Long.MAX_VALUE) < step.to().seq()) {
+                if (bytes >= COMMAND_BYTES) {
+                    pieces.add(new ArrayList<>());
+                    bytes = 0;
+                }
+                pieces.getLast().add(delta);
+                bytes += delta.byteSize();
+            }
+        }
+        return pieces;
+    }
+
+    private static long byteSize(Command command) {
+        return command instanceof Command.Apply piece ? ViewDelta.byteSize(piece.deltas()) : 0;
+    }
+}

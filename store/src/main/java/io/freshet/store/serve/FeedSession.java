@@ -1,0 +1,235 @@
+package io.freshet.store.serve;
+
+import io.freshet.core.row.RowBatch;
+import io.freshet.runtime.net.Link;
+import io.freshet.store.protocol.Feed;
+import io.freshet.store.protocol.FencingToken;
+import io.freshet.store.protocol.ViewDelta;
+import io.freshet.store.rows.Batches;
+import io.freshet.store.shard.AppliedStep;
+import io.freshet.store.shard.Lease;
+import io.freshet.store.shard.StoredView;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Feeds one mirror. Nothing queues for a mirror that is slow: its views stop being live, and later catch up from the
+ * shard's history, or from a snapshot if that has moved on.
+ */
+final class FeedSession implements Link.Listener<Feed.Request> {
+    /** A step carries this much at most. Views that changed by more get their deltas as bulk. */
+    private static final int MAX_STEP_BYTES = 1 << 20;
+    /** Few enough that a step never waits long behind them. */
+    private static final int MAX_BULKS_IN_FLIGHT = 4;
+
+    private static final int ITEM_BYTES = 128;
+
+    private final Leadership leadership;
+    private final Link<Feed.Event> link;
+    private final Consumer<FeedSession> onClosed;
+    private final Int2ObjectMap<Follower> byHandle = new Int2ObjectOpenHashMap<>();
+    private final Long2ObjectMap<Follower> byView = new Long2ObjectOpenHashMap<>();
+    private final LiveFollowers live = new LiveFollowers();
+    /** Those that may have bulk to send, in turn. */
+    private final SequencedSet<Follower> busy = new LinkedHashSet<>();
+    /** Those whose view has no version to give them yet. */
+    private final SequencedSet<Follower> stalled = new LinkedHashSet<>();
+
+    private int credit;
+
+    FeedSession(Leadership leadership, Link<Feed.Event> link, Consumer<FeedSession> onClosed) {
+        this.leadership = leadership;
+        this.link = link;
+        this.onClosed = onClosed;
+    }
+
+    void begin() {
+        credit = MAX_BULKS_IN_FLIGHT;
+        pump();
+    }
+
+    boolean isOpen() {
+        return link.isOpen();
+    }
+
+    @Override
+    public void onMessage(Feed.Request request) {
+        switch (request) {
+            case Feed.Follow follow -> {
+                Follower follower = new Follower(follow, leadership.shard());
+                byHandle.put(follower.handle(), follower);
+                byView.put(follower.viewId(), follower);
+                busy.add(follower);
+            }
+            case Feed.Unfollow(int handle) -> forget(byHandle.get(handle));
+            case Feed.Recall recall -> {
+                Follower follower = byHandle.get(recall.handle());
+                if (follower != null) {
+                    follower.startRecall(recall.from(), recall.to());
+                    busy.add(follower);
+                }
+            }
+            case Feed.Confirm _ -> leadership.confirm(link, () -> link.send(new Feed.Confirmed()));
+            case Feed.Consumed _ -> credit++;
+        }
+        pump();
+    }
+
+    @Override
+    public void onWritable() {
+        pump();
+    }
+
+    @Override
+    public void onClosed() {
+        onClosed.accept(this);
+    }
+
+    void onStep(AppliedStep step) {
+        LiveFollowers.Riders riders = live.of(step.token());
+        if (riders == null) {
+            return;
+        }
+        if (!link.isWritable()) {
+            pause(List.copyOf(riders.followers));
+            return;
+        }
+        if (step.byteSize() > MAX_STEP_BYTES) {
+            pause(tooBigFor(step, riders));
+        }
+        List<Feed.Piece> changes = new ArrayList<>();
+        for (ViewDelta delta : step.deltas()) {
+            Follower follower = byView.get(delta.view());
+            if (follower != null && riders.followers.contains(follower)) {
+                changes.add(new Feed.Piece(follower.handle(), delta.rows()));
+            }
+        }
+        riders.version = step.moment().seq();
+        link.send(new Feed.Step(step.token(), step.moment(), changes));
+        pump();
+    }
+
+    void onRegrouped(Collection<StoredView> views) {
+        pause(views.stream()
+                .map(view -> byView.get(view.id()))
+                .filter(Objects::nonNull)
+                .toList());
+        pump();
+    }
+
+    void retryStalled() {
+        busy.addAll(stalled);
+        stalled.clear();
+        pump();
+    }
+
+    private List<Follower> tooBigFor(AppliedStep step, LiveFollowers.Riders riders) {
+        List<Follower> left = new ArrayList<>();
+        long room = MAX_STEP_BYTES;
+        for (Follower follower : riders.followers) {
+            long bytes = Batches.byteSize(step.changesOf(follower.viewId()));
+            if (bytes > room) {
+                left.add(follower);
+            } else {
+                room -= bytes;
+            }
+        }
+        return left;
+    }
+
+    private void pause(List<Follower> followers) {
+        IntList handles = new IntArrayList();
+        for (Follower follower : followers) {
+            if (live.remove(follower)) {
+                handles.add(follower.handle());
+            }
+            stalled.remove(follower);
+            busy.add(follower);
+        }
+        if (!handles.isEmpty()) {
+            link.send(new Feed.Paused(handles.toIntArray()));
+        }
+    }
+
+    private void pump() {
+        while (credit > 0 && !busy.isEmpty() && link.isWritable()) {
+            List<Feed.Item> items = nextBulk();
+            if (!items.isEmpty()) {
+                credit--;
+                link.send(new Feed.Bulk(items));
+            }
+        }
+    }
+
+    private List<Feed.Item> nextBulk() {
+        List<Feed.Item> items = new ArrayList<>();
+        long bytes = 0;
+        while (bytes < Batches.PIECE_BYTES && !busy.isEmpty()) {
+            Feed.Item item = nextItem(busy.getFirst());
+            if (item == null) {
+                busy.removeFirst();
+            } else {
+                items.add(item);
+                bytes += ITEM_BYTES + rowsOf(item).byteSize();
+            }
+        }
+        if (!busy.isEmpty()) {
+            busy.addLast(busy.getFirst());
+        }
+        return items;
+    }
+
+    private Feed.@Nullable Item nextItem(Follower follower) {
+        if (leadership.shard().directory().wasDropped(follower.viewId())) {
+            forget(follower);
+            return new Feed.Dropped(follower.handle());
+        }
+        Feed.Item item = follower.nextRecalled();
+        if (item != null || live.contains(follower)) {
+            return item;
+        }
+        item = follower.nextToCatchUp();
+        return item != null ? item : goLive(follower);
+    }
+
+    private Feed.@Nullable Item goLive(Follower follower) {
+        StoredView view = follower.viewIfCurrent();
+        if (view == null) {
+            stalled.add(follower);
+            return null;
+        }
+        Lease lease = view.lease();
+        FencingToken token = lease != null && view.isRiding() ? lease.token() : null;
+        live.add(follower, token);
+        return new Feed.Live(follower.handle(), token);
+    }
+
+    private void forget(@Nullable Follower follower) {
+        if (follower != null) {
+            byHandle.remove(follower.handle());
+            byView.remove(follower.viewId());
+            live.remove(follower);
+            busy.remove(follower);
+            stalled.remove(follower);
+        }
+    }
+
+    private static RowBatch rowsOf(Feed.Item item) {
+        if (item instanceof Feed.Piece piece) {
+            return piece.rows();
+        }
+        return item instanceof Feed.EarlierPiece piece ? piece.rows() : RowBatch.EMPTY;
+    }
+}

@@ -1,0 +1,117 @@
+package io.freshet.store.serve;
+
+import io.freshet.core.Frontier;
+import io.freshet.core.Moment;
+import io.freshet.store.protocol.Feed;
+import io.freshet.store.rows.Pieces;
+import io.freshet.store.shard.Lineage.Transition;
+import io.freshet.store.shard.Shard;
+import io.freshet.store.shard.StoredView;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One mirror's place in one view. It holds references to what it is sending, and queues nothing else. */
+final class Follower {
+    private static final Pieces<Feed.Item> NOTHING = () -> null;
+
+    private final int handle;
+    private final long viewId;
+    private final Shard shard;
+    private Pieces<Feed.Item> transfer = NOTHING;
+    private Pieces<Feed.Item> recall = NOTHING;
+    /** The mirror's version once it has had the whole transfer. It is not kept up while the view is live. */
+    private long version;
+
+    Follower(Feed.Follow follow, Shard shard) {
+        this.handle = follow.handle();
+        this.viewId = follow.view();
+        this.version = follow.version();
+        this.shard = shard;
+    }
+
+    int handle() {
+        return handle;
+    }
+
+    long viewId() {
+        return viewId;
+    }
+
+    /** Notes how far the steps sent while it was live have taken the mirror. */
+    void reached(long liveVersion) {
+        version = Math.max(version, liveVersion);
+    }
+
+    /** The view, if the mirror has been sent all of it. Ask when {@link #nextToCatchUp} has given null. */
+    @Nullable
+    StoredView viewIfCurrent() {
+        StoredView view = shard.directory().find(viewId);
+        return view != null && shard.published(view) != null && view.version() == version ? view : null;
+    }
+
+    /** The next item on the way to the view's published version, or null if there is nothing newer to send. */
+    Feed.@Nullable Item nextToCatchUp() {
+        Feed.Item item = transfer.next();
+        if (item != null) {
+            return item;
+        }
+        transfer = NOTHING;
+        StoredView view = shard.directory().find(viewId);
+        Moment target = view == null ? null : shard.published(view);
+        if (view == null || target == null || target.seq() <= version) {
+            return null;
+        }
+        long start = version;
+        List<Transition> missed =
+                start == 0 ? null : view.lineage().backTo(at -> at.seq() == start, at -> at.seq() < start);
+        transfer = missed == null ? snapshot(view, target) : replay(missed);
+        version = target.seq();
+        return transfer.next();
+    }
+
+    Feed.@Nullable Item nextRecalled() {
+        Feed.Item item = recall.next();
+        if (item == null) {
+            recall = NOTHING;
+        }
+        return item;
+    }
+
+    void startRecall(Frontier from, Frontier to) {
+        StoredView view = shard.directory().find(viewId);
+        List<Transition> path = view == null
+                ? null
+                : view.lineage().backTo(at -> at.frontier().equals(from), at -> from.covers(at.frontier()));
+        List<Transition> wanted = path == null
+                ? List.of()
+                : path.stream()
+                        .dropWhile(transition -> !endOf(transition).equals(to))
+                        .filter(transition ->
+                                !endOf(transition).equals(transition.from().frontier()))
+                        .toList();
+        recall = Pieces.of(wanted)
+                .flatMap(transition -> Pieces.of(transition.step().changesOf(viewId))
+                        .<Feed.Item>map(rows -> new Feed.EarlierPiece(handle, rows))
+                        .followedBy(new Feed.Earlier(handle, transition.from(), endOf(transition))))
+                .followedBy(new Feed.Recalled(handle, !wanted.isEmpty()));
+    }
+
+    private static Frontier endOf(Transition transition) {
+        return transition.step().moment().frontier();
+    }
+
+    private Pieces<Feed.Item> replay(List<Transition> newestFirst) {
+        return Pieces.of(newestFirst.reversed())
+                .flatMap(transition -> Pieces.of(transition.step().changesOf(viewId))
+                        .<Feed.Item>map(rows -> new Feed.Piece(handle, rows))
+                        .followedBy(new Feed.Advance(handle, transition.step().moment())));
+    }
+
+    private Pieces<Feed.Item> snapshot(StoredView view, Moment moment) {
+        return Pieces.concat(List.of(
+                Pieces.one(new Feed.Reset(
+                        handle, shard.directory().tombstones(view.ref().name()))),
+                view.snapshot().map(rows -> new Feed.Piece(handle, rows)),
+                Pieces.one(new Feed.Advance(handle, moment))));
+    }
+}

@@ -1,0 +1,141 @@
+package io.freshet.store.serve;
+
+import io.freshet.consensus.ReplicatedGroup;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.Timer;
+import io.freshet.runtime.net.Link;
+import io.freshet.runtime.net.Outcome;
+import io.freshet.store.ViewStatus;
+import io.freshet.store.protocol.Administration;
+import io.freshet.store.protocol.Command;
+import io.freshet.store.protocol.Feed;
+import io.freshet.store.protocol.LogEntry;
+import io.freshet.store.protocol.Publishing;
+import io.freshet.store.protocol.Result;
+import io.freshet.store.shard.AppliedStep;
+import io.freshet.store.shard.Lease;
+import io.freshet.store.shard.Shard;
+import io.freshet.store.shard.ShardListener;
+import io.freshet.store.shard.StoredView;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** One term in which this voter leads its shard: its sessions, and the timers that only a leader runs. */
+public final class Leadership implements ShardListener {
+    private static final Duration TICK = Duration.ofMillis(100);
+
+    private final Env env;
+    private final ReplicatedGroup<Result> group;
+    private final Shard shard;
+    private final Refusals refusals;
+    private final LeaseExpiry expiry;
+    private final Set<PublisherSession> publishers = new LinkedHashSet<>();
+    private final Set<FeedSession> feeds = new LinkedHashSet<>();
+    private final Timer ticker;
+    private boolean regroupPending;
+
+    public Leadership(Env env, ReplicatedGroup<Result> group, Shard shard) {
+        this.env = env;
+        this.group = group;
+        this.shard = shard;
+        this.refusals = new Refusals(env.metrics());
+        this.expiry = new LeaseExpiry(env, shard.leases(), command -> propose(command, _ -> {}));
+        this.ticker = env.every(TICK, this::tick);
+    }
+
+    /** The term is over. The group closes the sessions. */
+    public void end() {
+        ticker.cancel();
+    }
+
+    public Link.Listener<Publishing.Request> acceptPublisher(Link<Publishing.Reply> link) {
+        PublisherSession session = new PublisherSession(this, link, refusals, publishers::remove);
+        publishers.add(session);
+        confirm(link, session::begin);
+        return session;
+    }
+
+    public Link.Listener<Feed.Request> acceptMirror(Link<Feed.Event> link) {
+        FeedSession session = new FeedSession(this, link, feeds::remove);
+        feeds.add(session);
+        confirm(link, session::begin);
+        return session;
+    }
+
+    public Link.Listener<Command> acceptController(Link<Administration.AwaitingReopen> link) {
+        if (shard.isSealed()) {
+            link.send(new Administration.AwaitingReopen());
+        }
+        return command -> propose(command, _ -> {});
+    }
+
+    public Administration.Description describe() {
+        return new Administration.Description(
+                shard.directory().all().stream().map(this::status).toList());
+    }
+
+    @Override
+    public void onStep(AppliedStep step) {
+        feeds.forEach(feed -> feed.onStep(step));
+    }
+
+    @Override
+    public void onRegrouped(Collection<StoredView> views) {
+        feeds.forEach(feed -> feed.onRegrouped(views));
+        publishers.forEach(PublisherSession::onRegrouped);
+        if (!regroupPending) {
+            regroupPending = true;
+            env.execute(() -> {
+                regroupPending = false;
+                publishers.forEach(PublisherSession::report);
+            });
+        }
+    }
+
+    Shard shard() {
+        return shard;
+    }
+
+    /** Runs {@code applied} if the command is applied in this term. Otherwise the term, and every session, is ending. */
+    void propose(Command command, Consumer<Result> applied) {
+        group.propose(LogEntry.encode(command), outcome -> {
+            if (outcome instanceof Outcome.Done<Result>(Result result)) {
+                applied.accept(result);
+            }
+        });
+    }
+
+    /** Runs {@code confirmed} once a quorum has confirmed this leader, if the session is still open. */
+    void confirm(Link<?> link, Runnable confirmed) {
+        group.readBarrier(leading -> {
+            if (!link.isOpen()) {
+                return;
+            }
+            if (leading) {
+                confirmed.run();
+            } else {
+                link.close();
+            }
+        });
+    }
+
+    private void tick() {
+        expiry.check();
+        publishers.removeIf(session -> !session.isOpen());
+        feeds.removeIf(session -> !session.isOpen());
+        List.copyOf(publishers).forEach(PublisherSession::report);
+        List.copyOf(feeds).forEach(FeedSession::retryStalled);
+    }
+
+    private ViewStatus status(StoredView view) {
+        Lease lease = view.lease();
+        return new ViewStatus(
+                view.id(),
+                shard.published(view),
+                lease == null ? null : lease.holder().run());
+    }
+}

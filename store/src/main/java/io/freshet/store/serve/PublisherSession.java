@@ -1,0 +1,113 @@
+package io.freshet.store.serve;
+
+import io.freshet.runtime.net.Link;
+import io.freshet.store.protocol.Command;
+import io.freshet.store.protocol.Publishing;
+import io.freshet.store.protocol.Publishing.Standing;
+import io.freshet.store.protocol.Result;
+import io.freshet.store.shard.Lease;
+import io.freshet.store.shard.StoredView;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Proposes one publisher's commands, and keeps it told where its views stand. The publisher bounds what is in flight. */
+final class PublisherSession implements Link.Listener<Publishing.Request> {
+    private final Leadership leadership;
+    private final Link<Publishing.Reply> link;
+    private final Refusals refusals;
+    private final Consumer<PublisherSession> onClosed;
+    private long[] watched = {};
+    private List<List<StoredView>> cohorts = List.of();
+    private List<Standing> reported = List.of();
+    private boolean regrouped;
+    private boolean begun;
+
+    PublisherSession(
+            Leadership leadership,
+            Link<Publishing.Reply> link,
+            Refusals refusals,
+            Consumer<PublisherSession> onClosed) {
+        this.leadership = leadership;
+        this.link = link;
+        this.refusals = refusals;
+        this.onClosed = onClosed;
+    }
+
+    void begin() {
+        begun = true;
+        report();
+    }
+
+    boolean isOpen() {
+        return link.isOpen();
+    }
+
+    @Override
+    public void onMessage(Publishing.Request request) {
+        switch (request) {
+            case Publishing.Watch(long[] views) -> {
+                watched = views;
+                regrouped = true;
+                report();
+            }
+            case Publishing.Submit(long id, Command command) ->
+                leadership.propose(command, result -> answer(id, command, result));
+        }
+    }
+
+    @Override
+    public void onClosed() {
+        onClosed.accept(this);
+    }
+
+    void onRegrouped() {
+        regrouped = true;
+    }
+
+    /** Sends what has changed since the last report. Between regroupings that costs nothing for each view. */
+    void report() {
+        if (!begun || watched.length == 0 || !link.isWritable()) {
+            return;
+        }
+        List<long[]> members = null;
+        if (regrouped) {
+            regrouped = false;
+            cohorts = findCohorts();
+            members = cohorts.stream()
+                    .map(views -> views.stream().mapToLong(StoredView::id).toArray())
+                    .toList();
+        }
+        List<Standing> standings =
+                cohorts.stream().map(views -> standing(views.getFirst())).toList();
+        if (members != null || !standings.equals(reported)) {
+            reported = standings;
+            link.send(new Publishing.Report(members, standings));
+        }
+    }
+
+    private void answer(long id, Command command, Result result) {
+        if (command instanceof Command.Apply piece) {
+            refusals.note(link.peer(), piece, result);
+        }
+        link.send(new Publishing.Answer(id, result));
+    }
+
+    private List<List<StoredView>> findCohorts() {
+        Map<Standing, List<StoredView>> found = new LinkedHashMap<>();
+        for (long id : watched) {
+            StoredView view = leadership.shard().directory().find(id);
+            if (view != null) {
+                found.computeIfAbsent(standing(view), _ -> new ArrayList<>()).add(view);
+            }
+        }
+        return List.copyOf(found.values());
+    }
+
+    private static Standing standing(StoredView view) {
+        Lease lease = view.lease();
+        return new Standing(view.version(), lease == null ? null : lease.holder());
+    }
+}

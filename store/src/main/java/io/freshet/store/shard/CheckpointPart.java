@@ -1,0 +1,46 @@
+package io.freshet.store.shard;
+
+import io.freshet.core.Moment;
+import io.freshet.core.codec.Codec;
+import io.freshet.store.ViewRef;
+import io.freshet.store.protocol.FencingToken;
+import io.freshet.store.protocol.Publishing;
+import io.freshet.store.protocol.ViewDelta;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The format of a checkpoint: these parts, in the order of their declaration, packed into pieces. */
+sealed interface CheckpointPart {
+    int FORMAT = 1;
+    Codec<Piece> CODEC = Codec.of(Piece.class);
+
+    record Piece(int format, List<CheckpointPart> parts) {}
+
+    record Header(ViewDirectory.Saved directory, long lastToken, long floor) implements CheckpointPart {}
+
+    record SavedTimeline(FencingToken token, @Nullable Moment evicted) implements CheckpointPart {}
+
+    record SavedView(ViewRef ref, @Nullable Moment moment) implements CheckpointPart {}
+
+    record Rows(ViewDelta rows) implements CheckpointPart {}
+
+    record SavedLease(
+            Publishing.Holder holder,
+            long uses,
+            @Nullable Moment moment,
+            long[] views,
+            Staging.@Nullable Mark staging,
+            int stagedPieces)
+            implements CheckpointPart {}
+
+    record StagedRows(FencingToken token, ViewDelta rows) implements CheckpointPart {}
+
+    record SavedLineage(long view, List<SavedStretch> stretches) implements CheckpointPart {}
+
+    record SavedStretch(FencingToken token, Moment start, long end) {}
+
+    /** Belongs to the next {@link SavedStep}. */
+    record StepRows(ViewDelta rows) implements CheckpointPart {}
+
+    record SavedStep(FencingToken token, Moment moment) implements CheckpointPart {}
+}

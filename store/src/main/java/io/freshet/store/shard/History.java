@@ -1,0 +1,62 @@
+package io.freshet.store.shard;
+
+import io.freshet.runtime.config.ClusterConfig;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** Every kept step of a shard, oldest first, and the limits on them. Age is measured between moments. */
+public final class History {
+    private final Limits limits;
+    private final Deque<Kept> kept = new ArrayDeque<>();
+    private long byteSize;
+    private long newestMicros;
+
+    /**
+     * How much history a voter keeps.
+     *
+     * @param minAge steps this young are kept whatever their size, so that a huge one doesn't strand every follower
+     */
+    public record Limits(long maxBytes, Duration maxAge, Duration minAge) {
+        private static final long DEFAULT_MAX_BYTES = 512L << 20;
+
+        public static Limits of(ClusterConfig config) {
+            long affordable = Math.min(DEFAULT_MAX_BYTES, Runtime.getRuntime().maxMemory() / 4);
+            return new Limits(
+                    config.setting("store.history_bytes", affordable),
+                    Duration.ofSeconds(config.setting("store.history_seconds", 900)),
+                    Duration.ofSeconds(config.setting("store.history_min_seconds", 5)));
+        }
+    }
+
+    private record Kept(Timeline timeline, AppliedStep step) {}
+
+    History(Limits limits) {
+        this.limits = limits;
+    }
+
+    public long byteSize() {
+        return byteSize;
+    }
+
+    void append(Timeline timeline, AppliedStep step) {
+        timeline.append(step);
+        kept.addLast(new Kept(timeline, step));
+        byteSize += step.byteSize();
+        newestMicros = Math.max(newestMicros, step.moment().timeMicros());
+        while (kept.size() > 1 && isExpired(kept.getFirst().step)) {
+            byteSize -= kept.removeFirst().timeline.evictOldest().byteSize();
+        }
+    }
+
+    List<AppliedStep> steps() {
+        return kept.stream().map(Kept::step).toList();
+    }
+
+    private boolean isExpired(AppliedStep step) {
+        Duration limit = byteSize > limits.maxBytes ? limits.minAge : limits.maxAge;
+        return newestMicros - step.moment().timeMicros() >= TimeUnit.MICROSECONDS.convert(limit);
+    }
+}

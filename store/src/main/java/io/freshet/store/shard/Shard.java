@@ -1,0 +1,123 @@
+package io.freshet.store.shard;
+
+import io.freshet.core.Moment;
+import io.freshet.store.protocol.Command;
+import io.freshet.store.protocol.Result;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one shard, and the commands that change it. */
+public final class Shard {
+    /** The floor of a shard that was restored from a backup and has not been reopened. */
+    static final long SEALED = Long.MAX_VALUE;
+
+    private final ShardListener listener;
+    private final ViewDirectory directory;
+    private final LeaseTable leases;
+    private final History history;
+    private final StepApplier applier;
+    private long floor;
+
+    /** An empty shard. */
+    public Shard(History.Limits limits, ShardListener listener) {
+        this(limits, listener, ViewDirectory.Saved.NONE, 0, 0);
+    }
+
+    Shard(History.Limits limits, ShardListener listener, ViewDirectory.Saved saved, long lastToken, long floor) {
+        this.listener = listener;
+        this.directory = new ViewDirectory(saved);
+        this.leases = new LeaseTable(directory, listener, lastToken);
+        this.history = new History(limits);
+        this.applier = new StepApplier(directory, history, listener);
+        this.floor = floor;
+    }
+
+    public ViewDirectory directory() {
+        return directory;
+    }
+
+    public LeaseTable leases() {
+        return leases;
+    }
+
+    public History history() {
+        return history;
+    }
+
+    /** Whether it was restored from a backup, and grants and shows nothing until a {@link Command.Reopen}. */
+    public boolean isSealed() {
+        return floor == SEALED;
+    }
+
+    /** The view's moment, or null if it has none that is sure to be as new as any that readers were shown. */
+    public @Nullable Moment published(StoredView view) {
+        return view.version() >= floor ? view.moment() : null;
+    }
+
+    long floor() {
+        return floor;
+    }
+
+    public Result apply(Command command) {
+        return switch (command) {
+            case Command.Declare declare -> declare(declare);
+            case Command.Acquire acquire -> isSealed() ? new Result.Contested() : leases.acquire(acquire);
+            case Command.Leased leased -> {
+                Lease lease = leases.find(leased.token());
+                yield lease == null ? new Result.Fenced() : applyUnder(lease, leased);
+            }
+            case Command.Expire expire -> expire(expire);
+            case Command.Reopen reopen -> reopen(reopen.lastSeq());
+        };
+    }
+
+    private Result applyUnder(Lease lease, Command.Leased command) {
+        return switch (command) {
+            case Command.Apply piece -> applier.apply(lease, piece);
+            case Command.Renew _ -> {
+                lease.count(0, 1);
+                yield new Result.Applied();
+            }
+            case Command.Abandon abandon -> {
+                StoredView view = directory.find(abandon.view());
+                if (view != null && lease.equals(view.lease())) {
+                    leases.free(view);
+                    listener.onRegrouped(List.of(view));
+                }
+                yield new Result.Applied();
+            }
+            case Command.Release _ -> {
+                leases.end(lease);
+                yield new Result.Applied();
+            }
+        };
+    }
+
+    private Result declare(Command.Declare declare) {
+        if (declare.catalogVersion() <= directory.catalogVersion()) {
+            return new Result.AlreadyApplied();
+        }
+        List<StoredView> dropped = directory.declare(declare.catalogVersion(), declare.views());
+        dropped.forEach(leases::free);
+        listener.onRegrouped(dropped);
+        return new Result.Applied();
+    }
+
+    private Result expire(Command.Expire expire) {
+        Lease lease = leases.find(expire.token());
+        if (lease == null || lease.uses() != expire.uses()) {
+            return new Result.Contested();
+        }
+        leases.end(lease);
+        return new Result.Applied();
+    }
+
+    private Result reopen(long lastSeq) {
+        if (!isSealed()) {
+            return new Result.AlreadyApplied();
+        }
+        floor = lastSeq + 1;
+        leases.skipTokens(floor);
+        return new Result.Applied();
+    }
+}

@@ -1,0 +1,131 @@
+package io.freshet.store.shard;
+
+import io.freshet.consensus.Checkpoint;
+import io.freshet.store.protocol.FencingToken;
+import io.freshet.store.protocol.ViewDelta;
+import io.freshet.store.rows.Pieces;
+import io.freshet.store.shard.CheckpointPart.Header;
+import io.freshet.store.shard.CheckpointPart.Rows;
+import io.freshet.store.shard.CheckpointPart.SavedLease;
+import io.freshet.store.shard.CheckpointPart.SavedLineage;
+import io.freshet.store.shard.CheckpointPart.SavedStep;
+import io.freshet.store.shard.CheckpointPart.SavedStretch;
+import io.freshet.store.shard.CheckpointPart.SavedTimeline;
+import io.freshet.store.shard.CheckpointPart.SavedView;
+import io.freshet.store.shard.CheckpointPart.StagedRows;
+import io.freshet.store.shard.CheckpointPart.StepRows;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A shard at one instant. Taking it forks the contents and copies no rows; they are encoded later, off the loop. */
+public final class ShardCheckpoint implements Checkpoint {
+    private static final int PIECE_BYTES = 1 << 20;
+    private static final int METADATA_BYTES = 256;
+
+    private final Pieces<CheckpointPart> parts;
+
+    private ShardCheckpoint(List<Pieces<CheckpointPart>> sections) {
+        parts = Pieces.concat(sections);
+    }
+
+    /** Everything, for a voter to carry on from. */
+    public static ShardCheckpoint of(Shard shard) {
+        List<Pieces<CheckpointPart>> sections = new ArrayList<>();
+        sections.add(header(shard, shard.floor()));
+        sections.add(timelines(shard));
+        shard.directory().all().forEach(view -> sections.add(contents(view)));
+        shard.leases().all().forEach(lease -> sections.add(lease(lease)));
+        shard.directory().all().forEach(view -> sections.add(lineage(view)));
+        sections.add(Pieces.of(shard.history().steps()).flatMap(ShardCheckpoint::step));
+        return new ShardCheckpoint(sections);
+    }
+
+    /** The views alone, without leases or history. A shard restored from it is sealed. */
+    public static ShardCheckpoint backupOf(Shard shard) {
+        List<Pieces<CheckpointPart>> sections = new ArrayList<>();
+        sections.add(header(shard, Shard.SEALED));
+        shard.directory().all().forEach(view -> sections.add(contents(view)));
+        return new ShardCheckpoint(sections);
+    }
+
+    @Override
+    public byte @Nullable [] nextPiece() {
+        List<CheckpointPart> piece = new ArrayList<>();
+        for (long bytes = 0; bytes < PIECE_BYTES; ) {
+            CheckpointPart part = parts.next();
+            if (part == null) {
+                break;
+            }
+            piece.add(part);
+            bytes += byteSize(part);
+        }
+        return piece.isEmpty()
+                ? null
+                : CheckpointPart.CODEC.encode(new CheckpointPart.Piece(CheckpointPart.FORMAT, piece));
+    }
+
+    @Override
+    public boolean isThreadSafe() {
+        return true;
+    }
+
+    private static long byteSize(CheckpointPart part) {
+        return switch (part) {
+            case Rows(ViewDelta rows) -> rows.byteSize();
+            case StagedRows staged -> staged.rows().byteSize();
+            case StepRows(ViewDelta rows) -> rows.byteSize();
+            case Header _, SavedTimeline _, SavedView _, SavedLease _, SavedLineage _, SavedStep _ -> METADATA_BYTES;
+        };
+    }
+
+    private static Pieces<CheckpointPart> header(Shard shard, long floor) {
+        return Pieces.one(new Header(shard.directory().save(), shard.leases().lastToken(), floor));
+    }
+
+    private static Pieces<CheckpointPart> timelines(Shard shard) {
+        Set<Timeline> used = new LinkedHashSet<>();
+        shard.leases().all().forEach(lease -> used.add(lease.timeline()));
+        for (StoredView view : shard.directory().all()) {
+            view.lineage().stretches().forEach(stretch -> used.add(stretch.timeline()));
+        }
+        return Pieces.of(used.stream()
+                .map(timeline -> new SavedTimeline(timeline.token(), timeline.evicted()))
+                .toList());
+    }
+
+    private static Pieces<CheckpointPart> contents(StoredView view) {
+        long id = view.id();
+        return Pieces.concat(List.of(
+                Pieces.one(new SavedView(view.ref(), view.moment())),
+                view.snapshot().map(rows -> new Rows(new ViewDelta(id, rows)))));
+    }
+
+    private static Pieces<CheckpointPart> lease(Lease lease) {
+        long[] views = lease.views().stream().mapToLong(StoredView::id).toArray();
+        Staging staging = lease.staging();
+        if (staging == null) {
+            return Pieces.one(new SavedLease(lease.holder(), lease.uses(), lease.moment(), views, null, 0));
+        }
+        FencingToken token = lease.token();
+        return Pieces.concat(List.of(
+                Pieces.one(new SavedLease(
+                        lease.holder(), lease.uses(), lease.moment(), views, staging.mark(), staging.pieces())),
+                staging.snapshot().map(rows -> new StagedRows(token, rows))));
+    }
+
+    private static Pieces<CheckpointPart> lineage(StoredView view) {
+        List<SavedStretch> stretches = view.lineage().stretches().stream()
+                .map(stretch -> new SavedStretch(stretch.timeline().token(), stretch.start(), stretch.end()))
+                .toList();
+        return Pieces.one(new SavedLineage(view.id(), stretches));
+    }
+
+    private static Pieces<CheckpointPart> step(AppliedStep step) {
+        return Pieces.of(step.deltas())
+                .<CheckpointPart>map(StepRows::new)
+                .followedBy(new SavedStep(step.token(), step.moment()));
+    }
+}

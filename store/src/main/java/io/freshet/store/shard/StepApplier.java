@@ -1,0 +1,138 @@
+package io.freshet.store.shard;
+
+import io.freshet.core.Check;
+import io.freshet.core.Moment;
+import io.freshet.store.protocol.Command;
+import io.freshet.store.protocol.Result;
+import io.freshet.store.protocol.ViewDelta;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The conditional, atomic apply: a step takes effect whole, once, and only from the version that it starts at. */
+final class StepApplier {
+    private final ViewDirectory directory;
+    private final History history;
+    private final ShardListener listener;
+
+    StepApplier(ViewDirectory directory, History history, ShardListener listener) {
+        this.directory = directory;
+        this.history = history;
+        this.listener = listener;
+    }
+
+    /** Applies a piece whose token is that of this lease. */
+    Result apply(Lease lease, Command.Apply piece) {
+        Result refusal = checkOrder(lease, piece);
+        if (refusal != null) {
+            return refusal;
+        }
+        StoredView astray = piece.isLast() ? firstOffSchedule(lease, piece) : null;
+        if (astray != null) {
+            lease.setStaging(null);
+            return new Result.OffSchedule(astray.ref().name());
+        }
+        List<ViewDelta> deltas = new ArrayList<>(piece.deltas());
+        deltas.removeIf(delta -> !isMoved(directory.find(delta.view()), lease, piece.to()));
+        return piece.count() == 1 && !piece.replace()
+                ? applyInPlace(lease, piece, deltas)
+                : applyStaged(lease, piece, deltas);
+    }
+
+    private static @Nullable Result checkOrder(Lease lease, Command.Apply piece) {
+        if (piece.to().seq() <= lease.version()) {
+            return new Result.AlreadyApplied();
+        }
+        Staging staging = lease.staging();
+        int staged = staging == null ? 0 : staging.pieces();
+        boolean isNextStep = piece.from() == lease.version()
+                && (piece.replace() || lease.version() > 0)
+                && (staging == null || staging.mark().equals(Staging.Mark.of(piece)));
+        if (!isNextStep || piece.index() > staged) {
+            return new Result.OutOfOrder(lease.version(), staged);
+        }
+        return piece.index() < staged ? new Result.AlreadyApplied() : null;
+    }
+
+    /** Finds a view whose frontier the step would take back, or whose version a delta would jump over. */
+    private static @Nullable StoredView firstOffSchedule(Lease lease, Command.Apply piece) {
+        Moment to = piece.to();
+        if (!follows(to, lease.moment())) {
+            return lease.views().iterator().next();
+        }
+        for (StoredView view : lease.waiting()) {
+            if (view.version() < to.seq() && !(piece.replace() && follows(to, view.moment()))) {
+                return view;
+            }
+        }
+        return null;
+    }
+
+    private static boolean follows(Moment next, @Nullable Moment previous) {
+        return previous == null || next.frontier().covers(previous.frontier());
+    }
+
+    /** A holder may not know yet that a view was dropped or taken from it, and needn't know which are ahead of it. */
+    private static boolean isMoved(@Nullable StoredView view, Lease lease, Moment to) {
+        return view != null && lease.equals(view.lease()) && view.version() < to.seq();
+    }
+
+    private Result applyInPlace(Lease lease, Command.Apply piece, List<ViewDelta> deltas) {
+        deltas.forEach(delta -> viewOf(delta).contents().add(delta.rows()));
+        for (ViewDelta delta : deltas) {
+            if (viewOf(delta).contents().hasNegativeCount()) {
+                deltas.forEach(undone -> viewOf(undone).contents().subtract(undone.rows()));
+                return new Result.NegativeCount(viewOf(delta).ref().name());
+            }
+        }
+        return commit(lease, piece, deltas);
+    }
+
+    private Result applyStaged(Lease lease, Command.Apply piece, List<ViewDelta> deltas) {
+        Staging staging = lease.staging();
+        if (staging == null) {
+            staging = new Staging(Staging.Mark.of(piece), 0);
+            lease.setStaging(staging);
+        }
+        for (ViewDelta delta : deltas) {
+            staging.add(viewOf(delta), delta.rows());
+        }
+        staging.countPiece();
+        if (!piece.isLast()) {
+            lease.count(1, 0);
+            return new Result.Applied();
+        }
+        StoredView negative = staging.firstWithNegativeCount();
+        if (negative != null) {
+            lease.setStaging(null);
+            return new Result.NegativeCount(negative.ref().name());
+        }
+        if (piece.replace()) {
+            lease.views().stream()
+                    .filter(view -> isMoved(view, lease, piece.to()))
+                    .forEach(staging::include);
+        }
+        return commit(lease, piece, staging.install());
+    }
+
+    private Result commit(Lease lease, Command.Apply piece, List<ViewDelta> deltas) {
+        AppliedStep step = AppliedStep.of(lease.token(), piece.to(), deltas);
+        lease.count(1, 0);
+        lease.advance(piece.to());
+        history.append(lease.timeline(), step);
+        List<StoredView> pickedUp = lease.pickUpWaiting();
+        if (!piece.replace()) {
+            listener.onStep(step);
+        }
+        Collection<StoredView> regrouped = piece.replace() ? lease.views() : pickedUp;
+        if (!regrouped.isEmpty()) {
+            listener.onRegrouped(regrouped);
+        }
+        return new Result.Applied();
+    }
+
+    private StoredView viewOf(ViewDelta delta) {
+        return Check.notNull(directory.find(delta.view()), "the view of a delta");
+    }
+}
