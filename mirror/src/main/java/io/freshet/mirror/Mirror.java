@@ -1,0 +1,50 @@
+package io.freshet.mirror;
+
+import io.freshet.core.Frontier;
+import io.freshet.core.Moment;
+import io.freshet.expr.Expr;
+import io.freshet.plan.ViewDef;
+import io.freshet.runtime.Env;
+import io.freshet.store.ViewStatus;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Reads and subscriptions. Futures complete on the mirror's threads, so hop to your own before doing any work. They
+ * never time out by themselves: cancel one to give up. They fail with a {@code SqlException}: the view's own error,
+ * the filter's, or 42P01 if the view has been dropped.
+ *
+ * <p>A filter is a boolean over the view's columns, without parameters or {@code now()}; {@code Exprs.TRUE} keeps every
+ * row. Conjuncts of the form {@code column = constant} are answered from an index.
+ */
+public interface Mirror {
+    /** Starts a mirror on a loop of its own. */
+    static Mirror start(Env env) {
+        throw new UnsupportedOperationException();
+    }
+
+    /**
+     * Reads a view at a frontier no older than any that was shown to anybody before this call. It waits while the view
+     * is filling.
+     *
+     * @param atLeast a frontier to wait for; entries for other sources are ignored
+     */
+    CompletableFuture<ViewRows> read(ViewDef view, Expr filter, Frontier atLeast);
+
+    /** Keeps the versions at this moment readable until the pin is closed. */
+    Pin pin(Moment moment);
+
+    /**
+     * Starts a subscription.
+     *
+     * @param onReady called on the mirror's loop when {@link Subscription#poll} has something for the first time, and
+     *     then whenever it has after giving null. It must only hand over to another thread.
+     */
+    Subscription subscribe(SubscriptionRequest request, Runnable onReady);
+
+    /** Ends the reads and subscriptions of a view that the catalog has dropped, even if its store never heard of it. */
+    void forget(long view);
+
+    /** Every view's status by id, without following any. Shards that don't answer within a second are left out. */
+    CompletableFuture<Map<Long, ViewStatus>> statuses();
+}

@@ -1,0 +1,18 @@
+package io.freshet.mirror;
+
+import io.freshet.core.Frontier;
+import io.freshet.expr.Expr;
+import io.freshet.plan.ViewDef;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What to subscribe to.
+ *
+ * @param filter as {@link Mirror} describes it
+ * @param after a frontier that the view has published, to get only what changed since; null for the whole contents
+ * @param atLeast what the first frontier must cover; entries for other sources are ignored
+ * @param progressInterval the time between frontiers that change no row; zero sends every one
+ */
+public record SubscriptionRequest(
+        ViewDef view, Expr filter, @Nullable Frontier after, Frontier atLeast, Duration progressInterval) {}

@@ -1,0 +1,50 @@
+package io.freshet.mirror;
+
+import io.freshet.core.Moment;
+import io.freshet.core.row.RowBatch;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The changes that lead to one frontier. All subscribers of one view and filter get the same instance. */
+public final class Update {
+    private final Moment moment;
+    private final List<RowBatch> changes;
+    private volatile @Nullable Encoded encoded;
+
+    private record Encoded(
+            Object format, Object value, @Nullable Encoded next) {}
+
+    public Update(Moment moment, List<RowBatch> changes) {
+        this.moment = moment;
+        this.changes = changes;
+    }
+
+    /** The moment reached, restricted to the view's sources. A quiet stream may repeat a frontier. */
+    public Moment moment() {
+        return moment;
+    }
+
+    /** Each changed row once, in batches of modest size, none of them empty. */
+    public List<RowBatch> changes() {
+        return changes;
+    }
+
+    /**
+     * This update's encoding in some format, computed once for all its subscribers unless two threads race.
+     *
+     * @param format compared with {@code equals}; one format must always give one type
+     */
+    @SuppressWarnings("unchecked") // The value was stored under the same format, so by an encoder of the same type.
+    public <T> T encoding(Object format, Function<Update, T> encoder) {
+        Encoded known = encoded;
+        for (Encoded entry = known; entry != null; entry = entry.next) {
+            if (entry.format.equals(format)) {
+                return (T) entry.value;
+            }
+        }
+        T value = encoder.apply(this);
+        encoded = new Encoded(format, value, known);
+        return value;
+    }
+}

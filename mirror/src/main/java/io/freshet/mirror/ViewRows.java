@@ -1,0 +1,13 @@
+package io.freshet.mirror;
+
+import io.freshet.core.Moment;
+import io.freshet.core.row.RowBatch;
+import java.util.List;
+
+/**
+ * The answer to a read.
+ *
+ * @param moment what the rows reflect, restricted to the view's sources
+ * @param rows each distinct row once, with its number of copies, in batches of modest size
+ */
+public record ViewRows(Moment moment, List<RowBatch> rows) {}
