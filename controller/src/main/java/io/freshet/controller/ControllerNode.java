@@ -1,0 +1,100 @@
+package io.freshet.controller;
+
+import io.freshet.consensus.Checkpoint;
+import io.freshet.consensus.ReplicatedGroup;
+import io.freshet.consensus.Restore;
+import io.freshet.consensus.StateMachine;
+import io.freshet.controller.ControllerState.Command;
+import io.freshet.controller.ControllerState.Effect;
+import io.freshet.controller.moments.VoterClocks;
+import io.freshet.controller.protocol.ControllerCalls;
+import io.freshet.controller.protocol.Schedule;
+import io.freshet.controller.protocol.Watch;
+import io.freshet.controller.protocol.Work;
+import io.freshet.core.Check;
+import io.freshet.core.Moment;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.Node;
+import io.freshet.runtime.NodeStatus;
+import org.jspecify.annotations.Nullable;
+
+/** One voter of the controller. It keeps the replicated state, and runs a {@link Leadership} while it leads. */
+public final class ControllerNode implements Node {
+    private final Env env;
+    private final ControllerState state;
+    private final VoterClocks clocks;
+    private final ReplicatedGroup<Effect> group;
+    private @Nullable Leadership leadership;
+    /** The controller's monotonic clock less this node's. Each leader carries it on from the last logged moment. */
+    private long tickOffsetMicros;
+
+    private ControllerNode(Env env) {
+        this.env = env;
+        this.state = new ControllerState(env.config().sources());
+        this.clocks = new VoterClocks(env);
+        this.tickOffsetMicros = -env.nanoTime() / 1000;
+        this.group = ReplicatedGroup.start(env, new Machine());
+        group.serveCalls(ControllerCalls.PROTOCOL, (request, reply) -> leader().answer(request, reply));
+        group.serve(Watch.PROTOCOL, link -> leader().watchers().accept(link));
+        group.serve(Schedule.PROTOCOL, link -> leader().schedules().accept(link));
+        group.serve(Work.PROTOCOL, link -> leader().dispatcher().accept(link));
+    }
+
+    public static Node start(Env env) {
+        return new ControllerNode(env);
+    }
+
+    @Override
+    public NodeStatus status() {
+        Moment last = state.moments().last();
+        return group.status(last == null ? 0 : last.seq());
+    }
+
+    private Leadership leader() {
+        return Check.notNull(leadership, "the leadership");
+    }
+
+    private long tickMicros() {
+        return tickOffsetMicros + env.nanoTime() / 1000;
+    }
+
+    /** Moves the clock past every logged moment, so that a moment with a later tick was taken by this leader. */
+    private void followTick() {
+        tickOffsetMicros += Math.max(state.moments().latestTickMicros() - tickMicros(), 0);
+    }
+
+    private final class Machine implements StateMachine<Effect> {
+        @Override
+        public Effect apply(byte[] command) {
+            Effect effect = state.apply(Command.CODEC.decode(command));
+            if (leadership != null) {
+                leadership.applied(effect);
+            } else if (effect instanceof Effect.MomentAdded(Moment moment)) {
+                tickOffsetMicros = moment.tickMicros() - env.nanoTime() / 1000;
+            }
+            return effect;
+        }
+
+        @Override
+        public Checkpoint checkpoint() {
+            return state.checkpoint();
+        }
+
+        @Override
+        public Restore restore() {
+            return state.restore();
+        }
+
+        @Override
+        public void onLeadershipGained(long term) {
+            followTick();
+            leadership = new Leadership(env, group, state, clocks, ControllerNode.this::tickMicros);
+        }
+
+        @Override
+        public void onLeadershipLost() {
+            leader().close();
+            leadership = null;
+        }
+    }
+}

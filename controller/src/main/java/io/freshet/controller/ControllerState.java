@@ -1,0 +1,103 @@
+package io.freshet.controller;
+
+import io.freshet.consensus.Checkpoint;
+import io.freshet.consensus.Restore;
+import io.freshet.controller.moments.MomentLog;
+import io.freshet.controller.placement.Placement;
+import io.freshet.core.Frontier;
+import io.freshet.core.Moment;
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlException;
+import io.freshet.core.codec.Codec;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.CatalogChange;
+import java.util.List;
+
+/** What the controller's voters agree on: the catalog, the log of moments and the placement. */
+final class ControllerState {
+    /** An entry of the replicated log. */
+    sealed interface Command {
+        Codec<Command> CODEC = Codec.of(Command.class);
+
+        record AddMoment(Frontier frontier, long timeMicros, long tickMicros) implements Command {}
+
+        record ChangeCatalog(List<CatalogChange> changes) implements Command {}
+
+        record Place(Placement.Change change) implements Command {}
+    }
+
+    /** What a command did. */
+    sealed interface Effect {
+        record MomentAdded(Moment moment) implements Effect {}
+
+        record CatalogChanged(List<CatalogChange> changes, long version) implements Effect {}
+
+        record CatalogRefused(SqlError error) implements Effect {}
+
+        record Placed() implements Effect {}
+    }
+
+    /** A checkpoint. Each version of the format is a case of its own. */
+    private sealed interface Image {
+        Codec<Image> CODEC = Codec.of(Image.class);
+
+        record V1(Catalog.Snapshot catalog, MomentLog.Image moments, Placement placement) implements Image {}
+    }
+
+    private Catalog catalog;
+    private MomentLog moments = new MomentLog();
+    private Placement placement = Placement.EMPTY;
+
+    ControllerState(List<String> sources) {
+        catalog = Catalog.empty(sources);
+    }
+
+    Catalog catalog() {
+        return catalog;
+    }
+
+    MomentLog moments() {
+        return moments;
+    }
+
+    Placement placement() {
+        return placement;
+    }
+
+    Effect apply(Command command) {
+        return switch (command) {
+            case Command.AddMoment add ->
+                new Effect.MomentAdded(moments.append(add.frontier(), add.timeMicros(), add.tickMicros()));
+            case Command.ChangeCatalog change -> changeCatalog(change.changes());
+            case Command.Place place -> {
+                placement = placement.apply(place.change());
+                yield new Effect.Placed();
+            }
+        };
+    }
+
+    private Effect changeCatalog(List<CatalogChange> changes) {
+        try {
+            catalog = catalog.apply(changes);
+            return new Effect.CatalogChanged(changes, catalog.version());
+        } catch (SqlException e) {
+            return new Effect.CatalogRefused(e.error());
+        }
+    }
+
+    Checkpoint checkpoint() {
+        return Checkpoint.of(Image.CODEC.encode(new Image.V1(catalog.snapshot(), moments.image(), placement)));
+    }
+
+    Restore restore() {
+        return piece -> {
+            switch (Image.CODEC.decode(piece)) {
+                case Image.V1 image -> {
+                    catalog = Catalog.of(image.catalog());
+                    moments = new MomentLog(image.moments());
+                    placement = image.placement();
+                }
+            }
+        };
+    }
+}

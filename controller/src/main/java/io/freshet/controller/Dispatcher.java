@@ -1,0 +1,122 @@
+package io.freshet.controller;
+
+import io.freshet.controller.placement.Group;
+import io.freshet.controller.placement.RangeReport;
+import io.freshet.controller.placement.Run;
+import io.freshet.controller.placement.WorkerId;
+import io.freshet.controller.placement.Workers;
+import io.freshet.controller.protocol.Work;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.ViewDef;
+import io.freshet.runtime.net.Link;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The leader's sessions with the workers: it files their reports, and tells each its share of the placement. */
+final class Dispatcher {
+    private record Duty(Run run, Work.Standing standing) {}
+
+    private final Workers workers;
+    private final Set<Session> sessions = new LinkedHashSet<>();
+
+    Dispatcher(Workers workers) {
+        this.workers = workers;
+    }
+
+    Link.Listener<Work.Report> accept(Link<Work.Orders> link) {
+        Session session = new Session(link);
+        sessions.add(session);
+        return session;
+    }
+
+    void dispatch(List<Group> groups, Catalog catalog) {
+        Map<WorkerId, List<Duty>> duties = new HashMap<>();
+        for (Group group : groups) {
+            for (Group.Member member : group.members()) {
+                Run run = member.run();
+                Duty duty = new Duty(run, new Work.Standing(run.id(), rank(group, run), dropped(group, run)));
+                run.workers()
+                        .forEach(worker -> duties.computeIfAbsent(worker, _ -> new ArrayList<>())
+                                .add(duty));
+            }
+        }
+        for (Session session : sessions) {
+            if (session.worker != null && session.link.isWritable()) {
+                session.order(duties.getOrDefault(session.worker, List.of()), catalog);
+            }
+        }
+    }
+
+    /**
+     * A run is told to take the leases only while its group lacks them. After that, the runs settle a failure between
+     * themselves, sooner than the controller could, and a holder that comes back doesn't take its leases again.
+     */
+    private static long rank(Group group, Run run) {
+        boolean wanted = !group.superseded()
+                && !group.isPublishing()
+                && group.speaker().run().id() == run.id();
+        return wanted ? group.id() : 0;
+    }
+
+    private static List<Long> dropped(Group group, Run run) {
+        if (run.views().size() == group.views().size()) {
+            return List.of();
+        }
+        Set<Long> live = new HashSet<>(group.views());
+        return run.views().stream().filter(view -> !live.contains(view)).toList();
+    }
+
+    private final class Session implements Link.Listener<Work.Report> {
+        private final Link<Work.Orders> link;
+        private final Set<Long> built = new HashSet<>();
+        private @Nullable WorkerId worker;
+        private @Nullable List<Work.Standing> ordered;
+
+        Session(Link<Work.Orders> link) {
+            this.link = link;
+        }
+
+        @Override
+        public void onMessage(Work.Report report) {
+            if (worker == null) {
+                report.ranges().stream().map(RangeReport::run).forEach(built::add);
+            }
+            worker = report.worker();
+            workers.heard(worker, report.ranges());
+        }
+
+        @Override
+        public void onClosed() {
+            sessions.remove(this);
+            if (worker != null) {
+                workers.disconnected(worker);
+            }
+        }
+
+        void order(List<Duty> duties, Catalog catalog) {
+            List<Work.Standing> standings = duties.stream().map(Duty::standing).toList();
+            if (standings.equals(ordered)) {
+                return;
+            }
+            List<Work.Build> builds = new ArrayList<>();
+            for (Duty duty : duties) {
+                if (!built.contains(duty.run().id())) {
+                    List<ViewDef> views = duty.run().views().stream()
+                            .flatMap(id -> catalog.view(id).stream())
+                            .toList();
+                    builds.add(new Work.Build(duty.run(), catalog.withDependencies(views)));
+                }
+            }
+            built.clear();
+            standings.forEach(standing -> built.add(standing.run()));
+            ordered = standings;
+            link.send(new Work.Orders(builds, standings));
+        }
+    }
+}

@@ -1,0 +1,225 @@
+package io.freshet.controller;
+
+import io.freshet.consensus.ReplicatedGroup;
+import io.freshet.controller.ControllerState.Command;
+import io.freshet.controller.ControllerState.Effect;
+import io.freshet.controller.moments.MomentFinder;
+import io.freshet.controller.moments.ScheduleFeeds;
+import io.freshet.controller.moments.VoterClocks;
+import io.freshet.controller.placement.Group;
+import io.freshet.controller.placement.Placement;
+import io.freshet.controller.placement.Planner;
+import io.freshet.controller.placement.TableSizes;
+import io.freshet.controller.placement.Workers;
+import io.freshet.controller.protocol.ControllerCalls;
+import io.freshet.controller.protocol.ControllerCalls.Reply;
+import io.freshet.core.Moment;
+import io.freshet.plan.CatalogChange;
+import io.freshet.plan.ViewDef;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.Timer;
+import io.freshet.runtime.config.Role;
+import io.freshet.runtime.net.Calls;
+import io.freshet.runtime.net.Outcome;
+import io.freshet.source.SourceProbe;
+import io.freshet.store.StoreAdmin;
+import io.freshet.store.ViewRef;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Everything that the controller does for one term of leading: it finds moments, changes the catalog and places work.
+ *
+ * <p>The setting {@code standbys} is how many spare runs each group has. The default is 1.
+ */
+final class Leadership {
+    private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
+    private static final Duration TICK = Duration.ofMillis(50);
+    /** With a standby, a silent worker costs no freshness, so it gets longer to come back. */
+    private static final Duration PATIENCE_WITH_STANDBY = Duration.ofSeconds(3);
+
+    private static final Duration PATIENCE_ALONE = Duration.ofMillis(800);
+
+    private final ReplicatedGroup<Effect> group;
+    private final ControllerState state;
+    private final Map<String, SourceProbe> probes = new TreeMap<>();
+    private final MomentFinder finder;
+    private final ScheduleFeeds schedules;
+    private final Workers workers;
+    private final TableSizes sizes;
+    private final Planner planner;
+    private final Dispatcher dispatcher;
+    private final Watchers watchers;
+    private final StoreAdmin stores;
+    private final Timer ticker;
+    private long declaredVersion = -1;
+    private boolean placing;
+
+    Leadership(Env env, ReplicatedGroup<Effect> group, ControllerState state, VoterClocks clocks, LongSupplier tick) {
+        this.group = group;
+        this.state = state;
+        state.catalog().sources().forEach(source -> probes.put(source, SourceProbe.connect(env, source)));
+        int standbys = Math.toIntExact(env.config().setting("standbys", 1));
+        finder = new MomentFinder(
+                env,
+                probes,
+                state.moments(),
+                clocks,
+                tick,
+                (frontier, time, at) -> propose(new Command.AddMoment(frontier, time, at), _ -> {}));
+        schedules = new ScheduleFeeds(state.moments());
+        workers = new Workers(
+                env.config().names(Role.WORKER).size(), standbys > 0 ? PATIENCE_WITH_STANDBY : PATIENCE_ALONE);
+        sizes = new TableSizes(env, probes);
+        planner = new Planner(state.moments(), 1 + standbys, env.random());
+        dispatcher = new Dispatcher(workers);
+        watchers = new Watchers(env, state, finder, tick);
+        stores = new StoreAdmin(env, this::confirmLastSeq);
+        ticker = env.every(TICK, () -> {
+            workers.tick(TICK);
+            planner.tick(TICK);
+            reconcile();
+        });
+    }
+
+    Watchers watchers() {
+        return watchers;
+    }
+
+    ScheduleFeeds schedules() {
+        return schedules;
+    }
+
+    Dispatcher dispatcher() {
+        return dispatcher;
+    }
+
+    void applied(Effect effect) {
+        switch (effect) {
+            case Effect.MomentAdded added -> {
+                schedules.logged();
+                finder.logged(added.moment());
+            }
+            case Effect.CatalogChanged changed -> watchers.catalogChanged(changed.changes());
+            case Effect.Placed _ -> {
+                placing = false;
+                dispatcher.dispatch(groups(), state.catalog());
+            }
+            case Effect.CatalogRefused _ -> {}
+        }
+    }
+
+    /** A request that this leadership can't finish goes unanswered. Its session ends, and the client asks again. */
+    void answer(ControllerCalls.Request request, Calls.Responder<Reply> reply) {
+        switch (request) {
+            case ControllerCalls.ChangeCatalog change ->
+                propose(new Command.ChangeCatalog(change.changes()), effect -> catalogChanged(effect, reply));
+            case ControllerCalls.GetCatalogVersion _ ->
+                confirmed(() -> reply.accept(
+                        new ControllerCalls.CatalogVersion(state.catalog().version())));
+            case ControllerCalls.TakeMoment _ ->
+                finder.takeFresh(moment -> reply.accept(new ControllerCalls.FreshMoment(moment)));
+        }
+    }
+
+    void close() {
+        ticker.cancel();
+        finder.close();
+        sizes.close();
+        watchers.close();
+        stores.close();
+        probes.values().forEach(SourceProbe::close);
+    }
+
+    private void catalogChanged(Effect effect, Consumer<Reply> reply) {
+        if (effect instanceof Effect.CatalogRefused refused) {
+            reply.accept(new ControllerCalls.Rejected(refused.error()));
+        } else if (effect instanceof Effect.CatalogChanged(List<CatalogChange> changes, long version)) {
+            List<ViewDef> created = changes.stream()
+                    .<ViewDef>mapMulti((change, views) -> {
+                        if (change instanceof CatalogChange.CreateView(ViewDef view)) {
+                            views.accept(view);
+                        }
+                    })
+                    .toList();
+            Reply done = new ControllerCalls.CatalogVersion(version);
+            if (created.isEmpty()) {
+                reply.accept(done);
+                return;
+            }
+            planner.expect(created);
+            sizes.refresh();
+            finder.takeFresh(_ -> {
+                planner.born(created);
+                reply.accept(done);
+            });
+        }
+    }
+
+    private void reconcile() {
+        if (declaredVersion != state.catalog().version()) {
+            declaredVersion = state.catalog().version();
+            stores.declare(
+                    declaredVersion,
+                    state.catalog().views().stream().map(ViewRef::of).toList());
+        }
+        if (!workers.allCalled()) {
+            return;
+        }
+        List<Group> groups = groups();
+        dispatcher.dispatch(groups, state.catalog());
+        watchers.describe(groups);
+        if (placing) {
+            return;
+        }
+        Placement.Change change = planner.plan(new Planner.Situation(
+                state.catalog(), groups, state.placement().nextGroup(), workers.live(), sizes.rows()));
+        if (!change.isEmpty()) {
+            change.stopped().forEach(run -> LOG.info("Stopping run {}", run));
+            change.started()
+                    .forEach(run -> LOG.info(
+                            "Starting run {} of group {}: {} views at {} on {}",
+                            run.id(),
+                            run.group(),
+                            run.views().size(),
+                            run.start().frontier(),
+                            run.workerNames()));
+            placing = true;
+            propose(new Command.Place(change), _ -> {});
+        }
+    }
+
+    private List<Group> groups() {
+        return Group.all(state.placement(), state.catalog(), workers);
+    }
+
+    private void confirmLastSeq(LongConsumer seq) {
+        confirmed(() -> {
+            Moment last = state.moments().last();
+            seq.accept(last == null ? 0 : last.seq());
+        });
+    }
+
+    private void confirmed(Runnable read) {
+        group.readBarrier(stillLeading -> {
+            if (stillLeading) {
+                read.run();
+            }
+        });
+    }
+
+    private void propose(Command command, Consumer<Effect> onApplied) {
+        group.propose(Command.CODEC.encode(command), outcome -> {
+            if (outcome instanceof Outcome.Done<Effect>(Effect effect)) {
+                onApplied.accept(effect);
+            }
+        });
+    }
+}

@@ -1,0 +1,111 @@
+package io.freshet.controller;
+
+import io.freshet.controller.moments.MomentFinder;
+import io.freshet.controller.placement.Group;
+import io.freshet.controller.placement.RunHealth;
+import io.freshet.controller.protocol.Watch;
+import io.freshet.plan.CatalogChange;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.Timer;
+import io.freshet.runtime.net.Link;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the gateways told of the catalog, the time, and what each view waits for. */
+final class Watchers {
+    private static final Duration PULSE = Duration.ofMillis(100);
+    private static final long STALLED_MICROS = 700_000;
+
+    private final ControllerState state;
+    private final MomentFinder finder;
+    private final LongSupplier tickMicros;
+    private final Set<Link<Watch.Event>> links = new LinkedHashSet<>();
+    private final Timer ticker;
+    private Watch.Groups described = new Watch.Groups(List.of());
+
+    Watchers(Env env, ControllerState state, MomentFinder finder, LongSupplier tickMicros) {
+        this.state = state;
+        this.finder = finder;
+        this.tickMicros = tickMicros;
+        this.ticker = env.every(PULSE, () -> broadcast(pulse()));
+    }
+
+    Link.Listener<Watch.Start> accept(Link<Watch.Event> link) {
+        return new Link.Listener<>() {
+            @Override
+            public void onMessage(Watch.Start start) {
+                links.add(link);
+                link.send(new Watch.WholeCatalog(state.catalog().snapshot()));
+                link.send(described);
+                link.send(pulse());
+            }
+
+            @Override
+            public void onClosed() {
+                links.remove(link);
+            }
+        };
+    }
+
+    void catalogChanged(List<CatalogChange> changes) {
+        broadcast(new Watch.CatalogChanged(changes));
+    }
+
+    void describe(List<Group> groups) {
+        Watch.Groups current = new Watch.Groups(groups.stream()
+                .sorted(Comparator.comparing(Group::isPublishing))
+                .map(group -> new Watch.Group(
+                        group.views(), group.speaker().run().workerNames(), waitingFor(group), group.isSettled()))
+                .toList());
+        if (!current.equals(described)) {
+            described = current;
+            broadcast(current);
+        }
+    }
+
+    void close() {
+        ticker.cancel();
+    }
+
+    private @Nullable String waitingFor(Group group) {
+        for (String source : group.sources()) {
+            if (finder.sinceLogged(source) > STALLED_MICROS) {
+                return "source " + source + ", whose primary doesn't answer";
+            }
+        }
+        RunHealth health = group.speaker().health();
+        if (health.silentWorker() != null) {
+            return health.silentWorker() + ", which is silent";
+        }
+        if (health.waitingFor() != null) {
+            return health.waitingFor();
+        }
+        return switch (health.phase()) {
+            case FILLING -> "its workers, which are filling it";
+            case CATCHING_UP -> "its workers, which are catching up";
+            case FAILED -> "workers to take over from those that failed";
+            case READY -> null;
+        };
+    }
+
+    private Watch.Pulse pulse() {
+        return new Watch.Pulse(tickMicros.getAsLong(), state.moments().heads());
+    }
+
+    /** A gateway that has stopped reading is dropped rather than buffered for. It starts afresh when it is back. */
+    private void broadcast(Watch.Event event) {
+        for (Link<Watch.Event> link : List.copyOf(links)) {
+            if (link.isWritable()) {
+                link.send(event);
+            } else {
+                links.remove(link);
+                link.close();
+            }
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package io.freshet.controller.client;
+
+import io.freshet.core.codec.Codec;
+import io.freshet.core.codec.CodecException;
+import io.freshet.plan.Catalog;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.disk.DiskException;
+import io.freshet.runtime.disk.DiskFile;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A gateway's copy of the catalog. It is also kept on disk, so that a gateway that starts while the controller is out
+ * of reach can pass writes on. The file can be lost or damaged at no other cost.
+ */
+final class CatalogCache {
+    private static final Logger LOG = LoggerFactory.getLogger(CatalogCache.class);
+    private static final String FILE = "catalog.v1";
+    private static final String DRAFT = FILE + ".tmp";
+    private static final Duration SAVE_DELAY = Duration.ofMillis(200);
+    private static final Codec<Catalog.Snapshot> SNAPSHOT = Codec.of(Catalog.Snapshot.class);
+    private static final Codec<Saved> SAVED = Codec.of(Saved.class);
+
+    private record Saved(long checksum, byte[] snapshot) {}
+
+    private record Waiter(long version, Consumer<Catalog> callback) {}
+
+    private final Env env;
+    private final Consumer<Catalog> listener;
+    private final List<Waiter> waiters = new ArrayList<>();
+    private volatile Catalog current;
+    private boolean confirmed;
+    private boolean saving;
+
+    CatalogCache(Env env, Consumer<Catalog> listener) {
+        this.env = env;
+        this.listener = listener;
+        this.current = load(env);
+    }
+
+    Catalog current() {
+        return current;
+    }
+
+    void replace(Catalog catalog) {
+        current = catalog;
+        confirmed = true;
+        listener.accept(catalog);
+        List<Waiter> waiting = List.copyOf(waiters);
+        waiters.clear();
+        waiting.forEach(waiter -> whenAt(waiter.version(), waiter.callback()));
+        saveSoon();
+    }
+
+    /** Calls back once the controller has sent this version or a later one. */
+    void whenAt(long version, Consumer<Catalog> callback) {
+        if (confirmed && current.version() >= version) {
+            callback.accept(current);
+        } else {
+            waiters.add(new Waiter(version, callback));
+        }
+    }
+
+    private void saveSoon() {
+        if (saving) {
+            return;
+        }
+        saving = true;
+        env.schedule(SAVE_DELAY, () -> {
+            Catalog saved = current;
+            env.offload(() -> save(saved), () -> {
+                saving = false;
+                if (current.version() != saved.version()) {
+                    saveSoon();
+                }
+            });
+        });
+    }
+
+    private void save(Catalog catalog) {
+        byte[] snapshot = SNAPSHOT.encode(catalog.snapshot());
+        try (DiskFile file = env.disk().open(DRAFT)) {
+            file.truncate(0);
+            file.write(0, ByteBuffer.wrap(SAVED.encode(new Saved(checksum(snapshot), snapshot))));
+            file.sync();
+            env.disk().rename(DRAFT, FILE);
+        } catch (DiskException e) {
+            LOG.warn("Carrying on without a saved copy of the catalog: {}", e.getMessage());
+        }
+    }
+
+    private static Catalog load(Env env) {
+        if (env.disk().exists(FILE)) {
+            try (DiskFile file = env.disk().open(FILE)) {
+                Saved saved = SAVED.decode(file.read(0, Math.toIntExact(file.size())));
+                if (saved.checksum() == checksum(saved.snapshot())) {
+                    return Catalog.of(SNAPSHOT.decode(saved.snapshot()));
+                }
+                LOG.warn("Ignoring the saved copy of the catalog, whose checksum is wrong");
+            } catch (DiskException | CodecException e) {
+                LOG.warn("Ignoring the saved copy of the catalog: {}", e.getMessage());
+            }
+        }
+        return Catalog.empty(env.config().sources());
+    }
+
+    private static long checksum(byte[] bytes) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes);
+        return crc.getValue();
+    }
+}

@@ -1,0 +1,173 @@
+package io.freshet.controller.client;
+
+import io.freshet.consensus.client.LeaderClient;
+import io.freshet.consensus.client.LeaderLink;
+import io.freshet.controller.protocol.ControllerCalls;
+import io.freshet.controller.protocol.ControllerCalls.Reply;
+import io.freshet.controller.protocol.ControllerCalls.Request;
+import io.freshet.controller.protocol.Watch;
+import io.freshet.core.Frontier;
+import io.freshet.core.Moment;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.CatalogChange;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.config.Role;
+import io.freshet.runtime.net.Outcome;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A gateway's picture of the cluster, and its way to change the catalog. Create it on its loop; after that any thread
+ * may call it. Futures complete on that loop, and fail only with a {@link SqlException}.
+ */
+public final class ControllerClient {
+    private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(15);
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
+
+    private final Env env;
+    private final CatalogCache cache;
+    private final LeaderClient<Request, Reply> calls;
+    private final LeaderLink<Watch.Start, Watch.Event> watch;
+    private final LagClock clock;
+    private volatile Frontier heads = Frontier.EMPTY;
+    private volatile Map<Long, Watch.Group> groupOfView = Map.of();
+
+    /** Connects. {@code onCatalog} is called on the loop with every later version of the catalog. */
+    public ControllerClient(Env env, Consumer<Catalog> onCatalog) {
+        List<String> voters = env.config().names(Role.CONTROLLER);
+        this.env = env;
+        this.cache = new CatalogCache(env, onCatalog);
+        this.clock = new LagClock(env);
+        this.calls = new LeaderClient<>(env, voters, ControllerCalls.PROTOCOL);
+        this.watch = new LeaderLink<>(env, voters, Watch.PROTOCOL, new Watcher());
+    }
+
+    /** The latest catalog heard of. Until the controller is reached, that is the one last saved on this disk. */
+    public Catalog catalog() {
+        return cache.current();
+    }
+
+    /** Whether the controller's leader has been heard from in the last half second or so. */
+    public boolean isConnected() {
+        return clock.isFresh();
+    }
+
+    /** Gives a catalog with every change that was committed before this call. It fails with 57P03 if cut off. */
+    public CompletableFuture<Catalog> refreshCatalog() {
+        return call(new ControllerCalls.GetCatalogVersion(), READ_TIMEOUT, this::awaitCatalog);
+    }
+
+    /**
+     * Commits the changes atomically, and gives a catalog that has them. A new view will hold every commit that was
+     * acknowledged before this call, if its sources can be reached. It fails with 40003 if the outcome is unknown.
+     */
+    public CompletableFuture<Catalog> changeCatalog(List<CatalogChange> changes) {
+        return call(new ControllerCalls.ChangeCatalog(changes), CHANGE_TIMEOUT, this::awaitCatalog);
+    }
+
+    /**
+     * Gives a moment for a read-only transaction. It was taken after this call, has every source that answered, and
+     * each view over those sources steps through it. It fails with 57P03 if the controller can't be reached.
+     */
+    public CompletableFuture<Moment> takeMoment() {
+        return call(
+                new ControllerCalls.TakeMoment(),
+                READ_TIMEOUT,
+                (reply, result) -> result.complete(((ControllerCalls.FreshMoment) reply).moment()));
+    }
+
+    /** How long ago the moment was taken. */
+    public long lagMillis(Moment moment) {
+        return clock.ageMicros(moment) / 1000;
+    }
+
+    /** Each source's furthest position in the log of moments, as of a tenth of a second ago. */
+    public Frontier heads() {
+        return heads;
+    }
+
+    /** The workers that compute the view, without those that stand by. */
+    public List<String> workers(long view) {
+        Watch.Group group = groupOfView.get(view);
+        return group == null ? List.of() : group.workers();
+    }
+
+    /** Why the view is stalled, or null if the controller knows of no reason. */
+    public @Nullable String waitingFor(long view) {
+        if (!isConnected()) {
+            return "the controller, which can't be reached";
+        }
+        Watch.Group group = groupOfView.get(view);
+        return group == null ? "a worker to be assigned" : group.waitingFor();
+    }
+
+    /** Whether the view and its standby are built, and are not being moved. */
+    public boolean isSettled(long view) {
+        Watch.Group group = groupOfView.get(view);
+        return group != null && group.settled();
+    }
+
+    private void awaitCatalog(Reply reply, CompletableFuture<Catalog> result) {
+        if (reply instanceof ControllerCalls.Rejected rejected) {
+            result.completeExceptionally(rejected.error().toException());
+        } else {
+            cache.whenAt(((ControllerCalls.CatalogVersion) reply).version(), result::complete);
+        }
+    }
+
+    private <T> CompletableFuture<T> call(
+            Request request, Duration timeout, BiConsumer<Reply, CompletableFuture<T>> onReply) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        env.execute(() -> calls.callIdempotent(request, timeout, outcome -> {
+            switch (outcome) {
+                case Outcome.Done<Reply>(Reply reply) -> onReply.accept(reply, result);
+                case Outcome.Unknown<Reply>(String reason)
+                when request instanceof ControllerCalls.ChangeCatalog ->
+                    result.completeExceptionally(new SqlException(
+                            SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                            "the catalog may or may not have been changed: " + reason));
+                case Outcome.Unknown<Reply>(String reason) -> result.completeExceptionally(unreachable(reason));
+                case Outcome.NotExecuted<Reply>(String reason) -> result.completeExceptionally(unreachable(reason));
+            }
+        }));
+        return result;
+    }
+
+    private static SqlException unreachable(String reason) {
+        return new SqlException(SqlState.CANNOT_CONNECT_NOW, "the controller can't be reached: " + reason);
+    }
+
+    private final class Watcher implements LeaderLink.Listener<Watch.Event> {
+        @Override
+        public void onConnected(String leader) {
+            clock.leaderChanged();
+            watch.send(new Watch.Start());
+        }
+
+        @Override
+        public void onMessage(Watch.Event event) {
+            switch (event) {
+                case Watch.WholeCatalog whole -> cache.replace(Catalog.of(whole.catalog()));
+                case Watch.CatalogChanged changed ->
+                    cache.replace(cache.current().apply(changed.changes()));
+                case Watch.Pulse pulse -> {
+                    clock.heard(pulse.tickMicros());
+                    heads = pulse.heads();
+                }
+                case Watch.Groups all -> {
+                    Map<Long, Watch.Group> index = new HashMap<>();
+                    all.groups().forEach(group -> group.views().forEach(view -> index.put(view, group)));
+                    groupOfView = index;
+                }
+            }
+        }
+    }
+}

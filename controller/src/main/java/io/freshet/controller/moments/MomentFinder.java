@@ -1,0 +1,171 @@
+package io.freshet.controller.moments;
+
+import io.freshet.controller.moments.Attempt.Wave;
+import io.freshet.controller.moments.Source.Pace;
+import io.freshet.core.Frontier;
+import io.freshet.core.Moment;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.Timer;
+import io.freshet.source.SourceProbe;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * The leader's search for real moments. Normally one attempt covers every source. A source that is slow or silent is
+ * left out of those, so that it delays neither the others' commits nor their views, and gets attempts of its own.
+ *
+ * <p>The setting {@code moments.interval_ms} is the time between attempts.
+ */
+public final class MomentFinder {
+    private static final long DEFAULT_INTERVAL_MILLIS = 25;
+    /** While nothing is committed, moments only keep the reported lag honest, so fewer will do. */
+    private static final long IDLE_INTERVAL_MICROS = 200_000;
+    /** How long a request for a fresh moment waits for one that has every source that isn't silent. */
+    private static final long WIDE_WAIT_MICROS = 1_000_000;
+
+    private static final Duration CONFIRM_PATIENCE = Duration.ofMillis(30);
+    /** In a patient attempt, how long the prompt sources may take. */
+    private static final Duration LENIENT = Duration.ofMillis(50);
+
+    /** Takes a real moment to the log. */
+    public interface Proposer {
+        void propose(Frontier frontier, long timeMicros, long tickMicros);
+    }
+
+    private record Request(long tickMicros, Consumer<Moment> callback) {}
+
+    private final Env env;
+    private final MomentLog log;
+    private final VoterClocks clocks;
+    private final LongSupplier tickMicros;
+    private final Proposer proposer;
+    private final List<Source> sources = new ArrayList<>();
+    /** The kinds of attempt that are under way: a pace, or a silent source. There is one of each at a time. */
+    private final Set<Object> running = new HashSet<>();
+
+    private final List<Request> requests = new ArrayList<>();
+    private final Map<String, Long> loggedAt = new HashMap<>();
+    private final Timer ticker;
+    private long lastAttemptMicros;
+    private boolean closed;
+
+    public MomentFinder(
+            Env env,
+            Map<String, SourceProbe> probes,
+            MomentLog log,
+            VoterClocks clocks,
+            LongSupplier tickMicros,
+            Proposer proposer) {
+        this.env = env;
+        this.log = log;
+        this.clocks = clocks;
+        this.tickMicros = tickMicros;
+        this.proposer = proposer;
+        probes.forEach((name, probe) -> {
+            sources.add(new Source(name, probe));
+            loggedAt.put(name, tickMicros.getAsLong());
+        });
+        long interval = env.config().setting("moments.interval_ms", DEFAULT_INTERVAL_MILLIS);
+        this.ticker = env.every(Duration.ofMillis(interval), this::attempt);
+    }
+
+    /** Gives a logged moment that was taken after this call, and is behind no other. */
+    public void takeFresh(Consumer<Moment> callback) {
+        long now = tickMicros.getAsLong();
+        requests.add(new Request(now + 1, callback));
+        // Each attempt holds commits for a moment, so eager readers get at most one more every few milliseconds.
+        long wait = Math.max(lastAttemptMicros + Source.PROMPT.toNanos() / 2000 - now, 1);
+        env.schedule(Duration.ofNanos(wait * 1000), () -> {
+            if (lastAttemptMicros <= now) {
+                attempt();
+            }
+        });
+    }
+
+    /** Tells the finder of each entry that reaches the log. */
+    public void logged(Moment entry) {
+        entry.frontier().sources().forEach(source -> loggedAt.put(source, tickMicros.getAsLong()));
+        List<String> wanted = sources.stream()
+                .filter(source -> source.pace() != Pace.SILENT || sinceLogged(source.name()) < WIDE_WAIT_MICROS)
+                .map(Source::name)
+                .toList();
+        for (Request request : List.copyOf(requests)) {
+            Moment best = log.widestCurrent(request.tickMicros());
+            boolean overdue = tickMicros.getAsLong() - request.tickMicros() > WIDE_WAIT_MICROS;
+            if (best != null && (overdue || best.frontier().hasAll(wanted))) {
+                requests.remove(request);
+                request.callback().accept(best);
+            }
+        }
+    }
+
+    /** How long it is since an entry had this source. */
+    public long sinceLogged(String source) {
+        return tickMicros.getAsLong() - loggedAt.getOrDefault(source, 0L);
+    }
+
+    public void close() {
+        closed = true;
+        ticker.cancel();
+    }
+
+    private void attempt() {
+        if (closed) {
+            return;
+        }
+        List<Source> prompt = at(Pace.PROMPT);
+        List<Source> slow = at(Pace.SLOW);
+        lastAttemptMicros = tickMicros.getAsLong();
+        if (!prompt.isEmpty() || slow.isEmpty()) {
+            start(Pace.PROMPT, List.of(new Wave(prompt, Source.PROMPT)), CONFIRM_PATIENCE);
+        }
+        if (!slow.isEmpty()) {
+            start(Pace.SLOW, List.of(new Wave(slow, Source.SLOW), new Wave(prompt, LENIENT)), Source.SLOW);
+        }
+        for (Source source : at(Pace.SILENT)) {
+            if (source.probe().isResponsive()) {
+                start(source, List.of(new Wave(List.of(source), Source.SLOW)), Source.SLOW);
+            }
+        }
+    }
+
+    private List<Source> at(Pace pace) {
+        return sources.stream().filter(source -> source.pace() == pace).toList();
+    }
+
+    private void start(Object kind, List<Wave> waves, Duration confirmPatience) {
+        if (!running.add(kind)) {
+            return;
+        }
+        long startedAt = tickMicros.getAsLong();
+        Attempt.Listener listener = new Attempt.Listener() {
+            @Override
+            public void onMoment(Frontier frontier) {
+                if (!closed && isWorthLogging(frontier, startedAt)) {
+                    clocks.medianMicros().ifPresent(time -> proposer.propose(frontier, time, startedAt));
+                }
+            }
+
+            @Override
+            public void onSettled() {
+                running.remove(kind);
+            }
+        };
+        new Attempt(env, waves, confirmPatience, listener).start();
+    }
+
+    private boolean isWorthLogging(Frontier frontier, long startedAt) {
+        Moment latest = log.latest(frontier.sources());
+        return latest == null
+                || !requests.isEmpty()
+                || !latest.frontier().covers(frontier)
+                || startedAt - latest.tickMicros() >= IDLE_INTERVAL_MICROS;
+    }
+}

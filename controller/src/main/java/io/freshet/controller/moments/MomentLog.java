@@ -1,0 +1,124 @@
+package io.freshet.controller.moments;
+
+import io.freshet.core.Frontier;
+import io.freshet.core.Moment;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The log of real moments, which is every view's schedule.
+ *
+ * <p>A real but older moment can arrive late, from a slow attempt or a deposed leader. So an entry <em>serves</em> a
+ * set of sources only if it has them all and is behind no earlier entry that has them all. Real moments are ordered on
+ * the sources that they share, so it is enough to compare an entry with the last one that served the set.
+ */
+public final class MomentLog {
+    /** About 15 minutes at full pace, which is as long as the sources keep their changes. */
+    private static final int KEPT = 36_000;
+
+    /** The log as a checkpoint holds it. */
+    public record Image(List<Moment> entries, List<Moment> furthest) {}
+
+    private final List<Moment> entries = new ArrayList<>();
+    /** For each set of sources that an entry had, the furthest such entry. It outlives the trimmed log. */
+    private final Map<List<String>, Moment> furthest = new LinkedHashMap<>();
+
+    private Frontier heads = Frontier.EMPTY;
+
+    public MomentLog() {}
+
+    public MomentLog(Image image) {
+        entries.addAll(image.entries());
+        image.furthest().forEach(this::track);
+    }
+
+    public Image image() {
+        return new Image(List.copyOf(entries), List.copyOf(furthest.values()));
+    }
+
+    /** Whether {@code entry} is the next step of a view that stands at {@code last}. */
+    public static boolean serves(Moment entry, Moment last) {
+        return entry.frontier().hasAll(last.frontier().sources())
+                && entry.frontier().covers(last.frontier());
+    }
+
+    /** Adds a real moment. Its time is raised, if need be, so that time never goes back. */
+    public Moment append(Frontier frontier, long timeMicros, long tickMicros) {
+        Moment last = last();
+        Moment entry = last == null
+                ? new Moment(1, timeMicros, tickMicros, frontier)
+                : new Moment(last.seq() + 1, Math.max(timeMicros, last.timeMicros()), tickMicros, frontier);
+        entries.add(entry);
+        if (entries.size() > KEPT + KEPT / 8) {
+            entries.subList(0, entries.size() - KEPT).clear();
+        }
+        track(entry);
+        return entry;
+    }
+
+    private void track(Moment entry) {
+        furthest.merge(entry.frontier().sources(), entry, (old, next) -> serves(next, old) ? next : old);
+        heads = heads.join(entry.frontier());
+    }
+
+    public @Nullable Moment last() {
+        return entries.isEmpty() ? null : entries.getLast();
+    }
+
+    /** The latest tick of any entry that {@link #widestCurrent} could give. */
+    public long latestTickMicros() {
+        return furthest.values().stream().mapToLong(Moment::tickMicros).max().orElse(0);
+    }
+
+    /** The furthest position of each source in any entry. Together they need not be a real moment. */
+    public Frontier heads() {
+        return heads;
+    }
+
+    /** The furthest moment that serves the sources, restricted to them, or null if none has yet. */
+    public @Nullable Moment latest(Collection<String> sources) {
+        Moment best = null;
+        for (Moment entry : bySeq()) {
+            if (entry.frontier().hasAll(sources) && (best == null || serves(entry, best))) {
+                best = entry.restrict(sources);
+            }
+        }
+        return best;
+    }
+
+    /**
+     * Of the entries taken at or after {@code tickMicros} that are behind no other on any source, the one with the most
+     * sources. Every view over those sources steps through it, and none has published anything later.
+     */
+    public @Nullable Moment widestCurrent(long tickMicros) {
+        return furthest.values().stream()
+                .filter(entry ->
+                        entry.tickMicros() >= tickMicros && entry.frontier().covers(heads))
+                .max(Comparator.comparingInt(
+                                (Moment entry) -> entry.frontier().sources().size())
+                        .thenComparingLong(Moment::seq))
+                .orElse(null);
+    }
+
+    /** Whether the log still holds every entry after {@code seq}. */
+    public boolean keepsAfter(long seq) {
+        return entries.isEmpty() || entries.getFirst().seq() <= seq + 1;
+    }
+
+    /** The kept entries after {@code seq}. The list is valid until the next append. */
+    public List<Moment> after(long seq) {
+        long skipped = entries.isEmpty() ? 0 : seq + 1 - entries.getFirst().seq();
+        return entries.subList(Math.clamp(skipped, 0, entries.size()), entries.size());
+    }
+
+    private List<Moment> bySeq() {
+        return furthest.values().stream()
+                .sorted(Comparator.comparingLong(Moment::seq))
+                .toList();
+    }
+}

@@ -1,0 +1,87 @@
+package io.freshet.controller.moments;
+
+import io.freshet.controller.protocol.Schedule;
+import io.freshet.core.Moment;
+import io.freshet.runtime.net.Link;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Sends each run the logged moments that serve its sources. */
+public final class ScheduleFeeds {
+    private final MomentLog log;
+    private final Set<Feed> feeds = new LinkedHashSet<>();
+
+    public ScheduleFeeds(MomentLog log) {
+        this.log = log;
+    }
+
+    public Link.Listener<Schedule.Follow> accept(Link<Schedule.Event> link) {
+        Feed feed = new Feed(link);
+        feeds.add(feed);
+        return feed;
+    }
+
+    /** The log has grown. */
+    public void logged() {
+        feeds.forEach(Feed::send);
+    }
+
+    private final class Feed implements Link.Listener<Schedule.Follow> {
+        private final Link<Schedule.Event> link;
+        private @Nullable Moment served;
+        private long examined;
+
+        Feed(Link<Schedule.Event> link) {
+            this.link = link;
+        }
+
+        @Override
+        public void onMessage(Schedule.Follow follow) {
+            served = follow.last();
+            examined = served.seq();
+            if (!log.keepsAfter(examined)
+                    && served.equals(log.latest(served.frontier().sources()))) {
+                // Its sources have been out of reach for longer than the log is kept, so it has missed nothing.
+                examined = log.after(examined).getLast().seq();
+            }
+            send();
+        }
+
+        void send() {
+            Moment last = served;
+            if (last == null || !link.isWritable()) {
+                return;
+            }
+            if (!log.keepsAfter(examined)) {
+                served = null;
+                link.send(new Schedule.NotKept());
+                return;
+            }
+            List<Moment> next = new ArrayList<>();
+            for (Moment entry : log.after(examined)) {
+                examined = entry.seq();
+                if (MomentLog.serves(entry, last)) {
+                    last = entry.restrict(last.frontier().sources());
+                    next.add(last);
+                }
+            }
+            served = last;
+            if (!next.isEmpty()) {
+                link.send(new Schedule.Moments(next));
+            }
+        }
+
+        @Override
+        public void onWritable() {
+            send();
+        }
+
+        @Override
+        public void onClosed() {
+            feeds.remove(this);
+        }
+    }
+}

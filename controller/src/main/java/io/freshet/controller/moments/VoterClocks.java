@@ -1,0 +1,79 @@
+package io.freshet.controller.moments;
+
+import io.freshet.runtime.Env;
+import io.freshet.runtime.config.Role;
+import io.freshet.runtime.net.CallClient;
+import io.freshet.runtime.net.Calls;
+import io.freshet.runtime.net.Outcome;
+import io.freshet.runtime.net.Protocol;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The median of the voters' wall clocks. A moment's time never goes back, so one clock that ran wild could otherwise
+ * throw it into the future for good.
+ */
+public final class VoterClocks {
+    private static final Protocol<Ask, Reading> PROTOCOL = Protocol.of("controller/clock", 1, Ask.class, Reading.class);
+    private static final Duration PERIOD = Duration.ofSeconds(1);
+    private static final Duration RETRY = Duration.ofMillis(100);
+
+    private record Ask() {}
+
+    private record Reading(long wallMicros) {}
+
+    private final Env env;
+    private final List<Peer> peers = new ArrayList<>();
+
+    public VoterClocks(Env env) {
+        this.env = env;
+        Calls.serve(env.network(), PROTOCOL, (_, reply) -> reply.accept(new Reading(env.wallMicros())));
+        for (String voter : env.config().names(Role.CONTROLLER)) {
+            if (!voter.equals(env.self().name())) {
+                Peer peer = new Peer(new CallClient<>(env, voter, PROTOCOL));
+                peers.add(peer);
+                peer.ask();
+            }
+        }
+    }
+
+    /** The time now, once a majority of the clocks has been read. Of two middle readings it is the earlier. */
+    OptionalLong medianMicros() {
+        List<Long> readings = new ArrayList<>(List.of(env.wallMicros()));
+        for (Peer peer : peers) {
+            if (peer.offsetMicros != null) {
+                readings.add(peer.offsetMicros + env.nanoTime() / 1000);
+            }
+        }
+        readings.sort(null);
+        return readings.size() * 2 > peers.size() + 1
+                ? OptionalLong.of(readings.get((readings.size() - 1) / 2))
+                : OptionalLong.empty();
+    }
+
+    private final class Peer {
+        private final CallClient<Ask, Reading> client;
+        /** Its wall clock less this node's monotonic one. */
+        private @Nullable Long offsetMicros;
+
+        Peer(CallClient<Ask, Reading> client) {
+            this.client = client;
+        }
+
+        void ask() {
+            client.call(new Ask(), PERIOD, outcome -> {
+                if (outcome instanceof Outcome.Done<Reading>(Reading reading)) {
+                    offsetMicros = reading.wallMicros() - env.nanoTime() / 1000;
+                    env.schedule(PERIOD, this::ask);
+                } else {
+                    // A link can stay silent for good, so the next call makes a new one.
+                    client.close();
+                    env.schedule(RETRY, this::ask);
+                }
+            });
+        }
+    }
+}

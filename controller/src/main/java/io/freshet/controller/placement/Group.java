@@ -1,0 +1,80 @@
+package io.freshet.controller.placement;
+
+import io.freshet.controller.placement.RangeReport.Phase;
+import io.freshet.plan.Catalog;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * The runs that stand in for each other, as they are right now.
+ *
+ * @param views those of its views that still exist
+ * @param members its runs, oldest first
+ * @param superseded whether newer groups have all of its views
+ */
+public record Group(long id, List<Long> views, List<Member> members, boolean superseded) {
+    /** A run and its health. */
+    public record Member(Run run, RunHealth health) {}
+
+    /** The groups of a placement, oldest first. */
+    public static List<Group> all(Placement placement, Catalog catalog, Workers workers) {
+        Map<Long, List<Member>> byId = new LinkedHashMap<>();
+        for (Run run : placement.runs()) {
+            byId.computeIfAbsent(run.group(), _ -> new ArrayList<>()).add(new Member(run, workers.health(run)));
+        }
+        List<Group> groups = new ArrayList<>();
+        Set<Long> inNewerGroups = new HashSet<>();
+        for (long id : byId.keySet().stream().sorted(Comparator.reverseOrder()).toList()) {
+            List<Member> members = byId.getOrDefault(id, List.of());
+            List<Long> views = members.getLast().run().views().stream()
+                    .filter(view -> catalog.view(view).isPresent())
+                    .toList();
+            groups.add(new Group(id, views, members, !inNewerGroups.addAll(views)));
+        }
+        return groups.reversed();
+    }
+
+    public List<String> sources() {
+        return members.getFirst().run().sources();
+    }
+
+    /** The run that speaks for the group: the one that publishes, or else the best placed to. */
+    public Member speaker() {
+        return members.stream()
+                .max(Comparator.comparing((Member member) -> member.health().isSound())
+                        .thenComparing(member -> member.health().leased())
+                        .thenComparing(member -> member.health().phase() == Phase.READY))
+                .orElseThrow();
+    }
+
+    public boolean isPublishing() {
+        return any(health -> health.isSound() && health.leased());
+    }
+
+    /** Whether every run is built, and one of them publishes. */
+    public boolean isSettled() {
+        return !superseded && isPublishing() && !any(health -> !health.isReady());
+    }
+
+    /** Whether no run has got past its first fill, so that little is lost by stopping them all. */
+    boolean isUnfilled() {
+        return !any(health -> health.phase() == Phase.CATCHING_UP || health.phase() == Phase.READY);
+    }
+
+    List<Run> runs(Predicate<RunHealth> test) {
+        return members.stream()
+                .filter(member -> test.test(member.health()))
+                .map(Member::run)
+                .toList();
+    }
+
+    private boolean any(Predicate<RunHealth> test) {
+        return members.stream().map(Member::health).anyMatch(test);
+    }
+}

@@ -1,0 +1,250 @@
+package io.freshet.controller.placement;
+
+import io.freshet.controller.moments.MomentLog;
+import io.freshet.controller.placement.RangeReport.Phase;
+import io.freshet.core.Moment;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.ViewDef;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/**
+ * Decides which runs to start and stop, so that every view has a group, and every group a holder and its standbys. It
+ * has one way to change anything: start a run beside the old one, and stop the old one when the new has caught up.
+ */
+public final class Planner {
+    /** A run that fails as soon as it starts is not tried again more often than this. */
+    private static final Duration SHORTEST_LIFE = Duration.ofMillis(500);
+    /** A new view that has waited longer starts from the latest moment instead, to bound its catching up. */
+    private static final Duration BIRTH_KEPT = Duration.ofSeconds(3);
+
+    /**
+     * The cluster as it stands.
+     *
+     * @param nextGroup the least id for a new group; ids order groups by age
+     * @param tableRows the rows of each table, by its id
+     */
+    public record Situation(
+            Catalog catalog, List<Group> groups, long nextGroup, List<WorkerId> workers, Map<Long, Long> tableRows) {}
+
+    private record Birth(Moment moment, Duration at) {}
+
+    private final MomentLog moments;
+    private final int copies;
+    private final RandomGenerator random;
+    private final Set<Long> unborn = new HashSet<>();
+    private final Map<Long, Birth> births = new HashMap<>();
+    private final Map<Long, Duration> startedAt = new HashMap<>();
+    private Duration now = Duration.ZERO;
+    private Duration catalogChangedAt = Duration.ZERO;
+
+    /** A planner that keeps {@code copies} runs of each group. */
+    public Planner(MomentLog moments, int copies, RandomGenerator random) {
+        this.moments = moments;
+        this.copies = copies;
+        this.random = random;
+    }
+
+    public void tick(Duration elapsed) {
+        now = now.plus(elapsed);
+    }
+
+    /** Holds new views back until {@link #born}. */
+    public void expect(List<ViewDef> views) {
+        views.forEach(view -> unborn.add(view.id()));
+        catalogChangedAt = now;
+    }
+
+    /**
+     * A moment has been taken since these views were created. They will be filled at it, so that they hold every
+     * earlier commit, and have a version for every read-only transaction that begins from now on.
+     */
+    public void born(List<ViewDef> views) {
+        for (ViewDef view : views) {
+            unborn.remove(view.id());
+            Moment latest = moments.latest(view.sources());
+            if (latest != null) {
+                births.put(view.id(), new Birth(latest, now));
+            }
+        }
+        catalogChangedAt = now;
+    }
+
+    public Placement.Change plan(Situation situation) {
+        return new Round(situation).plan();
+    }
+
+    private final class Round {
+        private final Situation situation;
+        private final RunFactory factory;
+        private final List<Run> started = new ArrayList<>();
+        private final List<Long> stopped = new ArrayList<>();
+        private final Duration quiet = now.minus(catalogChangedAt);
+        private long nextGroup;
+
+        Round(Situation situation) {
+            this.situation = situation;
+            this.nextGroup = situation.nextGroup();
+            this.factory =
+                    new RunFactory(situation.catalog(), situation.tableRows(), situation.workers(), copies, random);
+        }
+
+        Placement.Change plan() {
+            Map<List<String>, List<Group>> active = new LinkedHashMap<>();
+            Set<Long> placed = new HashSet<>();
+            for (Group group : situation.groups()) {
+                if (group.superseded()) {
+                    retire(group);
+                } else {
+                    group.runs(RunHealth::isSound).forEach(factory::account);
+                    active.computeIfAbsent(group.sources(), _ -> new ArrayList<>())
+                            .add(group);
+                    placed.addAll(group.views());
+                }
+            }
+            births.keySet().removeIf(view -> placed.contains(view) || isDropped(view));
+            List<Group> replaced = new ArrayList<>();
+            waitingViews(placed)
+                    .forEach((sources, views) ->
+                            placeNew(sources, views, active.getOrDefault(sources, List.of()), replaced));
+            active.forEach((sources, groups) -> {
+                groups.removeAll(replaced);
+                maintain(sources, groups);
+            });
+            started.forEach(run -> startedAt.put(run.id(), now));
+            stopped.forEach(startedAt::remove);
+            return new Placement.Change(started, stopped);
+        }
+
+        private boolean isDropped(long view) {
+            return situation.catalog().view(view).isEmpty();
+        }
+
+        /** A superseded group goes on publishing until its successor and the successor's standby can. */
+        private void retire(Group group) {
+            boolean relieved = group.isUnfilled()
+                    || group.views().isEmpty()
+                    || situation.groups().stream()
+                            .anyMatch(next -> next.isSettled()
+                                    && next.views().contains(group.views().getFirst()));
+            stop(group.runs(health -> relieved || health.phase() == Phase.FAILED));
+        }
+
+        private Map<List<String>, List<Long>> waitingViews(Set<Long> placed) {
+            Map<List<String>, List<Long>> bySources = new LinkedHashMap<>();
+            int count = 0;
+            Duration longest = Duration.ZERO;
+            for (ViewDef view : situation.catalog().views()) {
+                if (!placed.contains(view.id()) && !unborn.contains(view.id())) {
+                    bySources
+                            .computeIfAbsent(view.sources(), _ -> new ArrayList<>())
+                            .add(view.id());
+                    Duration waited = waited(view.id());
+                    longest = waited.compareTo(longest) > 0 ? waited : longest;
+                    count++;
+                }
+            }
+            return Regrouping.shouldPlace(count, quiet, longest) ? bySources : Map.of();
+        }
+
+        private Duration waited(long view) {
+            Birth birth = births.get(view);
+            return now.minus(birth == null ? Duration.ZERO : birth.at());
+        }
+
+        /** New views get a side group, which takes in any other that has only just begun to fill. */
+        private void placeNew(List<String> sources, List<Long> views, List<Group> existing, List<Group> replaced) {
+            Moment start = moments.latest(sources);
+            if (start == null) {
+                return;
+            }
+            for (long view : views) {
+                Birth birth = births.get(view);
+                if (birth != null && waited(view).compareTo(BIRTH_KEPT) < 0) {
+                    start = earlier(start, birth.moment());
+                }
+            }
+            List<Long> all = new ArrayList<>(views);
+            for (Group group : existing) {
+                Run run = group.speaker().run();
+                if (group.isUnfilled() && age(run).compareTo(BIRTH_KEPT) < 0) {
+                    all.addAll(group.views());
+                    start = earlier(start, run.start());
+                    replaced.add(group);
+                }
+            }
+            startGroup(all, start);
+        }
+
+        private void maintain(List<String> sources, List<Group> groups) {
+            Moment latest = moments.latest(sources);
+            if (latest == null) {
+                return;
+            }
+            boolean calm = groups.stream().allMatch(Group::isPublishing);
+            List<Group> merged = calm ? Regrouping.toMerge(groups, quiet) : List.of();
+            if (!merged.isEmpty()) {
+                startGroup(
+                        merged.stream().flatMap(group -> group.views().stream()).toList(), latest);
+            }
+            for (Group group : groups) {
+                if (merged.contains(group)) {
+                    continue;
+                }
+                if (group.isSettled() && factory.isOutgrown(group.speaker().run())) {
+                    startGroup(group.views(), latest);
+                } else {
+                    repair(group, latest);
+                }
+            }
+        }
+
+        /** A run with a silent worker is kept while its replacement fills, in case the worker was only paused. */
+        private void repair(Group group, Moment latest) {
+            List<Run> failed = group.runs(health -> health.phase() == Phase.FAILED);
+            if (failed.stream().anyMatch(run -> age(run).compareTo(SHORTEST_LIFE) < 0)) {
+                return;
+            }
+            stop(failed);
+            List<Run> ready = group.runs(RunHealth::isReady);
+            if (ready.size() >= copies) {
+                Run speaker = group.speaker().run();
+                List<Run> spare = new ArrayList<>(group.runs(health -> health.phase() != Phase.FAILED));
+                spare.remove(speaker);
+                ready.stream()
+                        .filter(spare::contains)
+                        .limit(copies - 1)
+                        .toList()
+                        .forEach(spare::remove);
+                stop(spare);
+            } else {
+                started.addAll(factory.complete(group.id(), group.views(), latest, group.runs(RunHealth::isSound)));
+            }
+        }
+
+        private void startGroup(List<Long> views, Moment start) {
+            started.addAll(factory.complete(nextGroup++, views, start, List.of()));
+        }
+
+        private void stop(List<Run> runs) {
+            runs.forEach(run -> stopped.add(run.id()));
+        }
+
+        /** A run that an earlier leader started counts as old. */
+        private Duration age(Run run) {
+            Duration at = startedAt.get(run.id());
+            return at == null ? BIRTH_KEPT : now.minus(at);
+        }
+
+        private static Moment earlier(Moment first, Moment second) {
+            return first.seq() <= second.seq() ? first : second;
+        }
+    }
+}

@@ -1,0 +1,24 @@
+package io.freshet.controller.placement;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a worker says about the key range that it computes for a run. Range 0 speaks for the whole run's progress.
+ *
+ * @param leased whether the run holds the leases of all its views
+ * @param waitingFor why the range is stalled, in words for the operator
+ */
+public record RangeReport(
+        long run, Phase phase, boolean leased, @Nullable String waitingFor) {
+    /** How far a run has come. */
+    public enum Phase {
+        /** It is loading its snapshot. */
+        FILLING,
+        /** It is filled, and steps through the moments that passed meanwhile. */
+        CATCHING_UP,
+        /** It has been level with the view stores, so it can publish. */
+        READY,
+        /** It has stopped for good. */
+        FAILED
+    }
+}

@@ -1,0 +1,30 @@
+package io.freshet.controller.placement;
+
+import io.freshet.core.Moment;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One build of a group of views on some workers. A run never changes: failover, splitting and regrouping all start
+ * another beside it, which catches up and takes the leases.
+ *
+ * @param group shared by the runs that stand in for each other
+ * @param views the ids of the views, which all depend on the same sources
+ * @param workers the worker of each key range
+ * @param start the moment of the snapshot that it is filled from, restricted to its sources
+ * @param tableRows how many rows each table that it reads had when it was placed
+ */
+public record Run(
+        long id, long group, List<Long> views, List<WorkerId> workers, Moment start, Map<Long, Long> tableRows) {
+    public List<String> sources() {
+        return start.frontier().sources();
+    }
+
+    public List<String> workerNames() {
+        return workers.stream().map(WorkerId::name).toList();
+    }
+
+    long inputRows() {
+        return tableRows.values().stream().mapToLong(Long::longValue).sum();
+    }
+}

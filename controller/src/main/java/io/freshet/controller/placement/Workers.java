@@ -1,0 +1,106 @@
+package io.freshet.controller.placement;
+
+import io.freshet.controller.placement.RangeReport.Phase;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one leader has heard from the workers. Silence is counted in the leader's own {@link #tick}s, so that a pause of
+ * the leader isn't blamed on them.
+ */
+public final class Workers {
+    /** How long a closed link may stay closed. A live worker reconnects well within it. */
+    private static final Duration RECONNECT = Duration.ofMillis(300);
+    /** How long a new leader waits for workers that it has yet to hear from. */
+    private static final Duration ROLL_CALL = Duration.ofSeconds(3);
+
+    private static final class Worker {
+        final WorkerId id;
+        final Map<Long, RangeReport> ranges = new HashMap<>();
+        Duration silentAt = Duration.ZERO;
+
+        Worker(WorkerId id) {
+            this.id = id;
+        }
+    }
+
+    private final Map<String, Worker> byName = new TreeMap<>();
+    private final int expected;
+    private final Duration patience;
+    private Duration now = Duration.ZERO;
+
+    /** Expects so many workers, and gives each up after it has been silent for {@code patience}. */
+    public Workers(int expected, Duration patience) {
+        this.expected = expected;
+        this.patience = patience;
+    }
+
+    public void tick(Duration elapsed) {
+        now = now.plus(elapsed);
+    }
+
+    public void heard(WorkerId id, Collection<RangeReport> reports) {
+        Worker worker = new Worker(id);
+        worker.silentAt = now.plus(patience);
+        reports.forEach(report -> worker.ranges.put(report.run(), report));
+        byName.put(id.name(), worker);
+    }
+
+    public void disconnected(WorkerId id) {
+        Worker worker = byName.get(id.name());
+        if (worker != null && worker.id.equals(id) && worker.silentAt.compareTo(now.plus(RECONNECT)) > 0) {
+            worker.silentAt = now.plus(RECONNECT);
+        }
+    }
+
+    /** Whether enough is known to place work: everyone has reported, or has had the time to. */
+    public boolean allCalled() {
+        return byName.size() >= expected || now.compareTo(ROLL_CALL) >= 0;
+    }
+
+    /** The workers that can be given work, in order of name. */
+    public List<WorkerId> live() {
+        return byName.values().stream()
+                .filter(this::isLive)
+                .map(worker -> worker.id)
+                .toList();
+    }
+
+    public RunHealth health(Run run) {
+        Phase phase = Phase.FILLING;
+        boolean leased = false;
+        boolean failed = false;
+        String silent = null;
+        String waitingFor = null;
+        for (WorkerId id : run.workers()) {
+            Worker worker = byName.get(id.name());
+            if (worker == null ? allCalled() : !isLive(worker)) {
+                silent = id.name();
+            }
+            failed |= worker != null && !worker.id.equals(id);
+            RangeReport report = report(worker, run);
+            if (report != null) {
+                failed |= report.phase() == Phase.FAILED;
+                waitingFor = waitingFor == null ? report.waitingFor() : waitingFor;
+                if (id.equals(run.workers().getFirst())) {
+                    phase = report.phase();
+                    leased = report.leased();
+                }
+            }
+        }
+        return new RunHealth(failed ? Phase.FAILED : phase, leased && !failed, silent, waitingFor);
+    }
+
+    private static @Nullable RangeReport report(@Nullable Worker worker, Run run) {
+        return worker == null ? null : worker.ranges.get(run.id());
+    }
+
+    private boolean isLive(Worker worker) {
+        return now.compareTo(worker.silentAt) < 0;
+    }
+}

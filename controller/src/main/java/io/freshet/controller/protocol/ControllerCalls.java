@@ -1,0 +1,34 @@
+package io.freshet.controller.protocol;
+
+import io.freshet.core.Moment;
+import io.freshet.core.SqlError;
+import io.freshet.plan.CatalogChange;
+import io.freshet.runtime.net.Protocol;
+import java.util.List;
+
+/** A gateway's questions to the controller's leader. Each is safe to ask twice. */
+public final class ControllerCalls {
+    public static final Protocol<Request, Reply> PROTOCOL = Protocol.of("controller", 1, Request.class, Reply.class);
+
+    private ControllerCalls() {}
+
+    public sealed interface Request {}
+
+    /** Applies all the changes or none. Answered with {@link CatalogVersion} or {@link Rejected}. */
+    public record ChangeCatalog(List<CatalogChange> changes) implements Request {}
+
+    /** Asks for a {@link CatalogVersion} that is confirmed with the quorum. */
+    public record GetCatalogVersion() implements Request {}
+
+    /** Asks for a {@link FreshMoment}. */
+    public record TakeMoment() implements Request {}
+
+    public sealed interface Reply {}
+
+    public record CatalogVersion(long version) implements Reply {}
+
+    public record Rejected(SqlError error) implements Reply {}
+
+    /** A moment that was taken after the request, over as many sources as answered. */
+    public record FreshMoment(Moment moment) implements Reply {}
+}

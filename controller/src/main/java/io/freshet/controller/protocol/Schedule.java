@@ -1,0 +1,24 @@
+package io.freshet.controller.protocol;
+
+import io.freshet.core.Moment;
+import io.freshet.runtime.net.Protocol;
+import java.util.List;
+
+/** The stream of the moments that a run steps through. */
+public final class Schedule {
+    public static final Protocol<Follow, Event> PROTOCOL =
+            Protocol.of("controller/schedule", 1, Follow.class, Event.class);
+
+    private Schedule() {}
+
+    /** Asks for every moment after this one that serves its sources. */
+    public record Follow(Moment last) {}
+
+    public sealed interface Event {}
+
+    /** The next moments, restricted to the follower's sources. */
+    public record Moments(List<Moment> moments) implements Event {}
+
+    /** The log no longer reaches back to the follower. */
+    public record NotKept() implements Event {}
+}

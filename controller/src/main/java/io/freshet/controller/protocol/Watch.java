@@ -1,0 +1,45 @@
+package io.freshet.controller.protocol;
+
+import io.freshet.core.Frontier;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.CatalogChange;
+import io.freshet.runtime.net.Protocol;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The stream that keeps a gateway's picture of the cluster up to date. */
+public final class Watch {
+    public static final Protocol<Start, Event> PROTOCOL = Protocol.of("controller/watch", 1, Start.class, Event.class);
+
+    private Watch() {}
+
+    /** Starts the stream. */
+    public record Start() {}
+
+    public sealed interface Event {}
+
+    /** The first event of a session. */
+    public record WholeCatalog(Catalog.Snapshot catalog) implements Event {}
+
+    /** The changes that make the catalog's next version. */
+    public record CatalogChanged(List<CatalogChange> changes) implements Event {}
+
+    /** The controller's monotonic clock, and the furthest logged position of each source. */
+    public record Pulse(long tickMicros, Frontier heads) implements Event {}
+
+    /** Every group, with those that speak for a view after those that don't. Sent when any of it changes. */
+    public record Groups(List<Group> groups) implements Event {}
+
+    /**
+     * Views that are computed together.
+     *
+     * @param workers those of the run that holds the leases, or is next in line
+     * @param waitingFor why the views are stalled, or null if they are not
+     * @param settled whether the group and its standby are built, and no other group is about to replace it
+     */
+    public record Group(
+            List<Long> views,
+            List<String> workers,
+            @Nullable String waitingFor,
+            boolean settled) {}
+}

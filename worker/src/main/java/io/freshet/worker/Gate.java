@@ -1,0 +1,218 @@
+package io.freshet.worker;
+
+import io.freshet.core.KeyRange;
+import io.freshet.core.Moment;
+import io.freshet.core.row.RowBatch;
+import io.freshet.dataflow.TableInput;
+import io.freshet.runtime.Env;
+import io.freshet.source.Selection;
+import io.freshet.source.SourceReader;
+import io.freshet.source.SourceReader.RowStream;
+import io.freshet.source.SourceReader.TableRows;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A range's input, step by step: first its slice of the snapshot at the run's start, then the changes from each moment
+ * to the next. A step ends only when a replica of every source has proved that it replayed the step's position.
+ */
+final class Gate {
+    /** A big step is computed in passes of about this much input. */
+    private static final int PASS_BYTES = 512 << 10;
+    /** More than a pass, so a stream is never stopped while the oldest step needs it to go on. */
+    private static final int READ_AHEAD_BYTES = 4 * PASS_BYTES;
+
+    /** Changes to one of the dataflow's inputs. */
+    record Chunk(int input, RowBatch rows) {}
+
+    /**
+     * The input for one pass.
+     *
+     * @param more whether the step has more
+     * @param idle whether no source moved in this step, which every range sees alike
+     */
+    record Portion(Moment moment, List<Chunk> chunks, boolean more, boolean idle) {}
+
+    interface Listener {
+        void onInput();
+
+        /** The source's replicas no longer keep the changes that are needed. */
+        void onNotKept(String source);
+    }
+
+    private record Received(Feed feed, Chunk chunk) {}
+
+    private static final class Step {
+        final Moment moment;
+        final boolean idle;
+        final ArrayDeque<Received> received = new ArrayDeque<>();
+        final Set<Feed> awaited = new LinkedHashSet<>();
+        long bytes;
+
+        Step(Moment moment, boolean idle) {
+            this.moment = moment;
+            this.idle = idle;
+        }
+    }
+
+    private final Env env;
+    private final List<TableInput> inputs;
+    private final KeyRange range;
+    private final Listener listener;
+    private final Map<String, Feed> changeFeeds = new TreeMap<>();
+    private final ArrayDeque<Step> steps = new ArrayDeque<>();
+    private @Nullable Feed snapshotFeed;
+    private Moment last;
+
+    Gate(Env env, List<TableInput> inputs, KeyRange range, Moment start, Listener listener) {
+        this.env = env;
+        this.inputs = inputs;
+        this.range = range;
+        this.listener = listener;
+        this.last = start;
+        // A source whose tables were all optimised away is still in the frontier, so it is still gated.
+        for (String source : start.frontier().sources()) {
+            int[] ofSource = IntStream.range(0, inputs.size())
+                    .filter(input -> inputs.get(input).table().source().equals(source))
+                    .toArray();
+            changeFeeds.put(source, new Feed(source, ofSource));
+        }
+        Step fill = new Step(start, false);
+        steps.add(fill);
+        readSnapshot(fill, 0);
+    }
+
+    /** Starts to read the step that ends at this moment. */
+    void add(Moment moment) {
+        Step step = new Step(moment, moment.frontier().equals(last.frontier()));
+        changeFeeds.forEach((source, feed) -> {
+            long after = last.frontier().position(source);
+            long upto = moment.frontier().position(source);
+            if (upto != after) {
+                feed.stream.changes(after, upto, feed.sink(step, () -> {}));
+            }
+        });
+        steps.add(step);
+        last = moment;
+    }
+
+    /** The next pass's input, or null while the replicas have yet to deliver it. */
+    @Nullable
+    Portion poll() {
+        Step step = steps.peek();
+        if (step == null || (!step.awaited.isEmpty() && step.bytes < PASS_BYTES)) {
+            return null;
+        }
+        List<Chunk> chunks = new ArrayList<>();
+        for (long taken = 0; taken < PASS_BYTES && !step.received.isEmpty(); ) {
+            Received next = step.received.remove();
+            int bytes = next.chunk().rows().byteSize();
+            taken += bytes;
+            step.bytes -= bytes;
+            next.feed().buffered(-bytes);
+            chunks.add(next.chunk());
+        }
+        boolean more = !step.awaited.isEmpty() || !step.received.isEmpty();
+        if (!more) {
+            steps.remove();
+        }
+        return new Portion(step.moment, chunks, more, step.idle);
+    }
+
+    /** Which replicas the oldest step is stalled on, if any. */
+    @Nullable
+    String waitingFor() {
+        Step step = steps.peek();
+        if (step != null) {
+            for (Feed feed : step.awaited) {
+                String reason = feed.stream.waitingFor();
+                if (reason != null) {
+                    return reason;
+                }
+            }
+        }
+        return null;
+    }
+
+    void close() {
+        changeFeeds.values().forEach(feed -> feed.stream.close());
+        if (snapshotFeed != null) {
+            snapshotFeed.stream.close();
+        }
+    }
+
+    /** Tables are read one after another, because the dataflow lists them in the order that is cheapest to fill. */
+    private void readSnapshot(Step fill, int input) {
+        if (input == inputs.size()) {
+            snapshotFeed = null;
+            return;
+        }
+        String source = inputs.get(input).table().source();
+        Feed feed = new Feed(source, new int[] {input});
+        snapshotFeed = feed;
+        feed.stream.snapshot(fill.moment.frontier().position(source), feed.sink(fill, () -> {
+            feed.stream.close();
+            readSnapshot(fill, input + 1);
+        }));
+    }
+
+    /** One stream from a source's replicas, over some of the inputs. */
+    private final class Feed {
+        private final String source;
+        private final int[] inputOfTable;
+        private final RowStream stream;
+        private long bufferedBytes;
+
+        Feed(String source, int[] inputOfTable) {
+            this.source = source;
+            this.inputOfTable = inputOfTable;
+            List<Selection.TableColumns> tables = IntStream.of(inputOfTable)
+                    .mapToObj(inputs::get)
+                    .map(input -> new Selection.TableColumns(
+                            input.table().id(),
+                            input.columns().stream().mapToInt(Integer::intValue).toArray()))
+                    .toList();
+            this.stream = SourceReader.connect(env, source).open(new Selection(tables, range));
+        }
+
+        void buffered(int bytes) {
+            boolean wasReading = bufferedBytes < READ_AHEAD_BYTES;
+            bufferedBytes += bytes;
+            if (wasReading != (bufferedBytes < READ_AHEAD_BYTES)) {
+                stream.setReading(!wasReading);
+            }
+        }
+
+        SourceReader.Sink<TableRows> sink(Step step, Runnable onComplete) {
+            step.awaited.add(this);
+            return new SourceReader.Sink<>() {
+                @Override
+                public void onChunk(TableRows chunk) {
+                    step.received.add(new Received(Feed.this, new Chunk(inputOfTable[chunk.table()], chunk.rows())));
+                    step.bytes += chunk.rows().byteSize();
+                    buffered(chunk.rows().byteSize());
+                    listener.onInput();
+                }
+
+                @Override
+                public void onComplete() {
+                    step.awaited.remove(Feed.this);
+                    onComplete.run();
+                    listener.onInput();
+                }
+
+                @Override
+                public void onNotKept() {
+                    listener.onNotKept(source);
+                }
+            };
+        }
+    }
+}

@@ -1,0 +1,146 @@
+package io.freshet.worker;
+
+import io.freshet.consensus.client.LeaderLink;
+import io.freshet.controller.placement.RangeReport.Phase;
+import io.freshet.controller.placement.Run;
+import io.freshet.controller.protocol.Schedule;
+import io.freshet.controller.protocol.Work;
+import io.freshet.core.Moment;
+import io.freshet.plan.ViewDef;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.config.Role;
+import io.freshet.store.ViewRef;
+import io.freshet.store.publish.Publisher;
+import io.freshet.store.publish.RangeOutput;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What range 0 does for the whole run: it follows the schedule, sets the pace, and publishes every range's output. */
+final class Lead {
+    /** How many steps may be read and computed ahead of the slowest range. */
+    private static final int WINDOW = 32;
+    /** A run that has no more steps than this left to do is level with the schedule. */
+    private static final int LEVEL = 4;
+
+    private final Moment start;
+    private final Publisher publisher;
+    private final LeaderLink<Schedule.Follow, Schedule.Event> schedule;
+    private final Runnable onProgress;
+    private final ArrayDeque<Moment> backlog = new ArrayDeque<>();
+    private final Set<Long> dropped = new HashSet<>();
+    /** How many steps each range has yet to deliver, of those released. The fill is the first. */
+    private final int[] owed;
+
+    private Moment scheduled;
+    private int filledRanges;
+    private Phase phase = Phase.FILLING;
+    private boolean outOfLog;
+    private long rank;
+
+    Lead(Env env, Run run, List<ViewDef> views, Runnable onProgress) {
+        this.onProgress = onProgress;
+        this.scheduled = run.start();
+        this.owed = run.workers().stream().mapToInt(_ -> 1).toArray();
+        this.publisher =
+                new Publisher(env, run.id(), views.stream().map(ViewRef::of).toList(), owed.length, onProgress);
+        this.start = run.start();
+        this.schedule = new LeaderLink<>(env, env.config().names(Role.CONTROLLER), Schedule.PROTOCOL, new Follower());
+    }
+
+    /** The steps that the ranges may now start on. */
+    List<Moment> release() {
+        if (backlog.isEmpty() || !publisher.hasRoom()) {
+            return List.of();
+        }
+        List<Moment> released = new ArrayList<>();
+        for (int room = WINDOW - mostOwed(); room > 0 && !backlog.isEmpty(); room--) {
+            released.add(backlog.remove());
+        }
+        for (int range = 0; range < owed.length; range++) {
+            owed[range] += released.size();
+        }
+        return released;
+    }
+
+    void deliver(int range, RangeOutput piece) {
+        publisher.offer(range, piece);
+        if (piece.last()) {
+            owed[range]--;
+            if (piece.moment().seq() == start.seq() && ++filledRanges == owed.length) {
+                phase = Phase.CATCHING_UP;
+            }
+        }
+    }
+
+    void setStanding(Work.Standing standing) {
+        standing.dropped().stream().filter(dropped::add).forEach(publisher::drop);
+        if (standing.rank() != rank) {
+            rank = standing.rank();
+            if (rank > 0) {
+                publisher.prefer(rank);
+            } else {
+                publisher.standBy();
+            }
+        }
+    }
+
+    Phase phase() {
+        if (phase == Phase.CATCHING_UP && backlog.size() + mostOwed() <= LEVEL && publisher.status().caughtUp()) {
+            phase = Phase.READY;
+        }
+        return phase;
+    }
+
+    boolean holdsLeases() {
+        return publisher.status().holdsAllLeases();
+    }
+
+    @Nullable
+    String waitingFor() {
+        return publisher.hasRoom() ? null : "the view stores, which are behind or out of reach";
+    }
+
+    /** Why the run can never publish again, if so. */
+    @Nullable
+    String rebuildReason() {
+        return outOfLog
+                ? "it fell behind the kept log of moments"
+                : publisher.status().rebuildReason();
+    }
+
+    void close() {
+        schedule.close();
+        publisher.close();
+    }
+
+    private int mostOwed() {
+        int most = 0;
+        for (int steps : owed) {
+            most = Math.max(most, steps);
+        }
+        return most;
+    }
+
+    private final class Follower implements LeaderLink.Listener<Schedule.Event> {
+        @Override
+        public void onConnected(String leader) {
+            schedule.send(new Schedule.Follow(scheduled));
+        }
+
+        @Override
+        public void onMessage(Schedule.Event event) {
+            switch (event) {
+                case Schedule.Moments next -> {
+                    backlog.addAll(next.moments());
+                    scheduled = backlog.getLast();
+                    onProgress.run();
+                }
+                case Schedule.NotKept _ -> outOfLog = true;
+            }
+        }
+    }
+}

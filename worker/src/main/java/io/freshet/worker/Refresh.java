@@ -1,0 +1,234 @@
+package io.freshet.worker;
+
+import io.freshet.controller.placement.RangeReport;
+import io.freshet.controller.placement.RangeReport.Phase;
+import io.freshet.controller.placement.Run;
+import io.freshet.controller.protocol.Work;
+import io.freshet.core.KeyRange;
+import io.freshet.core.Moment;
+import io.freshet.dataflow.Dataflow;
+import io.freshet.dataflow.Limits;
+import io.freshet.dataflow.RangeDataflow;
+import io.freshet.plan.ViewDef;
+import io.freshet.runtime.Env;
+import io.freshet.store.publish.RangeOutput;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The refresh cycle of one key range. For each step it takes input from the gate, runs passes of the dataflow in
+ * lockstep with the other ranges, and hands the output to range 0. It never waits for the stores: the next step is
+ * read and computed while the last is applied.
+ */
+final class Refresh implements Gate.Listener, Exchange.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(Refresh.class);
+    private static final int PIECE_BYTES = 1 << 20;
+    /** How many actions are taken before the loop's links get a turn. */
+    private static final int ACTIONS_PER_TURN = 4;
+
+    private enum State {
+        /** Waiting for the gate. */
+        READING,
+        /** Waiting for the other ranges' rows. */
+        EXCHANGING,
+        /** This range has no more input for the step, but another has. */
+        HELPING,
+        /** Handing over the step's output. */
+        DELIVERING,
+        CLOSED
+    }
+
+    private final Env env;
+    private final Run run;
+    private final RangeDataflow dataflow;
+    private final Consumer<String> onFailure;
+    private final Gate gate;
+    private final Exchange exchange;
+    private final @Nullable Lead lead;
+    private State state = State.READING;
+    private Moment step;
+    private boolean moreInput;
+    private boolean turnScheduled;
+    private long computed;
+
+    Refresh(Env env, Run run, KeyRange range, List<ViewDef> views, Dataflow group, Consumer<String> onFailure) {
+        this.env = env;
+        this.run = run;
+        this.onFailure = onFailure;
+        this.step = run.start();
+        this.dataflow = group.open(range.index(), Limits.NONE);
+        this.gate = new Gate(env, group.inputs(), range, run.start(), this);
+        this.exchange = new Exchange(env, run, range, this);
+        this.lead = range.index() == 0 ? new Lead(env, run, views, this::onProgress) : null;
+        onProgress();
+    }
+
+    /** The seq of the last moment computed. */
+    long computed() {
+        return computed;
+    }
+
+    RangeReport report() {
+        String waitingFor = gate.waitingFor();
+        if (lead == null) {
+            return new RangeReport(run.id(), computed == 0 ? Phase.FILLING : Phase.READY, false, waitingFor);
+        }
+        return new RangeReport(
+                run.id(), lead.phase(), lead.holdsLeases(), waitingFor == null ? lead.waitingFor() : waitingFor);
+    }
+
+    @Nullable
+    String rebuildReason() {
+        return lead == null ? null : lead.rebuildReason();
+    }
+
+    void setStanding(Work.Standing standing) {
+        if (lead != null) {
+            lead.setStanding(standing);
+        }
+    }
+
+    void close() {
+        state = State.CLOSED;
+        gate.close();
+        exchange.close();
+        if (lead != null) {
+            lead.close();
+        }
+    }
+
+    @Override
+    public void onInput() {
+        onProgress();
+    }
+
+    @Override
+    public void onNotKept(String source) {
+        onFailure.accept("it fell behind the kept log of " + source);
+    }
+
+    @Override
+    public void onSteps(List<Moment> moments) {
+        moments.forEach(gate::add);
+        onProgress();
+    }
+
+    @Override
+    public void onOutput(int range, RangeOutput piece) {
+        if (lead != null) {
+            lead.deliver(range, piece);
+            onProgress();
+        }
+    }
+
+    @Override
+    public void onBroken(String peer) {
+        onFailure.accept("its link to " + peer + " broke");
+    }
+
+    @Override
+    public void onProgress() {
+        if (!turnScheduled) {
+            turnScheduled = true;
+            env.schedule(Duration.ZERO, this::turn);
+        }
+    }
+
+    private void turn() {
+        turnScheduled = false;
+        if (state == State.CLOSED || !exchange.isConnected()) {
+            return;
+        }
+        try {
+            int actions = 0;
+            while (act()) {
+                if (++actions == ACTIONS_PER_TURN) {
+                    onProgress();
+                    break;
+                }
+            }
+        } catch (RuntimeException e) {
+            // The range's state is only a cache, and the worker's other runs have nothing to do with it.
+            LOG.error("Run {} failed at {}", run.id(), step.frontier(), e);
+            onFailure.accept("it failed: " + e.getMessage());
+            return;
+        }
+        releaseSteps();
+    }
+
+    private void releaseSteps() {
+        List<Moment> released = lead == null ? List.of() : lead.release();
+        if (!released.isEmpty()) {
+            exchange.sendSteps(released);
+            onSteps(released);
+        }
+    }
+
+    /** Does the next thing that can be done, and returns false if there is none. */
+    private boolean act() {
+        return switch (state) {
+            case READING -> read();
+            case EXCHANGING -> {
+                List<byte[]> received = exchange.receiveStage();
+                yield received != null && afterStage(dataflow.nextStage(received));
+            }
+            case HELPING -> afterStage(dataflow.beginPass(false));
+            case DELIVERING -> deliver();
+            case CLOSED -> false;
+        };
+    }
+
+    private boolean read() {
+        Gate.Portion portion = gate.poll();
+        if (portion == null) {
+            return false;
+        }
+        step = portion.moment();
+        if (portion.idle()) {
+            state = State.DELIVERING;
+            return true;
+        }
+        dataflow.setTime(step.timeMicros());
+        portion.chunks().forEach(chunk -> dataflow.feed(chunk.input(), chunk.rows()));
+        moreInput = portion.more();
+        return afterStage(dataflow.beginPass(moreInput));
+    }
+
+    private boolean afterStage(List<byte[]> outgoing) {
+        if (!outgoing.isEmpty()) {
+            exchange.sendStage(outgoing);
+            state = State.EXCHANGING;
+        } else if (dataflow.stepComplete()) {
+            state = State.DELIVERING;
+        } else {
+            state = moreInput ? State.READING : State.HELPING;
+        }
+        return true;
+    }
+
+    private boolean deliver() {
+        if (lead == null && !exchange.canSendOutput()) {
+            return false;
+        }
+        List<RangeOutput.ViewChanges> changes = !dataflow.hasOutput()
+                ? List.of()
+                : dataflow.takeOutput(PIECE_BYTES).stream()
+                        .map(delta -> new RangeOutput.ViewChanges(delta.viewId(), delta.rows(), delta.errors()))
+                        .toList();
+        RangeOutput piece = new RangeOutput(step, changes, !dataflow.hasOutput());
+        if (lead == null) {
+            exchange.sendOutput(piece);
+        } else {
+            lead.deliver(0, piece);
+        }
+        if (piece.last()) {
+            computed = step.seq();
+            state = State.READING;
+        }
+        return true;
+    }
+}

@@ -1,0 +1,79 @@
+package io.freshet.worker;
+
+import io.freshet.consensus.client.LeaderLink;
+import io.freshet.controller.placement.RangeReport;
+import io.freshet.controller.placement.WorkerId;
+import io.freshet.controller.protocol.Work;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.Node;
+import io.freshet.runtime.NodeStatus;
+import io.freshet.runtime.config.Role;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A worker: it starts and stops key ranges as the controller orders, and keeps them going while it hears nothing. */
+public final class WorkerNode implements Node {
+    private final Env env;
+    private final WorkerId id;
+    private final LeaderLink<Work.Report, Work.Orders> controller;
+    private final Map<Long, RangeTask> tasks = new LinkedHashMap<>();
+    private boolean enlisted;
+
+    private WorkerNode(Env env) {
+        this.env = env;
+        this.id = new WorkerId(env.self().name(), env.random().nextLong());
+        this.controller = new LeaderLink<>(env, env.config().names(Role.CONTROLLER), Work.PROTOCOL, new Session());
+        env.every(Work.REPORT_PERIOD, this::report);
+    }
+
+    public static Node start(Env env) {
+        return new WorkerNode(env);
+    }
+
+    @Override
+    public NodeStatus status() {
+        long moment = tasks.values().stream().mapToLong(RangeTask::computed).max().orElse(0);
+        return new NodeStatus(
+                enlisted, false, moment, enlisted ? tasks.size() + " key ranges" : "waiting for the controller");
+    }
+
+    private void report() {
+        if (controller.isWritable()) {
+            List<RangeReport> ranges =
+                    tasks.values().stream().map(RangeTask::report).toList();
+            controller.send(new Work.Report(id, ranges));
+        }
+    }
+
+    private void obey(Work.Orders orders) {
+        for (Work.Build build : orders.start()) {
+            tasks.computeIfAbsent(
+                    build.run().id(), _ -> new RangeTask(env, build, build.run().workers().indexOf(id)));
+        }
+        Map<Long, RangeTask> unwanted = new LinkedHashMap<>(tasks);
+        for (Work.Standing standing : orders.keep()) {
+            RangeTask task = unwanted.remove(standing.run());
+            if (task != null) {
+                task.setStanding(standing);
+            }
+        }
+        unwanted.forEach((run, task) -> {
+            tasks.remove(run);
+            task.stop();
+        });
+    }
+
+    private final class Session implements LeaderLink.Listener<Work.Orders> {
+        @Override
+        public void onConnected(String leader) {
+            report();
+        }
+
+        @Override
+        public void onMessage(Work.Orders orders) {
+            enlisted = true;
+            obey(orders);
+        }
+    }
+}
