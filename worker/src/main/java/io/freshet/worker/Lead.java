@@ -89,7 +89,9 @@ final class Lead {
     }
 
     Phase phase() {
-        if (phase == Phase.CATCHING_UP && backlog.size() + mostOwed() <= LEVEL && publisher.status().caughtUp()) {
+        if (phase == Phase.CATCHING_UP
+                && backlog.size() + mostOwed() <= LEVEL
+                && publisher.status().caughtUp()) {
             phase = Phase.READY;
         }
         return phase;

@@ -33,7 +33,8 @@ public final class WorkerNode implements Node {
 
     @Override
     public NodeStatus status() {
-        long moment = tasks.values().stream().mapToLong(RangeTask::computed).max().orElse(0);
+        long moment =
+                tasks.values().stream().mapToLong(RangeTask::computed).max().orElse(0);
         return new NodeStatus(
                 enlisted, false, moment, enlisted ? tasks.size() + " key ranges" : "waiting for the controller");
     }
@@ -49,7 +50,8 @@ public final class WorkerNode implements Node {
     private void obey(Work.Orders orders) {
         for (Work.Build build : orders.start()) {
             tasks.computeIfAbsent(
-                    build.run().id(), _ -> new RangeTask(env, build, build.run().workers().indexOf(id)));
+                    build.run().id(),
+                    _ -> new RangeTask(env, build, build.run().workers().indexOf(id)));
         }
         Map<Long, RangeTask> unwanted = new LinkedHashMap<>(tasks);
         for (Work.Standing standing : orders.keep()) {

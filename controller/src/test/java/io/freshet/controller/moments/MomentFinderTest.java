@@ -1,0 +1,124 @@
+package io.freshet.controller.moments;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.core.Frontier;
+import io.freshet.core.Moment;
+import io.freshet.runtime.Env;
+import io.freshet.sim.SimClusters;
+import io.freshet.sim.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MomentFinderTest {
+    private static final List<String> ALL = List.of("a", "b", "c");
+    private static final Duration RUN = Duration.ofSeconds(10);
+
+    private final MomentLog log = new MomentLog();
+    private final Map<String, FakeSource> sources = new TreeMap<>();
+    private Simulation simulation;
+    private MomentFinder finder;
+    private Env env;
+
+    private void start(long seed) {
+        simulation = new Simulation(seed, SimClusters.of(ALL, 1, 1, 1));
+        simulation.node("controller-2").start(VoterClocks::new);
+        simulation.node("controller-3").start(VoterClocks::new);
+        finder = simulation.node("controller-1").start(node -> {
+            env = node;
+            ALL.forEach(name -> sources.put(name, new FakeSource(env)));
+            return new MomentFinder(
+                    env,
+                    new TreeMap<>(sources),
+                    log,
+                    new VoterClocks(env),
+                    () -> env.nanoTime() / 1000,
+                    (frontier, time, tick) -> finder.logged(log.append(frontier, time, tick)));
+        });
+    }
+
+    private boolean wasReal(Frontier frontier) {
+        long from = Long.MIN_VALUE;
+        long until = Long.MAX_VALUE;
+        for (String name : frontier.sources()) {
+            from = Math.max(from, sources.get(name).from(frontier.position(name)));
+            until = Math.min(until, sources.get(name).until(frontier.position(name)));
+        }
+        return from <= until;
+    }
+
+    private int stepsOf(String... names) {
+        Moment last = null;
+        int steps = 0;
+        for (Moment entry : log.after(0)) {
+            if (last == null ? entry.frontier().hasAll(List.of(names)) : MomentLog.serves(entry, last)) {
+                last = entry.restrict(List.of(names));
+                steps++;
+            }
+        }
+        return steps;
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void everyMomentWasRealWhateverTheDelaysAndHolds(long seed) {
+        start(seed);
+        for (int phase = 0; phase < 20; phase++) {
+            for (FakeSource source : sources.values()) {
+                source.longestDelay = Duration.ofMillis(1L << simulation.random().nextInt(7));
+                source.cutOff = simulation.random().nextInt(8) == 0;
+                source.honoursHolds = simulation.random().nextInt(4) != 0;
+            }
+            simulation.runFor(Duration.ofSeconds(1));
+        }
+        assertThat(stepsOf("a", "b")).isPositive();
+        assertThat(log.after(0)).allMatch(entry -> wasReal(entry.frontier()));
+    }
+
+    @Test
+    void aSlowSourceDelaysNeitherTheCommitsNorTheViewsOfTheOthers() {
+        start(1);
+        sources.get("c").longestDelay = Duration.ofMillis(100);
+        simulation.runFor(RUN);
+        assertThat(stepsOf("a", "b")).isGreaterThan(350);
+        assertThat(stepsOf("a", "b", "c")).isGreaterThan(25);
+        assertThat(sources.get("a").commitsHeld).isLessThan(sources.get("a").head() / 8);
+    }
+
+    @Test
+    void aSilentSourceIsLeftOutUntilItIsBack() {
+        start(2);
+        sources.get("c").cutOff = true;
+        simulation.runFor(RUN);
+        assertThat(stepsOf("a", "b")).isGreaterThan(350);
+        assertThat(stepsOf("c")).isZero();
+        sources.get("c").cutOff = false;
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(stepsOf("a", "b", "c")).isGreaterThan(10);
+    }
+
+    @Test
+    void aFreshMomentHoldsEveryCommitBeforeTheRequest() {
+        start(3);
+        simulation.runFor(Duration.ofSeconds(1));
+        Frontier before = Frontier.of("b", sources.get("b").head());
+        Moment moment = simulation.await(done -> env.execute(() -> finder.takeFresh(done)));
+        assertThat(moment.frontier().sources()).isEqualTo(ALL);
+        assertThat(moment.frontier().covers(before)).isTrue();
+    }
+
+    @Test
+    void oneWildClockDoesNotMoveTime() {
+        start(4);
+        simulation.runFor(Duration.ofSeconds(1));
+        long before = log.last().timeMicros();
+        simulation.node("controller-1").jumpClock(Duration.ofDays(400));
+        simulation.runFor(RUN);
+        assertThat(Duration.ofNanos((log.last().timeMicros() - before) * 1000)).isBetween(Duration.ZERO, Duration.ofHours(1));
+    }
+}

@@ -1,0 +1,46 @@
+package io.freshet.controller.moments;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.core.Frontier;
+import io.freshet.core.Moment;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MomentLogTest {
+    private final MomentLog log = new MomentLog();
+
+    private Moment append(String frontier) {
+        return log.append(Frontier.parse(frontier), 0, 0);
+    }
+
+    @Test
+    void aLateMomentServesOnlyTheSetsThatHaveSeenNothingLater() {
+        Moment first = append("a:1,b:1");
+        Moment narrow = append("a:5");
+        Moment late = append("a:3,b:2");
+        assertThat(MomentLog.serves(late, first)).isTrue();
+        assertThat(MomentLog.serves(late, narrow)).isFalse();
+        assertThat(log.latest(List.of("a"))).isEqualTo(narrow);
+        assertThat(log.latest(List.of("a", "b"))).isEqualTo(late);
+        assertThat(log.widestCurrent(0)).isEqualTo(narrow);
+    }
+
+    @Test
+    void timeNeverGoesBack() {
+        log.append(Frontier.of("a", 1), 100, 0);
+        assertThat(log.append(Frontier.of("a", 2), 40, 0).timeMicros()).isEqualTo(100);
+    }
+
+    @Test
+    void theLastMomentOfALostSourceOutlivesTrimmingAndACheckpoint() {
+        Moment last = append("a:1,b:1");
+        for (int position = 2; position < 50_000; position++) {
+            log.append(Frontier.of("a", position), 0, 0);
+        }
+        MomentLog restored = new MomentLog(log.image());
+        assertThat(restored.keepsAfter(last.seq())).isFalse();
+        assertThat(restored.latest(List.of("a", "b"))).isEqualTo(last);
+        assertThat(restored.after(49_998)).extracting(Moment::seq).containsExactly(49_999L);
+    }
+}
