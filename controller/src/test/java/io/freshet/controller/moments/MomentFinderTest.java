@@ -70,7 +70,8 @@ class MomentFinderTest {
         start(seed);
         for (int phase = 0; phase < 20; phase++) {
             for (FakeSource source : sources.values()) {
-                source.longestDelay = Duration.ofMillis(1L << simulation.random().nextInt(7));
+                source.longestDelay =
+                        Duration.ofMillis(1L << simulation.random().nextInt(7));
                 source.cutOff = simulation.random().nextInt(8) == 0;
                 source.honoursHolds = simulation.random().nextInt(4) != 0;
             }
@@ -119,6 +120,7 @@ class MomentFinderTest {
         long before = log.last().timeMicros();
         simulation.node("controller-1").jumpClock(Duration.ofDays(400));
         simulation.runFor(RUN);
-        assertThat(Duration.ofNanos((log.last().timeMicros() - before) * 1000)).isBetween(Duration.ZERO, Duration.ofHours(1));
+        assertThat(Duration.ofNanos((log.last().timeMicros() - before) * 1000))
+                .isBetween(Duration.ZERO, Duration.ofHours(1));
     }
 }

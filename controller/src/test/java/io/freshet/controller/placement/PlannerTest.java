@@ -103,7 +103,8 @@ class PlannerTest {
             createView(id);
             run(FILL_TICKS + 4);
             for (ViewDef view : catalog.views()) {
-                assertThat(groups()).anyMatch(group -> group.isPublishing() && group.views().contains(view.id()));
+                assertThat(groups())
+                        .anyMatch(group -> group.isPublishing() && group.views().contains(view.id()));
             }
         }
         run(1300);
