@@ -21,26 +21,30 @@ public sealed interface Plan {
 
     default List<Plan> inputs() {
         return switch (this) {
-            case TableScan _, ViewScan _, SystemScan _, Values _ -> List.of();
+            case TableScan _, ViewScan _, SystemScan _, Values _, RecursiveScan _ -> List.of();
             case Filter filter -> List.of(filter.input);
             case Project project -> List.of(project.input);
             case Join join -> List.of(join.left, join.right);
             case Aggregate aggregate -> List.of(aggregate.input);
             case UnionAll union -> union.branches;
             case TopK top -> List.of(top.input);
+            case Window window -> List.of(window.input);
+            case Recursive recursive -> List.of(recursive.base, recursive.step);
         };
     }
 
     /** This operator over rewritten inputs, which must keep their columns. */
     default Plan mapInputs(UnaryOperator<Plan> rewrite) {
         return switch (this) {
-            case TableScan _, ViewScan _, SystemScan _, Values _ -> this;
+            case TableScan _, ViewScan _, SystemScan _, Values _, RecursiveScan _ -> this;
             case Filter f -> new Filter(rewrite.apply(f.input), f.predicate);
             case Project p -> new Project(rewrite.apply(p.input), p.outputs);
             case Join j -> new Join(j.kind, rewrite.apply(j.left), rewrite.apply(j.right), j.condition);
             case Aggregate a -> new Aggregate(rewrite.apply(a.input), a.keys, a.calls);
             case UnionAll u -> new UnionAll(u.branches.stream().map(rewrite).toList());
             case TopK t -> new TopK(rewrite.apply(t.input), t.partition, t.order, t.offset, t.limit, t.numbered);
+            case Window w -> new Window(rewrite.apply(w.input), w.partition, w.order, w.calls);
+            case Recursive r -> new Recursive(rewrite.apply(r.base), rewrite.apply(r.step), r.distinct);
         };
     }
 
@@ -58,6 +62,14 @@ public sealed interface Plan {
                         a.input,
                         all.apply(a.keys),
                         a.calls.stream()
+                                .map(call -> call.mapExpressions(rewrite))
+                                .toList());
+            case Window w ->
+                new Window(
+                        w.input,
+                        w.partition,
+                        w.order,
+                        w.calls.stream()
                                 .map(call -> call.mapExpressions(rewrite))
                                 .toList());
             case Plan other -> other;
@@ -179,6 +191,29 @@ public sealed interface Plan {
             return numbered ? concat(input.types(), List.of(SqlType.INT8)) : input.types();
         }
     }
+
+    /** Each row, followed by each call's result for it. Within a partition, ties break by the whole row. */
+    record Window(Plan input, List<Integer> partition, List<SortKey> order, List<WindowCall> calls) implements Plan {
+        @Override
+        public List<SqlType> types() {
+            return concat(input.types(), calls.stream().map(WindowCall::type).toList());
+        }
+    }
+
+    /**
+     * The least fixed point of {@code base UNION [ALL] step}. The step holds one {@link RecursiveScan} of its own, and is
+     * linear in it: above that scan lie only filters, projections, unions, inner joins, and left, semi or anti joins
+     * that have it on their left.
+     */
+    record Recursive(Plan base, Plan step, boolean distinct) implements Plan {
+        @Override
+        public List<SqlType> types() {
+            return base.types();
+        }
+    }
+
+    /** The rows of the nearest {@link Recursive} whose step this is in. */
+    record RecursiveScan(List<SqlType> types) implements Plan {}
 
     private static List<SqlType> concat(List<SqlType> first, List<SqlType> second) {
         return Stream.concat(first.stream(), second.stream()).toList();

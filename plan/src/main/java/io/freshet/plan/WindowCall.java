@@ -1,0 +1,81 @@
+package io.freshet.plan;
+
+import io.freshet.expr.Expr;
+import io.freshet.expr.SqlType;
+import java.util.function.UnaryOperator;
+
+/**
+ * One function of a {@link Plan.Window}, over its input row. The binder writes the other window functions in terms of
+ * these: {@code lag(x, 2)} is the first value of the frame from two rows back to two rows back.
+ */
+public sealed interface WindowCall {
+    SqlType type();
+
+    record Rank(Ranking ranking) implements WindowCall {
+        @Override
+        public SqlType type() {
+            return SqlType.INT8;
+        }
+    }
+
+    enum Ranking {
+        ROW_NUMBER,
+        RANK,
+        DENSE_RANK
+    }
+
+    /**
+     * The value at one row of the frame, or NULL if there is no such row.
+     *
+     * @param place from 1, or {@link #LAST}
+     */
+    record Pick(Expr value, long place, Frame frame) implements WindowCall {
+        public static final long LAST = -1;
+
+        @Override
+        public SqlType type() {
+            return value.type();
+        }
+    }
+
+    /** An aggregate of the frame's rows, taken in the window's order. It has no DISTINCT and no order of its own. */
+    record Aggregated(AggregateCall call, Frame frame) implements WindowCall {
+        @Override
+        public SqlType type() {
+            return call.type();
+        }
+    }
+
+    /** The rows of the partition from one edge to the other, both included. It may be empty. */
+    record Frame(Edge start, Edge end) {
+        Frame mapExpressions(UnaryOperator<Expr> rewrite) {
+            UnaryOperator<Edge> map =
+                    edge -> edge instanceof Edge.AtValue(Expr v) ? new Edge.AtValue(rewrite.apply(v)) : edge;
+            return new Frame(map.apply(start), map.apply(end));
+        }
+    }
+
+    /** An edge of a frame. A negative offset lies before the current row. */
+    sealed interface Edge {
+        record Unbounded() implements Edge {}
+
+        record Rows(long offset) implements Edge {}
+
+        /** A whole group of rows that tie in the order. Offset 0 is RANGE's CURRENT ROW. */
+        record Peers(long offset) implements Edge {}
+
+        /**
+         * The place where this value, computed from the current row, would sort in the window's one order column, ties
+         * included. It has that column's type, and is NULL only where the column is.
+         */
+        record AtValue(Expr value) implements Edge {}
+    }
+
+    default WindowCall mapExpressions(UnaryOperator<Expr> rewrite) {
+        return switch (this) {
+            case Rank _ -> this;
+            case Pick pick -> new Pick(rewrite.apply(pick.value), pick.place, pick.frame.mapExpressions(rewrite));
+            case Aggregated a -> new Aggregated(a.call.mapExpressions(rewrite), a.frame.mapExpressions(rewrite));
+        };
+    }
+}
