@@ -1,5 +1,7 @@
 package io.freshet.expr;
 
+import org.jspecify.annotations.Nullable;
+
 /** The operator of an {@link Expr.Compare}. The last two treat NULL as a value and never give NULL. */
 public enum Comparison {
     EQUAL("="),
@@ -15,6 +17,16 @@ public enum Comparison {
 
     Comparison(String symbol) {
         this.symbol = symbol;
+    }
+
+    /** The operator written so, if it is one of the six with a symbol. */
+    public static @Nullable Comparison ofSymbol(String symbol) {
+        for (Comparison comparison : values()) {
+            if (comparison.symbol.equals(symbol)) {
+                return comparison;
+            }
+        }
+        return symbol.equals("!=") ? NOT_EQUAL : null;
     }
 
     public String symbol() {

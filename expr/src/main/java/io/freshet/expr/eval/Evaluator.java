@@ -11,9 +11,9 @@ import io.freshet.expr.Exprs;
 public final class Evaluator {
     private static final Vector[] NO_COLUMNS = {};
 
-    private final Kernel root;
+    private final Kernel.Operand root;
 
-    private Evaluator(Kernel root) {
+    private Evaluator(Kernel.Operand root) {
         this.root = root;
     }
 
@@ -26,7 +26,8 @@ public final class Evaluator {
      * changed, since for a bare column it is the input's own vector. Columns that aren't read may be null.
      */
     public Vector evaluate(Vector[] columns, int rows, Bindings bindings) {
-        return root.run(new Kernel.Batch(columns, rows, bindings));
+        Vector result = root.run(new Kernel.Batch(columns, rows, bindings));
+        return root.mask() == 0 ? result.repeat(0, rows) : result;
     }
 
     public Vector evaluate(Vector[] columns, int rows) {

@@ -1,9 +1,30 @@
 package io.freshet.expr.resolve;
 
+import io.freshet.core.Check;
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.expr.Comparison;
+import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeKind;
+import io.freshet.expr.aggregate.AggregateKind;
+import io.freshet.expr.aggregate.AggregateSignature;
+import io.freshet.expr.eval.Evaluator;
+import io.freshet.expr.function.Builtins;
+import io.freshet.expr.value.ArrayValues;
+import io.freshet.expr.value.Ascii;
+import io.freshet.expr.value.Integers;
+import io.freshet.expr.value.ValueType;
+import java.math.BigInteger;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds typed expressions by PostgreSQL's rules: picks overloads, inserts casts, parses quoted literals once their
@@ -11,30 +32,41 @@ import java.util.List;
  * parameters turn out to have. What PostgreSQL refuses is refused with the same SQLSTATE.
  */
 public final class Resolver {
+    private final Coercion coercion;
+
     /** For a statement whose client declared no parameter types. */
-    public Resolver() {}
+    public Resolver() {
+        this(List.of());
+    }
 
     /** @param declared the client's parameter types, {@link SqlType#UNKNOWN} where it left the choice to us */
-    public Resolver(List<SqlType> declared) {}
+    public Resolver(List<SqlType> declared) {
+        this.coercion = new Coercion(declared);
+    }
 
     /** The parameter at {@code index} (0 for {@code $1}), with the type that it has so far. */
     public Expr parameter(int index) {
-        throw todo();
+        return coercion.parameter(index);
     }
 
     /** Every parameter's type, declared or inferred; 42P18 if one is still unknown. */
     public List<SqlType> parameterTypes() {
-        throw todo();
+        return coercion.parameterTypes();
     }
 
     /** A numeric literal, with its sign if it has one: integer, bigint or numeric, whichever first holds it. */
     public static Expr number(String literal) {
-        throw todo();
+        Datum value = ValueType.of(SqlType.NUMERIC).parse(literal);
+        BigInteger whole = Integers.parse(literal);
+        if (whole == null || whole.bitLength() >= Long.SIZE) {
+            return new Expr.Literal(value, SqlType.NUMERIC);
+        }
+        return whole.bitLength() < Integer.SIZE ? Exprs.int4(whole.intValue()) : Exprs.int8(whole.longValue());
     }
 
     /** A value that is this error wherever it is needed, such as in the CASE branch that is taken. */
     public static Expr raise(SqlState state, String message, SqlType type) {
-        throw todo();
+        return new Expr.Literal(new Datum.Failure(new SqlError(state, message)), type);
     }
 
     /**
@@ -45,94 +77,279 @@ public final class Resolver {
      * {@code current_date} and {@code localtimestamp}.
      */
     public Expr function(String name, List<Expr> arguments) {
-        throw todo();
+        Expr special = switch (arguments.size()) {
+            case 0 -> clock(name);
+            case 1 -> unarySpecial(name, arguments.getFirst());
+            case 2 -> name.equals("nullif") ? nullIf(arguments.get(0), arguments.get(1)) : null;
+            default -> null;
+        };
+        if (special != null) {
+            return special;
+        }
+        if (arguments.isEmpty()) {
+            return call(name, arguments);
+        }
+        return switch (name) {
+            case "coalesce" -> {
+                List<Expr> operands = unify("COALESCE", arguments);
+                yield Evaluator.foldNode(
+                        new Expr.Coalesce(operands, operands.getFirst().type()));
+            }
+            case "greatest", "least" -> {
+                List<Expr> operands = unify(Ascii.upper(name), arguments);
+                SqlType type = operands.getFirst().type();
+                Comparisons.operandTypes("<", type, type);
+                yield Evaluator.foldNode(new Expr.Call(name, operands, type));
+            }
+            default -> call(name, arguments);
+        };
     }
 
     /** A binary operator, comparisons included. LIKE is {@code ~~}, ILIKE {@code ~~*}, NOT LIKE {@code !~~}. */
     public Expr operator(String symbol, Expr left, Expr right) {
-        throw todo();
+        Comparison comparison = Comparison.ofSymbol(symbol);
+        return comparison != null ? compare(comparison, left, right) : call(symbol, List.of(left, right));
     }
 
     /** A prefix operator. */
     public Expr operator(String symbol, Expr operand) {
-        throw todo();
+        return call(symbol, List.of(operand));
     }
 
     /** {@code left IS DISTINCT FROM right}. */
     public Expr isDistinct(Expr left, Expr right) {
-        throw todo();
+        if (left.equals(Exprs.nullOf(SqlType.UNKNOWN)) || right.equals(Exprs.nullOf(SqlType.UNKNOWN))) {
+            return Exprs.not(new Expr.IsNull(settle(left.equals(Exprs.nullOf(SqlType.UNKNOWN)) ? right : left)));
+        }
+        return compare(Comparison.DISTINCT, left, right);
     }
 
     /** {@code operand IN (items)}. */
     public Expr in(Expr operand, List<Expr> items) {
-        throw todo();
+        // As in PostgreSQL, several items that read no column are first given one type, if they have one.
+        Predicate<Expr> readsNoColumn = item -> Exprs.columns(item).isEmpty();
+        List<Expr> pooled = Stream.concat(Stream.of(operand), items.stream().filter(readsNoColumn))
+                .toList();
+        SqlType common = pooled.size() > 2 ? CastRules.commonType(types(pooled)) : null;
+        return Exprs.or(items.stream()
+                .map(item -> common != null && readsNoColumn.test(item)
+                        ? coercion.argument(item, common.withoutModifier())
+                        : item)
+                .map(item -> compare(Comparison.EQUAL, operand, item))
+                .toList());
     }
 
     /** {@code left symbol ANY (array)}, or {@code ALL}. */
     public Expr quantified(String symbol, boolean all, Expr left, Expr array) {
-        throw todo();
+        if (!array.type().isArray() && array.type().kind() != TypeKind.UNKNOWN) {
+            throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side");
+        }
+        SqlType element = array.type().isArray() ? array.type().elementType() : SqlType.UNKNOWN;
+        List<SqlType> types = testOperandTypes(symbol, left.type(), element);
+        List<Expr> arguments = List.of(
+                Exprs.text(symbol),
+                coercion.argument(left, types.get(0)),
+                coercion.argument(array, types.get(1).array()));
+        return Evaluator.foldNode(new Expr.Call(all ? Builtins.ALL : Builtins.ANY, arguments, SqlType.BOOLEAN));
     }
 
     /** {@code ARRAY[elements]}. */
     public Expr array(List<Expr> elements) {
-        throw todo();
+        if (elements.isEmpty()) {
+            return Exprs.unknown("{}");
+        }
+        List<Expr> unified = unify("ARRAY", elements);
+        SqlType element = unified.getFirst().type();
+        if (element.isArray()) {
+            throw ArrayValues.multidimensional();
+        }
+        return Evaluator.foldNode(new Expr.Call(Builtins.ARRAY, unified, element.array()));
     }
 
     /** {@code container[index]}. */
     public Expr subscript(Expr container, Expr index) {
-        throw todo();
+        if (container.type().kind() == TypeKind.JSONB) {
+            return operator("->", container, index);
+        }
+        if (!container.type().isArray() || !canCast(index.type(), SqlType.INT4, CastContext.ASSIGNMENT)) {
+            throw new SqlException(
+                    SqlState.DATATYPE_MISMATCH, "cannot subscript type " + container.type() + " with " + index.type());
+        }
+        List<Expr> arguments = List.of(container, cast(index, SqlType.INT4, CastContext.ASSIGNMENT));
+        return Evaluator.foldNode(
+                new Expr.Call(Builtins.SUBSCRIPT, arguments, container.type().elementType()));
     }
 
     /** A searched CASE. Without an ELSE, pass a NULL of unknown type. */
     public Expr caseWhen(List<Expr.When> branches, Expr otherwise) {
-        throw todo();
+        // PostgreSQL lets the ELSE lead the choice of type.
+        List<Expr> results = unify(
+                "CASE",
+                Stream.concat(Stream.of(otherwise), branches.stream().map(Expr.When::result))
+                        .toList());
+        List<Expr.When> typed = IntStream.range(0, branches.size())
+                .mapToObj(i -> new Expr.When(condition(branches.get(i).condition(), "CASE/WHEN"), results.get(i + 1)))
+                .toList();
+        return Evaluator.foldNode(
+                new Expr.Case(typed, results.getFirst(), results.getFirst().type()));
     }
 
     /** The operand of {@code construct} (WHERE, AND, NOT...) as a boolean; 42804 if it is something else. */
     public Expr condition(Expr operand, String construct) {
-        throw todo();
+        if (!canCast(operand.type(), SqlType.BOOLEAN, CastContext.ASSIGNMENT)) {
+            throw new SqlException(
+                    SqlState.DATATYPE_MISMATCH,
+                    "argument of " + construct + " must be type boolean, not type " + operand.type());
+        }
+        return cast(operand, SqlType.BOOLEAN, CastContext.ASSIGNMENT);
     }
 
     /** Converts to the type, modifier included; 42846 if the context has no such cast. */
     public Expr cast(Expr operand, SqlType type, CastContext context) {
-        throw todo();
+        return coercion.cast(operand, type, context);
     }
 
     /** Converts for storing in a column; 42804, naming the column, if no assignment cast does. */
     public Expr assign(Expr value, SqlType type, String column) {
-        throw todo();
+        if (!canCast(value.type(), type, CastContext.ASSIGNMENT)) {
+            throw new SqlException(
+                    SqlState.DATATYPE_MISMATCH,
+                    "column \"" + column + "\" is of type " + type.withoutModifier() + " but expression is of type "
+                            + value.type().withoutModifier());
+        }
+        return cast(value, type, CastContext.ASSIGNMENT);
     }
 
     /** Makes text of what is still unknown, as a select list, GROUP BY or ORDER BY does. */
     public Expr settle(Expr operand) {
-        throw todo();
+        Expr latest = operand instanceof Expr.Param param && param.type().kind() == TypeKind.UNKNOWN
+                ? parameter(param.index())
+                : operand;
+        return latest.type().kind() == TypeKind.UNKNOWN ? cast(latest, SqlType.TEXT, CastContext.IMPLICIT) : latest;
     }
 
     /** Casts all to their {@link #commonType}. */
     public List<Expr> unify(String construct, List<Expr> operands) {
-        throw todo();
+        SqlType common = commonType(construct, types(operands));
+        return operands.stream()
+                .map(operand -> cast(operand, common, CastContext.IMPLICIT))
+                .toList();
     }
 
     /** The type of a column of {@code construct} (UNION, VALUES, CASE...) that takes these; 42804 if there is none. */
     public static SqlType commonType(String construct, List<SqlType> types) {
-        throw todo();
+        SqlType common = CastRules.commonCandidate(types);
+        if (common == null) {
+            String names = types.stream()
+                    .filter(type -> type.kind() != TypeKind.UNKNOWN)
+                    .map(type -> type.withoutModifier().toString())
+                    .distinct()
+                    .collect(Collectors.joining(" and "));
+            throw new SqlException(SqlState.DATATYPE_MISMATCH, construct + " types " + names + " cannot be matched");
+        }
+        return common;
     }
 
     public static boolean canCast(SqlType from, SqlType to, CastContext context) {
-        throw todo();
+        return CastRules.allows(from, to, context);
     }
 
     /** Whether the name is that of an aggregate function. */
     public static boolean isAggregate(String name) {
-        throw todo();
+        return Aggregates.named(name) != null;
     }
 
     /** An aggregate call; {@code count(*)} has no arguments. */
-    public io.freshet.expr.aggregate.AggregateSignature aggregate(String name, List<Expr> arguments) {
-        throw todo();
+    public AggregateSignature aggregate(String name, List<Expr> arguments) {
+        Aggregates.Overloaded aggregate = Check.notNull(Aggregates.named(name), "aggregate " + name);
+        Overloads.Choice choice = Overloads.choose(name, aggregate.signatures(), types(arguments));
+        if (aggregate.kind() == AggregateKind.ARRAY_AGG
+                && arguments.getFirst().type().isArray()) {
+            throw ArrayValues.multidimensional();
+        }
+        return new AggregateSignature(
+                aggregate.kind(), coercion.arguments(arguments, choice.parameters()), choice.result());
     }
 
-    private static UnsupportedOperationException todo() {
-        return new UnsupportedOperationException();
+    private Expr call(String name, List<Expr> arguments) {
+        Overloads.Choice choice = Overloads.choose(name, Builtins.signatures(name), types(arguments));
+        return Evaluator.foldNode(
+                new Expr.Call(name, coercion.arguments(arguments, choice.parameters()), choice.result()));
+    }
+
+    private Expr compare(Comparison operator, Expr left, Expr right) {
+        String symbol = operator.isStrict() ? operator.symbol() : "=";
+        List<SqlType> types = Comparisons.operandTypes(symbol, left.type(), right.type());
+        return Evaluator.foldNode(new Expr.Compare(
+                operator, comparand(left, types.get(0), types.get(1)), comparand(right, types.get(1), types.get(0))));
+    }
+
+    private Expr comparand(Expr operand, SqlType own, SqlType other) {
+        // A varchar already has the representation of text, and a bare column is what planners look for.
+        boolean isText = operand.type().kind() == TypeKind.VARCHAR && own.kind() == TypeKind.TEXT;
+        return isText
+                ? operand
+                : coercion.argument(coercion.argument(operand, own), Comparisons.meetingType(own, other));
+    }
+
+    /** The operands' types for an operator under ANY or ALL. */
+    private static List<SqlType> testOperandTypes(String symbol, SqlType left, SqlType element) {
+        if (left.isArray()) {
+            throw ArrayValues.multidimensional();
+        }
+        if (Comparison.ofSymbol(symbol) != null) {
+            List<SqlType> types = Comparisons.operandTypes(symbol, left, element);
+            return List.of(
+                    Comparisons.meetingType(types.get(0), types.get(1)),
+                    Comparisons.meetingType(types.get(1), types.get(0)));
+        }
+        Overloads.Choice choice = Overloads.choose(symbol, Builtins.signatures(symbol), List.of(left, element));
+        if (!choice.result().equals(SqlType.BOOLEAN)) {
+            throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires operator to yield boolean");
+        }
+        return choice.parameters();
+    }
+
+    private Expr nullIf(Expr value, Expr other) {
+        List<SqlType> types = Comparisons.operandTypes("=", value.type(), other.type());
+        Expr result = coercion.argument(value, types.getFirst());
+        Expr.When equal = new Expr.When(
+                compare(Comparison.EQUAL, result, coercion.argument(other, types.getLast())),
+                Exprs.nullOf(result.type()));
+        return Evaluator.foldNode(new Expr.Case(List.of(equal), result, result.type()));
+    }
+
+    private @Nullable Expr clock(String name) {
+        SqlType type = switch (name) {
+            case "now", "current_timestamp", "transaction_timestamp" -> SqlType.TIMESTAMPTZ;
+            case "localtimestamp" -> SqlType.TIMESTAMP;
+            case "current_date" -> SqlType.DATE;
+            case "localtime" -> SqlType.TIME;
+            case "random",
+                    "gen_random_uuid",
+                    "uuidv4",
+                    "uuidv7",
+                    "clock_timestamp",
+                    "statement_timestamp",
+                    "timeofday" ->
+                throw SqlException.unsupported(name + "(), which gives a different result each time,");
+            default -> null;
+        };
+        return type == null ? null : cast(new Expr.Now(), type, CastContext.EXPLICIT);
+    }
+
+    /** Functions of one argument that stand for other expressions. */
+    private @Nullable Expr unarySpecial(String name, Expr argument) {
+        return switch (name) {
+            case "bool", "int2", "int4", "int8", "float4", "float8", "text", "date", "timestamptz" ->
+                cast(argument, SqlType.named(name, List.of()), CastContext.EXPLICIT);
+            case "age" -> call(name, List.of(function("current_date", List.of()), argument));
+            case "pg_typeof" -> Exprs.text(argument.type().withoutModifier().toString());
+            default -> null;
+        };
+    }
+
+    private static List<SqlType> types(List<Expr> expressions) {
+        return expressions.stream().map(Expr::type).toList();
     }
 }

@@ -2,9 +2,13 @@ package io.freshet.expr.value;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.expr.TypeKind;
 
 /** The failures that several types and functions share, in PostgreSQL's words. */
 public final class Errors {
+    /** The most bytes that a function may put in one value. */
+    private static final int MAX_VALUE_BYTES = 64 << 20;
+
     private Errors() {}
 
     public static SqlException invalidSyntax(String type, String text) {
@@ -34,5 +38,18 @@ public final class Errors {
 
     public static SqlException limitExceeded(String message) {
         return new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, message);
+    }
+
+    public static SqlException invalidDatetime(TypeKind kind, String text) {
+        return new SqlException(
+                SqlState.INVALID_DATETIME_FORMAT,
+                "invalid input syntax for type " + kind.sqlName() + ": \"" + text + "\"");
+    }
+
+    /** Refuses to build a value so large that it could exhaust a node's memory. */
+    public static void checkValueSize(long bytes) {
+        if (bytes > MAX_VALUE_BYTES) {
+            throw limitExceeded("a computed value is larger than " + (MAX_VALUE_BYTES >> 20) + " MB");
+        }
     }
 }

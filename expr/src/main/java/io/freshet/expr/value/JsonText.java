@@ -1,5 +1,7 @@
 package io.freshet.expr.value;
 
+import io.freshet.expr.Datum;
+
 /** Writes JSON strings with the same escapes as PostgreSQL. */
 public final class JsonText {
     private JsonText() {}
@@ -26,5 +28,14 @@ public final class JsonText {
             }
         }
         out.append('"');
+    }
+
+    /** Appends what {@code to_json} gives for a value that may be NULL. */
+    public static void append(ValueType type, Datum value, StringBuilder out) {
+        if (value.isNull()) {
+            out.append("null");
+        } else {
+            type.appendJson(value, out);
+        }
     }
 }

@@ -204,6 +204,12 @@ public final class Numerics {
         return dividend.divide(divisor, resultScale(4 * weight, dividend, divisor), RoundingMode.HALF_UP);
     }
 
+    /** The square root, rounded to the scale. */
+    public static BigDecimal sqrt(BigDecimal value, int scale) {
+        BigInteger digits = value.movePointRight(2 * (scale + 1)).toBigInteger().sqrt();
+        return new BigDecimal(digits, scale + 1).setScale(scale, RoundingMode.HALF_UP);
+    }
+
     /** The scale of an inexact result whose first digit is near 10^{@code exponent}. */
     public static int resultScale(int exponent, BigDecimal operand, BigDecimal otherOperand) {
         return Math.clamp(Math.max(16 - exponent, Math.max(operand.scale(), otherOperand.scale())), 0, 1000);

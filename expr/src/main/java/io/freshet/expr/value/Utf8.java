@@ -38,4 +38,35 @@ public final class Utf8 {
         return new SqlException(
                 SqlState.CHARACTER_NOT_IN_REPERTOIRE, "invalid byte sequence for encoding \"UTF8\"" + detail);
     }
+
+    static boolean isContinuation(byte b) {
+        return (b & 0xC0) == 0x80;
+    }
+
+    /** The number of characters. */
+    public static int length(byte[] text) {
+        int length = 0;
+        for (byte b : text) {
+            length += isContinuation(b) ? 0 : 1;
+        }
+        return length;
+    }
+
+    /** Where the first {@code characters} characters end; the text's end if it has fewer. */
+    public static int offsetOf(byte[] text, long characters) {
+        int at = 0;
+        for (long left = characters; left > 0 && at < text.length; left--) {
+            at = next(text, at);
+        }
+        return at;
+    }
+
+    /** Where the character after the one at {@code at} starts. */
+    public static int next(byte[] text, int at) {
+        int next = at + 1;
+        while (next < text.length && isContinuation(text[next])) {
+            next++;
+        }
+        return next;
+    }
 }

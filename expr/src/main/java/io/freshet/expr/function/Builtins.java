@@ -1,0 +1,57 @@
+package io.freshet.expr.function;
+
+import io.freshet.expr.Expr;
+import java.util.List;
+import java.util.Map;
+
+/** The catalog of functions and operators. An operator is a function named by its symbol. */
+public final class Builtins {
+    /** The call that {@code ARRAY[...]} becomes. */
+    public static final String ARRAY = "$array";
+    /** The call that {@code container[index]} becomes. */
+    public static final String SUBSCRIPT = "$subscript";
+    /** The call that {@code x op ANY (array)} becomes, with the operator's symbol, x and the array. */
+    public static final String ANY = "$any";
+    /** As {@link #ANY}, for {@code ALL}. */
+    public static final String ALL = "$all";
+
+    private static final Map<String, Map<Signature, Body>> OVERLOADS = load();
+
+    private Builtins() {}
+
+    private static Map<String, Map<Signature, Body>> load() {
+        Library library = new Library();
+        GenericFunctions.define(library);
+        IntegerFunctions.define(library);
+        NumericFunctions.define(library);
+        FloatFunctions.define(library);
+        StringFunctions.define(library);
+        LikeFunctions.define(library);
+        TimeOperators.define(library);
+        TimeFunctions.define(library);
+        Extraction.define(library);
+        Truncation.define(library);
+        return library.overloads;
+    }
+
+    /** Every name, in order. */
+    public static List<String> names() {
+        return OVERLOADS.keySet().stream().sorted().toList();
+    }
+
+    /** The overloads of a name; none if there is no such function. */
+    public static List<Signature> signatures(String name) {
+        return List.copyOf(OVERLOADS.getOrDefault(name, Map.of()).keySet());
+    }
+
+    /** The body of a resolved call. Exact overloads are declared before polymorphic ones, so the first match is it. */
+    public static Body body(Expr.Call call) {
+        for (Map.Entry<Signature, Body> overload :
+                OVERLOADS.getOrDefault(call.name(), Map.of()).entrySet()) {
+            if (overload.getKey().accepts(call.arguments())) {
+                return overload.getValue();
+            }
+        }
+        throw new IllegalStateException("no overload matches " + call);
+    }
+}

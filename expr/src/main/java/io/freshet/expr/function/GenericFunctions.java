@@ -1,0 +1,41 @@
+package io.freshet.expr.function;
+
+import io.freshet.expr.Datum;
+import io.freshet.expr.Exprs;
+import io.freshet.expr.value.Numerics;
+import java.util.stream.IntStream;
+
+/** Functions of any type. */
+final class GenericFunctions {
+    private GenericFunctions() {}
+
+    static void define(Library library) {
+        library.define(
+                Exprs.KEY + "(numeric) numeric",
+                new Body(GenericFunctions::key, true, (word, _) -> Numerics.trimWord(word)));
+        library.strict(Exprs.KEY + "(anyelement) anyelement", GenericFunctions::key);
+        library.takingNulls("greatest(anyelement...) anyelement", a -> extreme(a, 1));
+        library.takingNulls("least(anyelement...) anyelement", a -> extreme(a, -1));
+        library.takingNulls("num_nulls(any...) int4", a -> Datum.of(nulls(a)));
+        library.takingNulls("num_nonnulls(any...) int4", a -> Datum.of(a.count() - nulls(a)));
+    }
+
+    private static Datum key(Arguments a) {
+        return a.valueType(0).key(a.get(0));
+    }
+
+    private static Datum extreme(Arguments a, int sign) {
+        Datum best = Datum.NULL;
+        for (int i = 0; i < a.count(); i++) {
+            Datum value = a.get(i);
+            if (!value.isNull() && (best.isNull() || sign * a.valueType(0).compare(value, best) > 0)) {
+                best = value;
+            }
+        }
+        return best;
+    }
+
+    private static long nulls(Arguments a) {
+        return IntStream.range(0, a.count()).filter(a::isNull).count();
+    }
+}

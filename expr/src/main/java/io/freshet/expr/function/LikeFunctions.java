@@ -1,0 +1,87 @@
+package io.freshet.expr.function;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.expr.Datum;
+import io.freshet.expr.value.Ascii;
+import io.freshet.expr.value.Utf8;
+import java.util.List;
+
+/** LIKE and ILIKE, matched on UTF-8 bytes. Only the latest {@code %} is ever retried, so no pattern is exponential. */
+final class LikeFunctions {
+    private static final List<String> SUBJECTS = List.of("text", "bpchar", "name");
+
+    private LikeFunctions() {}
+
+    static void define(Library library) {
+        library.strict("~~(#, text) bool", SUBJECTS, a -> Datum.of(like(a.bytes(0), a.bytes(1))));
+        library.strict("!~~(#, text) bool", SUBJECTS, a -> Datum.of(!like(a.bytes(0), a.bytes(1))));
+        library.strict("~~*(#, text) bool", SUBJECTS, a -> Datum.of(like(lower(a, 0), lower(a, 1))));
+        library.strict("!~~*(#, text) bool", SUBJECTS, a -> Datum.of(!like(lower(a, 0), lower(a, 1))));
+        library.strict("like_escape(text, text) text", a -> Datum.of(withBackslash(a.text(0), escape(a.text(1)))));
+    }
+
+    private static byte[] lower(Arguments a, int index) {
+        return Ascii.lower(a.text(index)).getBytes(UTF_8);
+    }
+
+    private static boolean like(byte[] text, byte[] pattern) {
+        int t = 0;
+        int p = 0;
+        int retryText = 0;
+        int retryPattern = -1;
+        while (t < text.length) {
+            byte symbol = p < pattern.length ? pattern[p] : 0;
+            if (symbol == '\\' && p + 1 == pattern.length) {
+                throw new SqlException(
+                        SqlState.INVALID_ESCAPE_SEQUENCE, "LIKE pattern must not end with escape character");
+            }
+            if (symbol == '%') {
+                retryPattern = ++p;
+                retryText = t;
+            } else if (symbol == '_') {
+                p++;
+                t = Utf8.next(text, t);
+            } else if (text[t] == (symbol == '\\' ? pattern[p + 1] : symbol)) {
+                p += symbol == '\\' ? 2 : 1;
+                t++;
+            } else if (retryPattern >= 0) {
+                retryText = Utf8.next(text, retryText);
+                t = retryText;
+                p = retryPattern;
+            } else {
+                return false;
+            }
+        }
+        while (p < pattern.length && pattern[p] == '%') {
+            p++;
+        }
+        return p == pattern.length;
+    }
+
+    /** The character of an ESCAPE clause, or -1 if it names none. */
+    static int escape(String clause) {
+        if (clause.codePointCount(0, clause.length()) > 1) {
+            throw new SqlException(SqlState.INVALID_ESCAPE_SEQUENCE, "invalid escape string");
+        }
+        return clause.isEmpty() ? -1 : clause.codePointAt(0);
+    }
+
+    /** The same pattern, written for a backslash as its escape. */
+    private static String withBackslash(String pattern, int escape) {
+        StringBuilder out = new StringBuilder();
+        boolean escaped = false;
+        for (int c : pattern.codePoints().toArray()) {
+            boolean isEscape = c == escape && !escaped;
+            if (isEscape) {
+                out.append('\\');
+            } else {
+                out.append(c == '\\' && !escaped ? "\\" : "").appendCodePoint(c);
+            }
+            escaped = isEscape;
+        }
+        return out.toString();
+    }
+}

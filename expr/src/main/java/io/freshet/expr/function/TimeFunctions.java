@@ -1,0 +1,190 @@
+package io.freshet.expr.function;
+
+import static io.freshet.expr.value.Times.MICROS_PER_DAY;
+import static io.freshet.expr.value.Times.MICROS_PER_HOUR;
+import static io.freshet.expr.value.Times.MICROS_PER_MINUTE;
+import static io.freshet.expr.value.Times.MICROS_PER_SECOND;
+
+import io.freshet.expr.Datum;
+import io.freshet.expr.value.Errors;
+import io.freshet.expr.value.Interval;
+import io.freshet.expr.value.TimeZones;
+import io.freshet.expr.value.Times;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.util.List;
+
+/** Builds dates and times from their parts, changes their zones, and evens out intervals. */
+final class TimeFunctions {
+    private static final String DATE_AND_TIME = "int4, int4, int4, int4, int4, float8";
+
+    private TimeFunctions() {}
+
+    static void define(Library library) {
+        library.strict(
+                "isfinite(#) bool",
+                List.of("date", "timestamp", "timestamptz"),
+                a -> Datum.of(Times.isFinite(a.word(0))));
+        library.strict("isfinite(interval) bool", a -> Datum.of(a.interval(0).isFinite()));
+        library.strict(
+                "age(#, #) interval",
+                TimeOperators.TIMESTAMPS,
+                a -> age(a.word(0), a.word(1)).toDatum());
+        library.strict(
+                "justify_hours(interval) interval",
+                a -> justify(a.interval(0), true, false).toDatum());
+        library.strict(
+                "justify_days(interval) interval",
+                a -> justify(a.interval(0), false, true).toDatum());
+        library.strict(
+                "justify_interval(interval) interval",
+                a -> justify(a.interval(0), true, true).toDatum());
+        defineConstructors(library);
+        defineZones(library);
+    }
+
+    private static void defineConstructors(Library library) {
+        library.strict("make_date(int4, int4, int4) date", a -> Datum.of(makeDate(a)));
+        library.strict("make_time(int4, int4, float8) time", a -> Datum.of(makeTime(a, 0)));
+        library.strict("make_#(" + DATE_AND_TIME + ") #", TimeOperators.TIMESTAMPS, a -> Datum.of(makeTimestamp(a)));
+        library.strict(
+                "make_timestamptz(" + DATE_AND_TIME + ", text) timestamptz",
+                a -> Datum.of(toInstant(makeTimestamp(a), TimeZones.named(a.text(6)))));
+        List<String> fields = List.of("int4", "int4", "int4", "int4", "int4", "int4", "float8");
+        for (int count = 0; count <= fields.size(); count++) {
+            String parameters = String.join(", ", fields.subList(0, count));
+            library.strict(
+                    "make_interval(" + parameters + ") interval",
+                    a -> makeInterval(a).toDatum());
+        }
+        library.word("to_timestamp(float8) timestamptz", seconds -> ofUnixSeconds(FloatFunctions.real(seconds)));
+    }
+
+    private static void defineZones(Library library) {
+        library.strict("timezone(text, timestamptz) timestamp", a -> Datum.of(toLocal(a.word(1), zone(a, 0))));
+        library.strict("timezone(text, timestamp) timestamptz", a -> Datum.of(toInstant(a.word(1), zone(a, 0))));
+        library.strict(
+                "timezone(interval, timestamptz) timestamp", a -> Datum.of(Times.plusMicros(a.word(1), offset(a))));
+        library.strict(
+                "timezone(interval, timestamp) timestamptz", a -> Datum.of(Times.plusMicros(a.word(1), -offset(a))));
+    }
+
+    static ZoneId zone(Arguments a, int index) {
+        return a.remembered(a.text(index), TimeZones::named);
+    }
+
+    static long toLocal(long instant, ZoneId zone) {
+        return Times.plusMicros(instant, TimeZones.offsetAtInstant(zone, instant));
+    }
+
+    static long toInstant(long local, ZoneId zone) {
+        return Times.plusMicros(local, -TimeZones.offsetAtLocal(zone, 0, local));
+    }
+
+    private static long offset(Arguments a) {
+        Interval offset = a.interval(0);
+        if (Times.isFinite(a.word(1)) && (offset.months() != 0 || offset.days() != 0)) {
+            throw Errors.invalidParameter("interval time zone must be finite, without months or days");
+        }
+        return offset.micros() / MICROS_PER_SECOND * MICROS_PER_SECOND;
+    }
+
+    private static long makeDate(Arguments a) {
+        int year = a.integer(0);
+        try {
+            if (year != 0) {
+                return Times.checkedDate(
+                        Times.days(LocalDate.of(year < 0 ? year + 1 : year, a.integer(1), a.integer(2))));
+            }
+        } catch (DateTimeException _) {
+            // Reported below, as year zero is.
+        }
+        throw Errors.datetimeOverflow("date field value out of range: " + year + "-" + a.word(1) + "-" + a.word(2));
+    }
+
+    private static long makeTime(Arguments a, int first) {
+        long hour = a.word(first);
+        long minute = a.word(first + 1);
+        double secondMicros = Math.rint(a.real(first + 2) * MICROS_PER_SECOND);
+        long micros = hour * MICROS_PER_HOUR + minute * MICROS_PER_MINUTE + (long) secondMicros;
+        boolean valid = hour >= 0
+                && hour <= 24
+                && minute >= 0
+                && minute < 60
+                && secondMicros >= 0
+                && secondMicros <= MICROS_PER_MINUTE
+                && micros <= MICROS_PER_DAY;
+        if (!valid) {
+            throw Errors.datetimeOverflow(
+                    "time field value out of range: " + hour + ":" + minute + ":" + a.formatted(first + 2));
+        }
+        return micros;
+    }
+
+    private static long makeTimestamp(Arguments a) {
+        return Times.timestamp(makeDate(a), makeTime(a, 3));
+    }
+
+    private static Interval makeInterval(Arguments a) {
+        Interval whole = Interval.of(
+                12L * a.integerOr(0, 0) + a.integerOr(1, 0),
+                7L * a.integerOr(2, 0) + a.integerOr(3, 0),
+                a.integerOr(4, 0) * MICROS_PER_HOUR + a.integerOr(5, 0) * MICROS_PER_MINUTE);
+        double seconds = a.count() > 6 ? a.real(6) : 0;
+        if (!Double.isFinite(seconds)) {
+            throw Interval.outOfRange();
+        }
+        return whole.plus(Interval.of(0, 0, MICROS_PER_SECOND).times(seconds));
+    }
+
+    private static long ofUnixSeconds(double seconds) {
+        if (Double.isNaN(seconds)) {
+            throw Errors.datetimeOverflow("timestamp cannot be NaN");
+        }
+        if (Double.isInfinite(seconds)) {
+            return seconds > 0 ? Times.INFINITY : Times.NEGATIVE_INFINITY;
+        }
+        double micros = Math.rint((seconds + (double) Times.UNIX_EPOCH / MICROS_PER_SECOND) * MICROS_PER_SECOND);
+        return Times.plusMicros(0, (long) micros);
+    }
+
+    /** Subtracts field by field, and borrows a month as the days of the earlier date's month. */
+    private static Interval age(long later, long earlier) {
+        if (!Times.isFinite(later) || !Times.isFinite(earlier)) {
+            return TimeOperators.between(later, earlier);
+        }
+        if (later < earlier) {
+            return age(earlier, later).negate();
+        }
+        LocalDate from = Times.date(Times.dayOf(earlier));
+        LocalDate to = Times.date(Times.dayOf(later));
+        long micros = Times.timeOf(later) - Times.timeOf(earlier);
+        long days = to.getDayOfMonth() - from.getDayOfMonth() + Math.floorDiv(micros, MICROS_PER_DAY);
+        long months = 12L * (to.getYear() - from.getYear()) + to.getMonthValue() - from.getMonthValue();
+        return Interval.of(
+                months + Math.floorDiv(days, from.lengthOfMonth()),
+                days < 0 ? days + from.lengthOfMonth() : days,
+                Times.timeOf(micros));
+    }
+
+    /** Carries 24 hours into a day, 30 days into a month, or both, and gives those fields one sign. */
+    private static Interval justify(Interval span, boolean intoDays, boolean intoMonths) {
+        if (!span.isFinite()) {
+            return span;
+        }
+        long days = span.days() + (intoMonths ? (long) span.months() * Interval.DAYS_PER_MONTH : 0);
+        long micros = span.micros();
+        if (intoDays) {
+            days += Math.floorDiv(micros, MICROS_PER_DAY);
+            micros = Times.timeOf(micros);
+            if (days < 0 && micros > 0) {
+                days++;
+                micros -= MICROS_PER_DAY;
+            }
+        }
+        return intoMonths
+                ? Interval.of(days / Interval.DAYS_PER_MONTH, days % Interval.DAYS_PER_MONTH, micros)
+                : Interval.of(span.months(), days, micros);
+    }
+}

@@ -1,0 +1,107 @@
+package io.freshet.expr.resolve;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.expr.Datum;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeKind;
+import io.freshet.expr.eval.Evaluator;
+import io.freshet.expr.value.Ascii;
+import io.freshet.expr.value.ValueType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Applies casts for one statement, and records the types that its parameters take on the way. */
+final class Coercion {
+    private static final int MAX_PARAMETERS = 65_535;
+
+    private final List<SqlType> parameters;
+
+    Coercion(List<SqlType> declared) {
+        this.parameters = new ArrayList<>(declared);
+    }
+
+    Expr parameter(int index) {
+        if (index < 0 || index >= MAX_PARAMETERS) {
+            throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + (index + 1));
+        }
+        while (parameters.size() <= index) {
+            parameters.add(SqlType.UNKNOWN);
+        }
+        return new Expr.Param(index, parameters.get(index));
+    }
+
+    List<SqlType> parameterTypes() {
+        int unknown = parameters.indexOf(SqlType.UNKNOWN);
+        if (unknown >= 0) {
+            throw new SqlException(
+                    SqlState.INDETERMINATE_DATATYPE, "could not determine data type of parameter $" + (unknown + 1));
+        }
+        return List.copyOf(parameters);
+    }
+
+    /** The operand as exactly this type. */
+    Expr cast(Expr operand, SqlType type, CastContext context) {
+        Expr typed = operand.type().kind() == TypeKind.UNKNOWN ? giveType(operand, type) : operand;
+        if (typed.type().equals(type)) {
+            return typed;
+        }
+        if (!CastRules.allows(typed.type(), type, context)) {
+            throw new SqlException(
+                    SqlState.CANNOT_COERCE,
+                    "cannot cast type " + typed.type().withoutModifier() + " to " + type.withoutModifier());
+        }
+        return Evaluator.foldNode(new Expr.Cast(typed, type, context == CastContext.EXPLICIT && type.hasModifier()));
+    }
+
+    /** The operand as an argument for a parameter of this type, which takes any modifier. */
+    Expr argument(Expr operand, SqlType type) {
+        return operand.type().oid() == type.oid() ? operand : cast(operand, type, CastContext.IMPLICIT);
+    }
+
+    List<Expr> arguments(List<Expr> operands, List<SqlType> types) {
+        return IntStream.range(0, operands.size())
+                .mapToObj(i -> argument(operands.get(i), types.get(i)))
+                .toList();
+    }
+
+    private Expr giveType(Expr operand, SqlType type) {
+        if (operand instanceof Expr.Param param) {
+            // Another use of the parameter may have settled it since this one was made.
+            if (parameter(param.index()).type().kind() == TypeKind.UNKNOWN) {
+                parameters.set(param.index(), type.withoutModifier());
+            }
+            return parameter(param.index());
+        }
+        if (!(operand instanceof Expr.Literal literal)) {
+            return operand;
+        }
+        if (!(literal.value() instanceof Datum.Bytes text)) {
+            return new Expr.Literal(literal.value(), type);
+        }
+        Expr relative = type.kind().category() == 'D' ? relativeTime(text.text(), type) : null;
+        if (relative != null) {
+            return relative;
+        }
+        // An interval's qualifier decides how it is read; any other modifier is applied by a cast.
+        SqlType parsed = type.kind() == TypeKind.INTERVAL ? type : type.withoutModifier();
+        return new Expr.Literal(ValueType.of(parsed).parse(text.text()), parsed);
+    }
+
+    private @Nullable Expr relativeTime(String text, SqlType type) {
+        Expr now = new Expr.Now();
+        Expr today = new Expr.Cast(now, SqlType.DATE, false);
+        Expr time = switch (Ascii.lower(Ascii.trim(text))) {
+            case "now" -> now;
+            case "today" -> today;
+            case "tomorrow" -> new Expr.Call("+", List.of(today, Exprs.int4(1)), SqlType.DATE);
+            case "yesterday" -> new Expr.Call("-", List.of(today, Exprs.int4(1)), SqlType.DATE);
+            default -> null;
+        };
+        return time == null ? null : cast(time, type, CastContext.ASSIGNMENT);
+    }
+}

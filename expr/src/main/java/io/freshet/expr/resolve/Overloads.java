@@ -1,0 +1,187 @@
+package io.freshet.expr.resolve;
+
+import io.freshet.core.Check;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeKind;
+import io.freshet.expr.function.Signature;
+import io.freshet.expr.function.TypePattern;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Chooses among overloads by the steps of "Type Conversion" in PostgreSQL's manual. */
+final class Overloads {
+    /** The chosen overload, with its polymorphic places filled in. */
+    record Choice(List<SqlType> parameters, SqlType result) {}
+
+    private static final char POLYMORPHIC = 'P';
+    private static final char STRING = 'S';
+
+    private final String name;
+    private final boolean isOperator;
+    private final List<SqlType> arguments;
+
+    private Overloads(String name, List<SqlType> arguments) {
+        this.name = name;
+        this.isOperator = !Character.isJavaIdentifierStart(name.charAt(0));
+        this.arguments = arguments;
+    }
+
+    /** @throws SqlException 42883 if none fits, or 42725 if no one fits best */
+    static Choice choose(String name, List<Signature> signatures, List<SqlType> arguments) {
+        Overloads call = new Overloads(name, arguments);
+        List<Signature> viable = signatures.stream()
+                .filter(signature -> signature.takes(arguments.size()) && call.fits(signature, arguments))
+                .toList();
+        if (viable.isEmpty()) {
+            throw new SqlException(SqlState.UNDEFINED_FUNCTION, call.describe("does not exist"));
+        }
+        List<Signature> best = call.narrow(viable);
+        if (best.size() != 1) {
+            throw new SqlException(SqlState.AMBIGUOUS_FUNCTION, call.describe("is not unique"));
+        }
+        return call.instantiate(best.getFirst());
+    }
+
+    private List<Signature> narrow(List<Signature> viable) {
+        List<SqlType> assumed = assumingKnownType();
+        if (isOperator) {
+            for (Signature signature : viable) {
+                if (count(i -> isExactly(signature.parameter(i), assumed.get(i))) == arguments.size()) {
+                    return List.of(signature);
+                }
+            }
+        }
+        List<Signature> exact = best(viable, s -> count(i -> isExactly(s.parameter(i), arguments.get(i))));
+        List<Signature> preferred = best(exact, s -> count(i -> isExactOrPreferred(s.parameter(i), arguments.get(i))));
+        List<Signature> byCategory = byCategoryOfUnknowns(preferred);
+        return byCategory.size() == 1
+                ? byCategory
+                : byCategory.stream().filter(s -> fits(s, assumed)).toList();
+    }
+
+    /** The arguments, with the unknown ones given the type of the known ones, if those have just one. */
+    private List<SqlType> assumingKnownType() {
+        List<SqlType> known = arguments.stream()
+                .filter(type -> type.kind() != TypeKind.UNKNOWN)
+                .map(SqlType::withoutModifier)
+                .distinct()
+                .toList();
+        return known.size() == 1 ? Collections.nCopies(arguments.size(), known.getFirst()) : arguments;
+    }
+
+    /** An unknown argument goes to a string if it can, else to the one category on offer, and to its preferred type. */
+    private List<Signature> byCategoryOfUnknowns(List<Signature> candidates) {
+        List<Signature> kept = new ArrayList<>(candidates);
+        for (int i = 0; i < arguments.size(); i++) {
+            if (arguments.get(i).kind() != TypeKind.UNKNOWN) {
+                continue;
+            }
+            int place = i;
+            List<TypePattern> offered =
+                    candidates.stream().map(s -> s.parameter(place)).toList();
+            Set<Character> categories =
+                    offered.stream().map(Overloads::category).collect(Collectors.toSet());
+            if (categories.size() > 1 && !categories.contains(STRING)) {
+                return candidates;
+            }
+            char category = categories.contains(STRING) ? STRING : category(offered.getFirst());
+            boolean hasPreferred = offered.stream().anyMatch(pattern -> isPreferred(pattern, category));
+            kept.removeIf(s -> category(s.parameter(place)) != category
+                    || (hasPreferred && !isPreferred(s.parameter(place), category)));
+        }
+        return kept.isEmpty() ? candidates : kept;
+    }
+
+    private boolean fits(Signature signature, List<SqlType> types) {
+        int fitting = count(i -> switch (signature.parameter(i)) {
+            case TypePattern.Exact(SqlType type) -> CastRules.isImplicit(types.get(i), type);
+            case TypePattern.Family family -> types.get(i).kind() == TypeKind.UNKNOWN || family.accepts(types.get(i));
+        });
+        if (fitting < types.size()) {
+            return false;
+        }
+        SqlType element = CastRules.commonType(elementTypes(signature, types));
+        return element != null && !(element.isArray() && signature.parameters().contains(TypePattern.Family.ANYARRAY));
+    }
+
+    /** The types that the polymorphic places must agree on. */
+    private static List<SqlType> elementTypes(Signature signature, List<SqlType> types) {
+        List<SqlType> elements = new ArrayList<>();
+        for (int i = 0; i < types.size(); i++) {
+            if (signature.parameter(i) == TypePattern.Family.ANYELEMENT) {
+                elements.add(types.get(i));
+            } else if (signature.parameter(i) == TypePattern.Family.ANYARRAY
+                    && types.get(i).isArray()) {
+                elements.add(types.get(i).elementType());
+            }
+        }
+        return elements;
+    }
+
+    private Choice instantiate(Signature signature) {
+        SqlType element = Check.notNull(CastRules.commonType(elementTypes(signature, arguments)), "the element type")
+                .withoutModifier();
+        List<SqlType> parameters = IntStream.range(0, arguments.size())
+                .mapToObj(i -> instantiate(signature.parameter(i), element, arguments.get(i)))
+                .toList();
+        return new Choice(parameters, instantiate(signature.result(), element, SqlType.UNKNOWN));
+    }
+
+    private static SqlType instantiate(TypePattern pattern, SqlType element, SqlType given) {
+        return switch (pattern) {
+            case TypePattern.Exact(SqlType type) -> type;
+            case TypePattern.Family.ANYELEMENT -> element;
+            case TypePattern.Family.ANYARRAY -> element.array();
+            case TypePattern.Family.ANY, TypePattern.Family.ANYNONARRAY ->
+                given.kind() == TypeKind.UNKNOWN ? SqlType.TEXT : given;
+        };
+    }
+
+    private int count(IntPredicate ofArgument) {
+        return (int) IntStream.range(0, arguments.size()).filter(ofArgument).count();
+    }
+
+    private static List<Signature> best(List<Signature> candidates, ToIntFunction<Signature> score) {
+        int top = candidates.stream().mapToInt(score).max().orElseThrow();
+        return candidates.stream()
+                .filter(candidate -> score.applyAsInt(candidate) == top)
+                .toList();
+    }
+
+    private static boolean isExactly(TypePattern pattern, SqlType type) {
+        return pattern instanceof TypePattern.Exact && pattern.accepts(type);
+    }
+
+    private static boolean isExactOrPreferred(TypePattern pattern, SqlType type) {
+        return isExactly(pattern, type) || isPreferred(pattern, type.kind().category());
+    }
+
+    private static boolean isPreferred(TypePattern pattern, char category) {
+        return pattern instanceof TypePattern.Exact(SqlType type)
+                && type.kind().isPreferred()
+                && category(pattern) == category;
+    }
+
+    private static char category(TypePattern pattern) {
+        return pattern instanceof TypePattern.Exact(SqlType type) ? type.kind().category() : POLYMORPHIC;
+    }
+
+    private String describe(String verdict) {
+        List<String> types = arguments.stream()
+                .map(type -> type.withoutModifier().toString())
+                .toList();
+        if (!isOperator) {
+            return "function " + name + "(" + String.join(", ", types) + ") " + verdict;
+        }
+        return "operator " + verdict + ": " + (types.size() == 2 ? types.getFirst() + " " : "") + name + " "
+                + types.getLast();
+    }
+}

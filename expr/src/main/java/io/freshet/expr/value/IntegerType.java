@@ -1,0 +1,58 @@
+package io.freshet.expr.value;
+
+import io.freshet.expr.Datum;
+import io.freshet.expr.TypeKind;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+
+/** The three integers, and {@code oid}, which is unsigned but also reads negative numbers modulo 2^32. */
+record IntegerType(TypeKind kind) implements PlainWordType {
+    @Override
+    public Datum parse(String text) {
+        long plain = Integers.parsePlain(text, false);
+        if (plain != Numerics.NO_WORD && Integers.fits(Numerics.unscaled(plain), kind)) {
+            return Datum.of(Numerics.unscaled(plain));
+        }
+        BigInteger number = Integers.parse(Ascii.trim(text));
+        if (number == null) {
+            throw Errors.invalidSyntax(kind.sqlName(), text);
+        }
+        if (kind == TypeKind.OID && number.bitLength() < Integer.SIZE) {
+            return Datum.of(Integer.toUnsignedLong(number.intValue()));
+        }
+        if (number.bitLength() >= Long.SIZE || !Integers.fits(number.longValue(), kind)) {
+            throw Errors.outOfRange("value \"" + text + "\" is out of range for type " + kind.sqlName());
+        }
+        return Datum.of(number.longValue());
+    }
+
+    @Override
+    public String format(Datum value) {
+        return Long.toString(value.word());
+    }
+
+    @Override
+    public Datum receive(byte[] binary) {
+        ByteBuffer in = Binary.exactly(binary, kind.length(), kind.sqlName());
+        return switch (kind) {
+            case INT2 -> Datum.of(in.getShort());
+            case INT4 -> Datum.of(in.getInt());
+            case OID -> Datum.of(Integer.toUnsignedLong(in.getInt()));
+            default -> Datum.of(in.getLong());
+        };
+    }
+
+    @Override
+    public byte[] send(Datum value) {
+        return Binary.integer(value.word(), kind.length());
+    }
+
+    @Override
+    public void appendJson(Datum value, StringBuilder out) {
+        if (kind == TypeKind.OID) {
+            JsonText.appendString(format(value), out);
+        } else {
+            out.append(value.word());
+        }
+    }
+}

@@ -1,0 +1,234 @@
+package io.freshet.expr.value;
+
+import static io.freshet.expr.value.Times.MICROS_PER_DAY;
+import static io.freshet.expr.value.Times.MICROS_PER_HOUR;
+import static io.freshet.expr.value.Times.MICROS_PER_MINUTE;
+import static io.freshet.expr.value.Times.MICROS_PER_SECOND;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.expr.IntervalFields;
+import io.freshet.expr.TypeKind;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Reads intervals in PostgreSQL's own spelling, the SQL standard's, and ISO 8601's. */
+final class IntervalParser {
+    private static final int MAX_LENGTH = 256;
+    private static final String NUMBER = "(?:\\d++\\.?+\\d*+|\\.\\d++)";
+    private static final Pattern TOKEN =
+            Pattern.compile("(?:[+-]\\s*+)?+(?:\\d++:[\\d:.]*+|\\d++-\\d++|" + NUMBER + ")|[a-z]++|(?<skip>[\\s@,]++)");
+    private static final Pattern CLOCK = Pattern.compile("[+-]?+(\\d++):(\\d++)(?::(\\d++))?+(\\.\\d*+)?+");
+    private static final Pattern YEARS_AND_MONTHS = Pattern.compile("([+-]?+)(\\d++)-(\\d++)");
+    private static final Pattern ISO_DESIGNATORS = iso("P(?!$)(?:#Y)?(?:#M)?(?:#W)?(?:#D)?(?:T(?:#H)?(?:#M)?(?:#S)?)?");
+    private static final Pattern ISO_POSITIONS = iso("P(?:#(?:-#()(?:-#)?)?)?(?:T#(?::#(?::#)?)?)?");
+    private static final List<TimeUnit> ISO_UNITS = List.of(
+            TimeUnit.YEAR,
+            TimeUnit.MONTH,
+            TimeUnit.WEEK,
+            TimeUnit.DAY,
+            TimeUnit.HOUR,
+            TimeUnit.MINUTE,
+            TimeUnit.SECOND);
+
+    private final String text;
+    private final IntervalFields fields;
+    private final Set<TimeUnit> seen = EnumSet.noneOf(TimeUnit.class);
+    private int years;
+    private int months;
+    private int days;
+    private long micros;
+
+    private IntervalParser(String text, IntervalFields fields) {
+        this.text = text;
+        this.fields = fields;
+    }
+
+    private static Pattern iso(String shape) {
+        return Pattern.compile(shape.replace("#", "(-?" + NUMBER + ")"));
+    }
+
+    /** @param fields decides the unit of a number that has none */
+    static Interval parse(String text, IntervalFields fields) {
+        try {
+            return new IntervalParser(text, fields).parse();
+        } catch (ArithmeticException | NumberFormatException _) {
+            throw new SqlException(
+                    SqlState.INTERVAL_FIELD_OVERFLOW, "interval field value out of range: \"" + text + "\"");
+        }
+    }
+
+    private Interval parse() {
+        require(text.length() <= MAX_LENGTH);
+        String lower = Ascii.lower(Ascii.trim(text));
+        if (lower.matches("[+-]?infinity")) {
+            return Interval.infinity(lower.startsWith("-") ? -1 : 1);
+        }
+        if (text.startsWith("P")) {
+            readIso();
+            return result();
+        }
+        List<String> tokens = tokens(lower);
+        boolean ago = !tokens.isEmpty() && tokens.getLast().equals("ago");
+        readTokens(ago ? tokens.subList(0, tokens.size() - 1) : tokens);
+        return ago ? result().negate() : result();
+    }
+
+    private Interval result() {
+        require(!seen.isEmpty());
+        return Interval.of(years * 12L + months, days, micros);
+    }
+
+    private void readIso() {
+        Matcher iso = ISO_DESIGNATORS.matcher(text);
+        require(iso.matches() || iso.usePattern(ISO_POSITIONS).matches());
+        for (int i = 0; i < ISO_UNITS.size(); i++) {
+            String number = iso.group(i + 1);
+            if (number != null && !number.isEmpty()) {
+                add(number, ISO_UNITS.get(i));
+            }
+        }
+    }
+
+    private List<String> tokens(String lower) {
+        List<String> tokens = new ArrayList<>();
+        Matcher token = TOKEN.matcher(lower);
+        for (int at = 0; at < lower.length(); at = token.end()) {
+            require(token.region(at, lower.length()).lookingAt());
+            if (token.group("skip") == null) {
+                tokens.add(token.group().replaceAll("\\s", ""));
+            }
+        }
+        return tokens;
+    }
+
+    /** Reads from the right, since a unit follows its number, and a bare number before hours is days. */
+    private void readTokens(List<String> tokens) {
+        TimeUnit unit = lastField();
+        boolean unitAwaitsNumber = false;
+        for (String token : tokens.reversed()) {
+            Matcher yearsAndMonths = YEARS_AND_MONTHS.matcher(token);
+            boolean isUnit = Ascii.isLetter(token.charAt(0));
+            if (isUnit) {
+                TimeUnit named = TimeUnit.find(token);
+                if (named == null || unitAwaitsNumber) {
+                    throw malformed();
+                }
+                unit = named;
+            } else if (token.contains(":")) {
+                readClock(token);
+                unit = TimeUnit.DAY;
+            } else if (yearsAndMonths.matches()) {
+                long total = Integer.parseInt(yearsAndMonths.group(2)) * 12L + below(12, yearsAndMonths.group(3));
+                unit = TimeUnit.MONTH;
+                add(yearsAndMonths.group(1) + total, unit);
+            } else {
+                add(token, unit);
+                unit = unit == TimeUnit.HOUR ? TimeUnit.DAY : unit;
+            }
+            unitAwaitsNumber = isUnit;
+        }
+        require(!unitAwaitsNumber);
+    }
+
+    private TimeUnit lastField() {
+        return switch (fields) {
+            case YEAR -> TimeUnit.YEAR;
+            case MONTH, YEAR_TO_MONTH -> TimeUnit.MONTH;
+            case DAY -> TimeUnit.DAY;
+            case HOUR, DAY_TO_HOUR -> TimeUnit.HOUR;
+            case MINUTE, DAY_TO_MINUTE, HOUR_TO_MINUTE -> TimeUnit.MINUTE;
+            case ALL, SECOND, DAY_TO_SECOND, HOUR_TO_SECOND, MINUTE_TO_SECOND -> TimeUnit.SECOND;
+        };
+    }
+
+    private void readClock(String token) {
+        Matcher clock = CLOCK.matcher(token);
+        require(clock.matches());
+        claim(TimeUnit.MICROSECOND, TimeUnit.MILLISECOND, TimeUnit.SECOND, TimeUnit.MINUTE, TimeUnit.HOUR);
+        boolean noHour =
+                clock.group(3) == null && (clock.group(4) != null || fields == IntervalFields.MINUTE_TO_SECOND);
+        long hours = noHour ? 0 : Long.parseLong(clock.group(1));
+        long seconds = below(60, clock.group(noHour ? 1 : 2)) * 60 + below(61, clock.group(noHour ? 2 : 3));
+        long rest = seconds * MICROS_PER_SECOND + DateTimeParser.fractionMicros(clock.group(4));
+        long total = Math.addExact(Math.multiplyExact(hours, MICROS_PER_HOUR), rest);
+        micros = Math.addExact(micros, token.startsWith("-") ? -total : total);
+    }
+
+    private static long below(int limit, @Nullable String digits) {
+        long number = digits == null ? 0 : Long.parseLong(digits);
+        if (number >= limit) {
+            throw new ArithmeticException("field out of range");
+        }
+        return number;
+    }
+
+    private void add(String number, TimeUnit unit) {
+        claim(unit);
+        BigDecimal amount = new BigDecimal(number);
+        long whole = amount.toBigInteger().longValueExact();
+        double fraction = amount.remainder(BigDecimal.ONE).doubleValue();
+        switch (unit) {
+            case MICROSECOND -> addMicros(whole, fraction, 1);
+            case MILLISECOND -> addMicros(whole, fraction, 1000);
+            case SECOND -> {
+                addMicros(whole, fraction, MICROS_PER_SECOND);
+                if (fraction != 0) {
+                    claim(TimeUnit.MILLISECOND, TimeUnit.MICROSECOND);
+                }
+            }
+            case MINUTE -> addMicros(whole, fraction, MICROS_PER_MINUTE);
+            case HOUR -> addMicros(whole, fraction, MICROS_PER_HOUR);
+            case DAY -> addDays(whole, fraction);
+            case WEEK -> addDays(Math.multiplyExact(whole, 7), fraction * 7);
+            case MONTH -> {
+                months = Math.addExact(months, Math.toIntExact(whole));
+                addDays(0, fraction * Interval.DAYS_PER_MONTH);
+            }
+            case YEAR -> addYears(whole, fraction, 1);
+            case DECADE -> addYears(whole, fraction, 10);
+            case CENTURY -> addYears(whole, fraction, 100);
+            case MILLENNIUM -> addYears(whole, fraction, 1000);
+            default -> throw malformed();
+        }
+    }
+
+    private void addYears(long whole, double fraction, int scale) {
+        years = Math.addExact(years, Math.multiplyExact(Math.toIntExact(whole), scale));
+        months = Math.addExact(months, (int) Math.rint(fraction * scale * 12));
+    }
+
+    private void addDays(long whole, double more) {
+        days = Math.addExact(days, Math.addExact(Math.toIntExact(whole), (int) more));
+        addMicros(0, more % 1, MICROS_PER_DAY);
+    }
+
+    private void addMicros(long whole, double fraction, long scale) {
+        double part = fraction * (double) scale;
+        long rounded = (long) part + (long) Math.rint(part % 1);
+        micros = Math.addExact(micros, Math.addExact(Math.multiplyExact(whole, scale), rounded));
+    }
+
+    /** Each unit may be given once. */
+    private void claim(TimeUnit... units) {
+        for (TimeUnit unit : units) {
+            require(seen.add(unit));
+        }
+    }
+
+    private void require(boolean wellFormed) {
+        if (!wellFormed) {
+            throw malformed();
+        }
+    }
+
+    private SqlException malformed() {
+        return Errors.invalidDatetime(TypeKind.INTERVAL, text);
+    }
+}
