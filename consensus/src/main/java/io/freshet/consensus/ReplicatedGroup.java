@@ -1,5 +1,6 @@
 package io.freshet.consensus;
 
+import io.freshet.consensus.member.Member;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.net.Calls;
@@ -24,15 +25,15 @@ public interface ReplicatedGroup<R> {
      * member recovers in the background, and takes no part until it is sure that its disk has forgotten nothing.
      */
     static <R> ReplicatedGroup<R> start(Env env, StateMachine<R> machine) {
-        throw new UnsupportedOperationException();
+        return new Member<>(env, machine);
     }
 
     /**
      * Asks for a command to be committed. Commands proposed close together share one write and one round trip.
      *
      * <p>Callbacks come in the order of proposal. {@code Done} comes right after the command was applied here, before
-     * the next is. {@code NotExecuted} means that this member was not leading. {@code Unknown} means that it lost the
-     * lead first; a later leader may still commit a prefix of such commands. A leader never drops a proposal otherwise,
+     * the next is. {@code NotExecuted} means that this member did not lead for long enough to log it.
+     * {@code Unknown} means that it lost the lead afterwards; a later leader may still commit a prefix of such commands. A leader never drops a proposal otherwise,
      * so the caller must bound them: see {@link #backlogBytes}. The array must not be changed afterwards.
      */
     void propose(byte[] command, Consumer<Outcome<R>> callback);

@@ -7,7 +7,7 @@ package io.freshet.consensus;
  * @param <R> what applying a command tells its proposer
  */
 public interface StateMachine<R> {
-    /** Applies the next committed command. The new state may depend only on the old state and the command. */
+    /** Applies the next committed command, without changing the array. The new state depends on nothing else. */
     R apply(byte[] command);
 
     /**
@@ -18,8 +18,7 @@ public interface StateMachine<R> {
 
     /**
      * Starts to replace the whole state with a checkpoint, this member's or another's. Until it has finished, no
-     * command is applied and this member does not lead. If the checkpoint turns out damaged, or its sender fails, the
-     * restore is abandoned and another one is started.
+     * command is applied and this member does not lead. No checkpoint of this machine is open meanwhile.
      */
     Restore restore();
 

@@ -84,6 +84,15 @@ public final class SimNetwork {
         return link;
     }
 
+    /** Makes a cut, and returns what ends that cut alone. */
+    Runnable cutUntilRun(BiPredicate<String, String> fromTo) {
+        cut(fromTo);
+        return () -> {
+            cuts.remove(fromTo);
+            wakeAll();
+        };
+    }
+
     void wakeAll() {
         List.copyOf(pipes).forEach(Pipe::wake);
     }

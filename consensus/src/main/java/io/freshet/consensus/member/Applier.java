@@ -1,0 +1,104 @@
+package io.freshet.consensus.member;
+
+import io.freshet.consensus.StateMachine;
+import io.freshet.consensus.storage.LogEntry;
+import io.freshet.consensus.storage.LogPosition;
+import io.freshet.runtime.Env;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+
+/** Gives committed commands to the state machine, in slices short enough for the loop to keep up its pulses. */
+final class Applier<R> {
+    private static final long SLICE_NANOS = 2_000_000;
+
+    /** Hears what has been applied. */
+    interface Listener<R> {
+        void onCommandApplied(R result);
+
+        void onEntryApplied(LogEntry entry);
+    }
+
+    private final Env env;
+    private final StateMachine<R> machine;
+    private final Listener<R> listener;
+    private final Queue<LogEntry> entries = new ArrayDeque<>();
+    private final List<Runnable> waitingForIdle = new ArrayList<>();
+    private LogPosition applied = LogPosition.START;
+    private int nextCommand;
+    private long backlogBytes;
+    private boolean scheduled;
+
+    Applier(Env env, StateMachine<R> machine, Listener<R> listener) {
+        this.env = env;
+        this.machine = machine;
+        this.listener = listener;
+    }
+
+    /** The last entry whose commands have all been applied. */
+    LogPosition applied() {
+        return applied;
+    }
+
+    long backlogBytes() {
+        return backlogBytes;
+    }
+
+    /** Whether the machine's state is exactly that of {@link #applied}. */
+    boolean isBetweenEntries() {
+        return nextCommand == 0;
+    }
+
+    void enqueue(LogEntry entry) {
+        entries.add(entry);
+        backlogBytes += entry.sizeBytes();
+        wake();
+    }
+
+    /** Notes that the machine, which was idle, has been restored from a checkpoint. */
+    void restoredTo(LogPosition position) {
+        applied = position;
+    }
+
+    /** Runs the action, never inside this call, once nothing is left to apply. */
+    void whenIdle(Runnable action) {
+        waitingForIdle.add(action);
+        wake();
+    }
+
+    private void wake() {
+        if (!scheduled) {
+            scheduled = true;
+            env.execute(this::applySlice);
+        }
+    }
+
+    private void applySlice() {
+        long deadline = env.nanoTime() + SLICE_NANOS;
+        while (!entries.isEmpty()) {
+            step(entries.element());
+            if (!entries.isEmpty() && env.nanoTime() - deadline > 0) {
+                env.execute(this::applySlice);
+                return;
+            }
+        }
+        scheduled = false;
+        List<Runnable> actions = List.copyOf(waitingForIdle);
+        waitingForIdle.clear();
+        actions.forEach(Runnable::run);
+    }
+
+    private void step(LogEntry entry) {
+        if (nextCommand < entry.commands().size()) {
+            listener.onCommandApplied(machine.apply(entry.commands().get(nextCommand++)));
+        }
+        if (nextCommand == entry.commands().size()) {
+            entries.remove();
+            nextCommand = 0;
+            backlogBytes -= entry.sizeBytes();
+            applied = entry.position();
+            listener.onEntryApplied(entry);
+        }
+    }
+}

@@ -1,0 +1,114 @@
+package io.freshet.consensus.member;
+
+import io.freshet.consensus.storage.CheckpointLog;
+import io.freshet.consensus.storage.CheckpointLog.Manifest;
+import io.freshet.consensus.storage.Ledger;
+import io.freshet.consensus.storage.LogEntry;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.net.CallClient;
+import io.freshet.runtime.net.Outcome;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One attempt to fetch what a member lacks from another, while its engine is stopped. Every step leaves a state that
+ * the engine can start from, so an attempt that fails just ends early.
+ */
+final class CatchUp {
+    private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
+    private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+    /** How the attempt hands the member back. */
+    interface Listener {
+        /** A newer checkpoint is on disk, and the member must recover from it. */
+        void onCheckpointFetched();
+
+        /** The member has fetched what it could. */
+        void onCatchUpEnded();
+    }
+
+    private final String source;
+    private final Ledger ledger;
+    private final CheckpointLog checkpoints;
+    private final Applier<?> applier;
+    private final Checkpointer checkpointer;
+    private final Listener listener;
+    private final CallClient<Transfer.Request, Transfer.Reply> client;
+    private boolean downloading;
+
+    CatchUp(Env env, String source, Recovery parts, Checkpointer checkpointer, Listener listener) {
+        this.source = source;
+        this.ledger = parts.ledger();
+        this.checkpoints = parts.checkpoints();
+        this.applier = parts.applier();
+        this.checkpointer = checkpointer;
+        this.listener = listener;
+        this.client = new CallClient<>(env, source, Transfer.PROTOCOL);
+    }
+
+    /** Asks for the next entries. */
+    void fetch() {
+        call(new Transfer.EntriesAfter(ledger.committed().index()));
+    }
+
+    private void call(Transfer.Request request) {
+        client.call(request, TIMEOUT, outcome -> {
+            switch (outcome) {
+                case Outcome.Done(Transfer.Reply reply) -> handle(reply);
+                case Outcome.NotExecuted(String reason) -> fail(reason);
+                case Outcome.Unknown(String reason) -> fail(reason);
+            }
+        });
+    }
+
+    private void handle(Transfer.Reply reply) {
+        switch (reply) {
+            case Transfer.Entries entries -> take(entries);
+            case Transfer.UseCheckpoint(Manifest checkpoint) -> {
+                LOG.info("Fetching a checkpoint of {} MB from {}", checkpoint.bytes() >> 20, source);
+                downloading = true;
+                checkpointer.pause(() -> download(checkpoint, 0));
+            }
+            case Transfer.Pieces pieces -> {
+                pieces.pieces().forEach(checkpoints::add);
+                long next = pieces.first() + pieces.pieces().size();
+                checkpoints.sync(() -> download(pieces.checkpoint(), next));
+            }
+        }
+    }
+
+    private void take(Transfer.Entries page) {
+        for (LogEntry entry : page.entries()) {
+            ledger.put(entry);
+            ledger.commitUpTo(entry.index());
+        }
+        if (page.entries().isEmpty() || ledger.committed().index() >= page.committed()) {
+            end();
+        } else {
+            ledger.whenDurable(() -> applier.whenIdle(this::fetch));
+        }
+    }
+
+    private void download(Manifest checkpoint, long nextPiece) {
+        if (nextPiece < checkpoint.pieces()) {
+            call(new Transfer.PiecesFrom(checkpoint, nextPiece));
+        } else {
+            client.close();
+            checkpoints.finish(checkpoint.position(), () -> applier.whenIdle(listener::onCheckpointFetched));
+        }
+    }
+
+    private void fail(String reason) {
+        LOG.info("Could not catch up from {}: {}", source, reason);
+        if (downloading) {
+            checkpoints.abandon();
+        }
+        end();
+    }
+
+    private void end() {
+        client.close();
+        listener.onCatchUpEnded();
+    }
+}

@@ -1,0 +1,149 @@
+package io.freshet.consensus.member;
+
+import io.freshet.consensus.Checkpoint;
+import io.freshet.consensus.StateMachine;
+import io.freshet.consensus.storage.CheckpointLog;
+import io.freshet.consensus.storage.Ledger;
+import io.freshet.consensus.storage.LogEntry;
+import io.freshet.consensus.storage.LogPosition;
+import io.freshet.runtime.Env;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes a checkpoint in the background whenever the log has grown by about the size of the last one. That bounds a
+ * restart by the size of the state, and at most doubles what is written.
+ */
+final class Checkpointer {
+    private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
+    private static final int BYTES_PER_SYNC = 2 << 20;
+
+    private final Env env;
+    private final StateMachine<?> machine;
+    private final Applier<?> applier;
+    private final CheckpointLog checkpoints;
+    private final Ledger ledger;
+    private final long leastLogBytes;
+    private double stretch = 1;
+    private long logBytes;
+    private boolean requested;
+    private boolean paused = true;
+    private boolean writing;
+    private Runnable onPaused = () -> {};
+
+    Checkpointer(
+            Env env,
+            StateMachine<?> machine,
+            Applier<?> applier,
+            CheckpointLog checkpoints,
+            Ledger ledger,
+            long leastLogBytes) {
+        this.env = env;
+        this.machine = machine;
+        this.applier = applier;
+        this.checkpoints = checkpoints;
+        this.ledger = ledger;
+        this.leastLogBytes = leastLogBytes;
+    }
+
+    void onEntryApplied(LogEntry entry) {
+        logBytes += entry.sizeBytes();
+        startIfDue();
+    }
+
+    /** Asks for a checkpoint soon, because a peer needs something that this member's disk has spoiled. */
+    void request() {
+        requested = !writing;
+        startIfDue();
+    }
+
+    /** Gives up any checkpoint that is being written, and calls back once the machine and the files are free. */
+    void pause(Runnable done) {
+        paused = true;
+        if (writing) {
+            onPaused = done;
+        } else {
+            done.run();
+        }
+    }
+
+    void resume() {
+        paused = false;
+        // Members that checkpointed together would all be slow together.
+        stretch = env.random().nextDouble(1, 1.5);
+    }
+
+    private void startIfDue() {
+        CheckpointLog.Manifest latest = checkpoints.latest();
+        long lastBytes = latest == null ? 0 : latest.bytes();
+        boolean due = requested || logBytes >= Math.max(leastLogBytes, lastBytes) * stretch;
+        if (!due || paused || writing || !applier.isBetweenEntries()) {
+            return;
+        }
+        requested = false;
+        logBytes = 0;
+        if (env.disk().freeBytes() < 2 * lastBytes) {
+            LOG.warn("No checkpoint is taken, because the disk has no room for one. Free some space.");
+            return;
+        }
+        writing = true;
+        new Writer(machine.checkpoint(), applier.applied(), latest == null ? LogPosition.START : latest.position())
+                .next();
+    }
+
+    private final class Writer {
+        private final Checkpoint source;
+        private final LogPosition position;
+        private final LogPosition previous;
+        private long unsyncedBytes;
+
+        Writer(Checkpoint source, LogPosition position, LogPosition previous) {
+            this.source = source;
+            this.position = position;
+            this.previous = previous;
+        }
+
+        void next() {
+            if (paused) {
+                source.close();
+                checkpoints.abandon();
+                end();
+            } else if (source.isThreadSafe()) {
+                env.<byte @Nullable []>offload(source::nextPiece, this::write);
+            } else {
+                env.execute(() -> write(source.nextPiece()));
+            }
+        }
+
+        private void write(byte @Nullable [] piece) {
+            if (piece == null) {
+                source.close();
+                checkpoints.finish(position, this::finished);
+                return;
+            }
+            checkpoints.add(piece);
+            unsyncedBytes += piece.length;
+            if (unsyncedBytes < BYTES_PER_SYNC) {
+                next();
+            } else {
+                unsyncedBytes = 0;
+                checkpoints.sync(this::next);
+            }
+        }
+
+        private void finished() {
+            LOG.debug("Wrote a checkpoint at {}", position);
+            // The log since the checkpoint before stays, so that a peer which was away briefly needs no checkpoint.
+            ledger.discardUpTo(previous.index());
+            end();
+        }
+
+        private void end() {
+            writing = false;
+            Runnable done = onPaused;
+            onPaused = () -> {};
+            done.run();
+        }
+    }
+}

@@ -1,0 +1,308 @@
+package io.freshet.consensus.member;
+
+import io.freshet.consensus.ReplicatedGroup;
+import io.freshet.consensus.StateMachine;
+import io.freshet.consensus.client.LeaderSessions;
+import io.freshet.consensus.raft.RaftEngine;
+import io.freshet.consensus.raft.RaftMessage;
+import io.freshet.consensus.storage.CheckpointLog;
+import io.freshet.consensus.storage.Ledger;
+import io.freshet.consensus.storage.LogEntry;
+import io.freshet.core.Check;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.NodeStatus;
+import io.freshet.runtime.net.Calls;
+import io.freshet.runtime.net.Network;
+import io.freshet.runtime.net.Outcome;
+import io.freshet.runtime.net.Protocol;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A member of a replicated group, and the moves between its phases.
+ *
+ * <pre>
+ * RECOVERING --&gt; REJOINING --&gt; RUNNING &lt;--&gt; CATCHING_UP
+ *     ^                                          |
+ *     +----------- with a fetched checkpoint ----+
+ * </pre>
+ */
+public final class Member<R> implements ReplicatedGroup<R> {
+    private static final Logger LOG = LoggerFactory.getLogger(Member.class);
+    private static final long MOST_UNAPPLIED_BYTES = 32 << 20;
+    private static final long MOST_UNWRITTEN_BYTES = 2L * MAX_COMMAND_BYTES;
+
+    private enum Phase {
+        RECOVERING,
+        REJOINING,
+        RUNNING,
+        CATCHING_UP
+    }
+
+    private final Env env;
+    private final StateMachine<R> machine;
+    private final List<String> members;
+    private final Settings settings;
+    private final Events events = new Events();
+    private final Applier<R> applier;
+    private final Ledger ledger;
+    private final Checkpointer checkpointer;
+    private final Recovery recovery;
+    private final Peers peers;
+    private final Rejoin rejoin;
+    private final LeaderSessions sessions;
+    private Phase phase = Phase.RECOVERING;
+    private @Nullable RaftEngine engine;
+    private @Nullable Leadership<R> leadership;
+    private long lastLedTerm;
+
+    /** Use {@link ReplicatedGroup#start}. */
+    public Member(Env env, StateMachine<R> machine) {
+        this.env = env;
+        this.machine = machine;
+        this.members = env.config().groupOf(env.self());
+        this.settings = Settings.of(env.config());
+        this.applier = new Applier<>(env, machine, events);
+        this.ledger = new Ledger(env, settings.segmentBytes(), applier::enqueue);
+        CheckpointLog checkpoints = new CheckpointLog(env, settings.segmentBytes());
+        this.checkpointer = new Checkpointer(env, machine, applier, checkpoints, ledger, settings.checkpointBytes());
+        this.recovery = new Recovery(machine, applier, checkpoints, ledger);
+        this.peers = new Peers(env, members, events);
+        this.rejoin = new Rejoin(env, ledger, peers);
+        this.sessions = new LeaderSessions(env);
+        Calls.serve(env.network(), Transfer.PROTOCOL, new TransferServer(ledger, checkpoints, checkpointer));
+        env.every(RaftEngine.BEAT, this::beat);
+        ledger.loadBallot(() -> checkpoints.load(this::recover));
+    }
+
+    @Override
+    public void propose(byte[] command, Consumer<Outcome<R>> callback) {
+        Check.that(command.length <= MAX_COMMAND_BYTES, "a command is too big");
+        Leadership<R> leading = announced();
+        if (leading != null) {
+            leading.proposals.add(command, callback);
+        } else {
+            env.execute(() -> callback.accept(new Outcome.NotExecuted<>(env.self().name() + " is not the leader")));
+        }
+    }
+
+    @Override
+    public long backlogBytes() {
+        return leadership == null ? 0 : leadership.proposals.backlogBytes();
+    }
+
+    @Override
+    public void readBarrier(Consumer<Boolean> confirmed) {
+        Leadership<R> leading = announced();
+        if (leading != null) {
+            leading.barriers.add(ledger.committed().index(), confirmed);
+        } else {
+            env.execute(() -> confirmed.accept(false));
+        }
+    }
+
+    @Override
+    public boolean isLeader() {
+        return announced() != null;
+    }
+
+    @Override
+    public long term() {
+        return lastLedTerm;
+    }
+
+    @Override
+    public NodeStatus status(long position) {
+        String waitingFor =
+                switch (phase) {
+                    case RECOVERING -> "recovering from its disk";
+                    case REJOINING -> "waiting to hear from " + String.join(" and ", rejoin.awaited());
+                    case CATCHING_UP -> "catching up";
+                    case RUNNING -> {
+                        if (engine == null || engine.leader() == null) {
+                            yield "waiting for a leader to be elected";
+                        }
+                        yield rejoin.isCaughtUp() && ledger.committed().term() == ledger.term() ? "" : "catching up";
+                    }
+                };
+        return new NodeStatus(waitingFor.isEmpty(), isLeader(), position, waitingFor);
+    }
+
+    @Override
+    public <Q, A> void serve(Protocol<Q, A> protocol, Network.Acceptor<Q, A> acceptor) {
+        sessions.serve(protocol, acceptor);
+    }
+
+    private @Nullable Leadership<R> announced() {
+        return leadership != null && leadership.isAnnounced() ? leadership : null;
+    }
+
+    private void recover() {
+        phase = Phase.RECOVERING;
+        recovery.run(() -> {
+            phase = Phase.REJOINING;
+            rejoin.ask();
+            runIfAdmitted();
+        });
+    }
+
+    private void runIfAdmitted() {
+        if (phase == Phase.REJOINING && rejoin.isAdmitted()) {
+            run();
+        }
+    }
+
+    private void run() {
+        phase = Phase.RUNNING;
+        checkpointer.resume();
+        engine = new RaftEngine(env, members, ledger, settings.tuning(), events);
+        engine.start();
+    }
+
+    private void beat() {
+        peers.reconnect();
+        if (phase != Phase.RECOVERING) {
+            rejoin.ask();
+        }
+        if (leadership != null && engine != null) {
+            leadership.barriers.pulse();
+            if (ledger.backlogBytes() > MOST_UNWRITTEN_BYTES) {
+                LOG.warn("Giving up the lead, because this disk cannot keep up with the other members'");
+                engine.resign();
+            }
+        }
+    }
+
+    private void followEngine(RaftEngine running) {
+        Leadership<R> current = leadership;
+        if (current != null && !(running.isLeader() && current.term == ledger.term())) {
+            LOG.info("No longer leading term {}", current.term);
+            leadership = null;
+            current.end();
+        }
+        if (leadership != null) {
+            leadership.proposals.wake();
+        } else if (running.isLeader()) {
+            LOG.info("Elected leader of term {}", ledger.term());
+            Proposals<R> proposals = new Proposals<>(env, running, ledger, settings.batchInterval());
+            Barriers barriers = new Barriers(
+                    env, peers, ledger.term(), () -> applier.applied().index());
+            leadership = new Leadership<>(ledger.term(), proposals, barriers, machine, sessions);
+        }
+    }
+
+    private void onPulse(String leader, PeerMessage.Pulse pulse) {
+        if (rejoin.isAdmitted() && pulse.term() >= ledger.term()) {
+            boolean neglected = engine != null && !engine.heardFromLeader(leader, pulse.term());
+            peers.send(leader, new PeerMessage.Echo(pulse.term(), pulse.round(), neglected));
+        }
+    }
+
+    private void onEcho(String follower, PeerMessage.Echo echo) {
+        Leadership<R> current = leadership;
+        if (current != null && engine != null && echo.term() == current.term) {
+            engine.heardFromFollower(follower);
+            if (peers.takeInterruption(follower) || echo.neglected()) {
+                engine.resend(follower);
+            }
+            current.barriers.onEcho(follower, echo.round());
+        }
+    }
+
+    private boolean isAllowed(RaftMessage message) {
+        return !(message instanceof RaftMessage.Canvass canvass) || rejoin.mayBack(canvass.last());
+    }
+
+    /** What the member's parts report. */
+    private final class Events implements Peers.Listener, RaftEngine.Host, Applier.Listener<R>, CatchUp.Listener {
+        @Override
+        public void onMessage(String member, PeerMessage message) {
+            if (phase == Phase.RECOVERING) {
+                return;
+            }
+            switch (message) {
+                case PeerMessage.Raft(RaftMessage raft) -> {
+                    if (engine != null && isAllowed(raft)) {
+                        engine.receive(member, raft);
+                    }
+                }
+                case PeerMessage.Pulse pulse -> onPulse(member, pulse);
+                case PeerMessage.Echo echo -> onEcho(member, echo);
+                case PeerMessage.Survey survey -> rejoin.answer(member, survey);
+                case PeerMessage.Report report -> {
+                    rejoin.onReport(member, report);
+                    runIfAdmitted();
+                }
+            }
+        }
+
+        @Override
+        public void onLinkLost(String member) {
+            if (engine != null) {
+                engine.lostContact(member);
+            }
+        }
+
+        @Override
+        public void send(String member, RaftMessage message) {
+            if (message instanceof RaftMessage.Accepted && applier.backlogBytes() > MOST_UNAPPLIED_BYTES) {
+                // The leader sends no more until it has this answer.
+                applier.whenIdle(() -> send(member, message));
+            } else if (isAllowed(message)) {
+                peers.send(member, new PeerMessage.Raft(message));
+            }
+        }
+
+        @Override
+        public void onProgress() {
+            followEngine(Check.notNull(engine, "the engine"));
+        }
+
+        @Override
+        public void onFallenBehind(String leader) {
+            LOG.info("Catching up from {} after entry {}", leader, ledger.committed().index());
+            Check.notNull(engine, "the engine").stop();
+            engine = null;
+            phase = Phase.CATCHING_UP;
+            new CatchUp(env, leader, recovery, checkpointer, this).fetch();
+        }
+
+        @Override
+        public void onCheckpointFetched() {
+            recover();
+        }
+
+        @Override
+        public void onCatchUpEnded() {
+            run();
+        }
+
+        @Override
+        public void onCommandApplied(R result) {
+            Leadership<R> leading = announced();
+            if (leading != null) {
+                leading.proposals.applied(result);
+            }
+        }
+
+        @Override
+        public void onEntryApplied(LogEntry entry) {
+            checkpointer.onEntryApplied(entry);
+            Leadership<R> current = leadership;
+            if (current == null) {
+                return;
+            }
+            current.barriers.release();
+            if (current.isOpenedBy(entry)) {
+                // A group of one is elected before its term is on disk, and a term must never be announced twice.
+                ledger.whenDurable(() -> {
+                    lastLedTerm = current.term;
+                    current.announce();
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,26 @@
+package io.freshet.consensus.member;
+
+import io.freshet.consensus.raft.RaftMessage;
+import io.freshet.consensus.storage.LogPosition;
+
+/** What one member of a group sends another. */
+sealed interface PeerMessage {
+    /** A message between the engines. */
+    record Raft(RaftMessage message) implements PeerMessage {}
+
+    /** The leader is alive and asks whether it still leads. Unlike Raft's heartbeats, this never waits for a disk. */
+    record Pulse(int term, long round) implements PeerMessage {}
+
+    /**
+     * The member knows of no term after the pulse's.
+     *
+     * @param neglected whether it is waiting to hear from the leader's engine
+     */
+    record Echo(int term, long round, boolean neglected) implements PeerMessage {}
+
+    /** A member that has restarted asks where the others are. */
+    record Survey(long id) implements PeerMessage {}
+
+    /** The term and the last entry that the member had on disk at some time after the survey arrived. */
+    record Report(long id, int term, LogPosition last) implements PeerMessage {}
+}

@@ -1,0 +1,99 @@
+package io.freshet.consensus.member;
+
+import io.freshet.runtime.Env;
+import io.freshet.runtime.net.Link;
+import io.freshet.runtime.net.Protocol;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** A member's links to the others. Each sends on the links that it opened. Messages may be lost. */
+final class Peers {
+    private static final Protocol<PeerMessage, PeerMessage> PROTOCOL =
+            Protocol.of("consensus", 1, PeerMessage.class, PeerMessage.class);
+
+    /** Hears the other members. */
+    interface Listener {
+        void onMessage(String member, PeerMessage message);
+
+        /** The member's link to this one has closed. */
+        void onLinkLost(String member);
+    }
+
+    private final Env env;
+    private final List<String> names;
+    private final Listener listener;
+    private final Map<String, Link<PeerMessage>> outgoing = new HashMap<>();
+    private final Map<String, Link<PeerMessage>> incoming = new HashMap<>();
+    private final Set<String> interrupted = new HashSet<>();
+
+    Peers(Env env, List<String> members, Listener listener) {
+        this.env = env;
+        this.names =
+                members.stream().filter(name -> !name.equals(env.self().name())).toList();
+        this.listener = listener;
+        env.network().serve(PROTOCOL, this::accept);
+        reconnect();
+    }
+
+    List<String> names() {
+        return names;
+    }
+
+    /** Opens the links that have closed. */
+    void reconnect() {
+        for (String name : names) {
+            Link<PeerMessage> link = outgoing.get(name);
+            if (link == null || !link.isOpen()) {
+                outgoing.put(name, env.network().connect(name, PROTOCOL, _ -> {}));
+                interrupted.add(name);
+            }
+        }
+    }
+
+    /** Sends the message, or drops it if the link is closed or full, so that a silent member costs bounded memory. */
+    void send(String member, PeerMessage message) {
+        Link<PeerMessage> link = outgoing.get(member);
+        if (link != null && link.isWritable()) {
+            link.send(message);
+        } else {
+            interrupted.add(member);
+        }
+    }
+
+    void sendToAll(PeerMessage message) {
+        names.forEach(name -> send(name, message));
+    }
+
+    /** Whether a message to or from this member may have been lost since this was last asked. */
+    boolean takeInterruption(String member) {
+        return interrupted.remove(member);
+    }
+
+    private Link.Listener<PeerMessage> accept(Link<PeerMessage> link) {
+        String member = link.peer();
+        if (!names.contains(member)) {
+            link.close();
+            return _ -> {};
+        }
+        // What a member sent before it restarted must not arrive after it has been told where the others are.
+        Link<PeerMessage> earlier = incoming.put(member, link);
+        if (earlier != null) {
+            earlier.close();
+        }
+        interrupted.add(member);
+        return new Link.Listener<>() {
+            @Override
+            public void onMessage(PeerMessage message) {
+                listener.onMessage(member, message);
+            }
+
+            @Override
+            public void onClosed() {
+                listener.onLinkLost(member);
+            }
+        };
+    }
+}

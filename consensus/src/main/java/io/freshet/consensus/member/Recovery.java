@@ -1,0 +1,70 @@
+package io.freshet.consensus.member;
+
+import io.freshet.consensus.Restore;
+import io.freshet.consensus.StateMachine;
+import io.freshet.consensus.storage.CheckpointLog;
+import io.freshet.consensus.storage.CheckpointLog.Manifest;
+import io.freshet.consensus.storage.Ledger;
+import io.freshet.consensus.storage.LogPosition;
+import io.freshet.runtime.disk.DiskException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings the state machine and the ledger to what the disk holds: the latest checkpoint, then the log. What is damaged
+ * is dropped, which leaves the member as if its disk were an old copy.
+ */
+record Recovery(StateMachine<?> machine, Applier<?> applier, CheckpointLog checkpoints, Ledger ledger) {
+    private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+    private static final int PAGE_BYTES = 1 << 20;
+
+    /** Recovers. The applier must be idle. */
+    void run(Runnable done) {
+        Manifest checkpoint = checkpoints.latest();
+        if (checkpoint == null) {
+            rewind(LogPosition.START, done);
+        } else {
+            restore(checkpoint, machine.restore(), 0, done);
+        }
+    }
+
+    private void restore(Manifest checkpoint, Restore restore, long firstPiece, Runnable done) {
+        if (firstPiece == checkpoint.pieces()) {
+            restore.finish();
+            rewind(checkpoint.position(), done);
+            return;
+        }
+        checkpoints.read(checkpoint, firstPiece, pieces -> {
+            if (pieces == null) {
+                throw new DiskException("the disk spoiled a checkpoint that was sound a moment ago; replace it", null);
+            }
+            pieces.forEach(restore::accept);
+            restore(checkpoint, restore, firstPiece + pieces.size(), done);
+        });
+    }
+
+    private void rewind(LogPosition position, Runnable done) {
+        if (ledger.keptAfter() > position.index()) {
+            LOG.warn("The checkpoint is damaged or missing. Its contents will be fetched from another member.");
+        }
+        applier.restoredTo(position);
+        ledger.rewind(position, () -> replay(done));
+    }
+
+    private void replay(Runnable done) {
+        ledger.read(ledger.last().index(), PAGE_BYTES, page -> {
+            if (page == null) {
+                LOG.warn(
+                        "The log is damaged after entry {}. The rest will be fetched from another member.",
+                        ledger.last().index());
+                ledger.dropUnreadable();
+                done.run();
+            } else if (page.isEmpty()) {
+                done.run();
+            } else {
+                page.forEach(ledger::reload);
+                applier.whenIdle(() -> replay(done));
+            }
+        });
+    }
+}

@@ -1,0 +1,32 @@
+package io.freshet.consensus.member;
+
+import io.freshet.consensus.storage.CheckpointLog.Manifest;
+import io.freshet.consensus.storage.LogEntry;
+import io.freshet.runtime.net.Protocol;
+import java.util.List;
+
+/** The calls by which a member that is far behind reads what is committed from another's disk. */
+final class Transfer {
+    static final Protocol<Request, Reply> PROTOCOL = Protocol.of("consensus-transfer", 1, Request.class, Reply.class);
+
+    private Transfer() {}
+
+    sealed interface Request {}
+
+    /** Asks for the committed entries after this index. */
+    record EntriesAfter(long index) implements Request {}
+
+    /** Asks for pieces of a checkpoint, from this one on. */
+    record PiecesFrom(Manifest checkpoint, long piece) implements Request {}
+
+    sealed interface Reply {}
+
+    /** The next entries, and how far the sender's committed ones reach. */
+    record Entries(List<LogEntry> entries, long committed) implements Reply {}
+
+    /** The entries are gone, and this checkpoint covers them. */
+    record UseCheckpoint(Manifest checkpoint) implements Reply {}
+
+    /** The next pieces. */
+    record Pieces(Manifest checkpoint, long first, List<byte[]> pieces) implements Reply {}
+}

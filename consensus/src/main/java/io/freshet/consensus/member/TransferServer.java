@@ -1,0 +1,62 @@
+package io.freshet.consensus.member;
+
+import io.freshet.consensus.storage.CheckpointLog;
+import io.freshet.consensus.storage.CheckpointLog.Manifest;
+import io.freshet.consensus.storage.Ledger;
+import io.freshet.consensus.storage.LogEntry;
+import io.freshet.runtime.net.Calls;
+import io.freshet.runtime.net.Calls.Responder;
+import java.util.List;
+
+/**
+ * Serves {@link Transfer}. It gives only what is committed, so it need not be the leader. If it finds its own files
+ * damaged, it writes a new checkpoint from memory, which serves the peer's next try and mends the disk.
+ */
+record TransferServer(Ledger ledger, CheckpointLog checkpoints, Checkpointer checkpointer)
+        implements Calls.Handler<Transfer.Request, Transfer.Reply> {
+    private static final int PAGE_BYTES = 2 << 20;
+
+    @Override
+    public void handle(Transfer.Request request, Responder<Transfer.Reply> responder) {
+        switch (request) {
+            case Transfer.EntriesAfter entries -> sendEntries(entries.index(), responder);
+            case Transfer.PiecesFrom pieces -> sendPieces(pieces.checkpoint(), pieces.piece(), responder);
+        }
+    }
+
+    private void sendEntries(long afterIndex, Responder<Transfer.Reply> responder) {
+        long committed = ledger.committed().index();
+        if (afterIndex >= committed) {
+            responder.accept(new Transfer.Entries(List.of(), committed));
+            return;
+        }
+        ledger.read(afterIndex, PAGE_BYTES, page -> {
+            Manifest checkpoint = checkpoints.latest();
+            if (page != null) {
+                List<LogEntry> entries = page.stream()
+                        .map(Ledger.Stored::entry)
+                        .filter(entry -> entry.index() <= committed)
+                        .toList();
+                responder.accept(new Transfer.Entries(entries, committed));
+            } else if (checkpoint != null && checkpoint.position().index() > afterIndex) {
+                responder.accept(new Transfer.UseCheckpoint(checkpoint));
+            } else {
+                checkpointer.request();
+                responder.refuse("its log is damaged");
+            }
+        });
+    }
+
+    private void sendPieces(Manifest checkpoint, long first, Responder<Transfer.Reply> responder) {
+        checkpoints.read(checkpoint, first, pieces -> {
+            if (pieces != null) {
+                responder.accept(new Transfer.Pieces(checkpoint, first, pieces));
+            } else if (checkpoint.equals(checkpoints.latest())) {
+                checkpointer.request();
+                responder.refuse("its checkpoint is damaged");
+            } else {
+                responder.refuse("it has replaced the checkpoint");
+            }
+        });
+    }
+}

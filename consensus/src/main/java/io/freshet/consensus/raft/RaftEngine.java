@@ -1,0 +1,291 @@
+package io.freshet.consensus.raft;
+
+import io.freshet.consensus.storage.Ledger;
+import io.freshet.consensus.storage.LogPosition;
+import io.freshet.core.Check;
+import io.freshet.runtime.Env;
+import io.microraft.RaftConfig;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.state.LeaderState;
+import io.microraft.impl.state.RaftState;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.InstallSnapshotRequest;
+import io.microraft.transport.Transport;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of MicroRaft over a ledger, which nothing else may change until {@link #stop}.
+ *
+ * <p>This class reaches into MicroRaft 0.9's implementation for three things that its API lacks: reporting a sync that
+ * finished later, moving a follower's place back after it lost its disk, and counting our pulses as heartbeats.
+ */
+public final class RaftEngine {
+    /** How often a leader shows that it is alive, and followers check that it has. */
+    public static final Duration BEAT = Duration.ofMillis(50);
+
+    private static final Duration SHORTEST_ELECTION = Duration.ofMillis(60);
+    private static final Duration ELECTION_SPREAD = Duration.ofMillis(120);
+    private static final int MOST_ELECTION_DOUBLINGS = 5;
+    // Stepping down is never needed for safety, so a leader is more patient with its followers than they are with it.
+    private static final Duration LEADER_PATIENCE = Duration.ofMillis(200);
+    private static final int ENTRIES_PER_APPEND = 256;
+    private static final long NO_SEQUENCE = -1;
+
+    /** What an engine needs from its member. */
+    public interface Host {
+        /** Sends a message now, or drops it. */
+        void send(String member, RaftMessage message);
+
+        /** The role, the term or the commit index may have changed. */
+        void onProgress();
+
+        /** The leader cannot bring this member up to date from memory. */
+        void onFallenBehind(String leader);
+    }
+
+    /**
+     * How an engine is tuned.
+     *
+     * @param failureTimeout how long followers wait for a silent leader
+     * @param windowBytes how much of the committed log stays in memory
+     */
+    public record Tuning(Duration failureTimeout, long windowBytes) {}
+
+    private final Env env;
+    private final Ledger ledger;
+    private final Tuning tuning;
+    private final Host host;
+    private final RaftClock clock;
+    private final LoopExecutor executor;
+    private final CommitWindow window;
+    private final RaftNodeImpl node;
+    private final RaftState state;
+    private LogPosition syncing = LogPosition.START;
+    private int lastTermWithLeader;
+
+    /** An engine that has not started. */
+    public RaftEngine(Env env, List<String> members, Ledger ledger, Tuning tuning, Host host) {
+        this.env = env;
+        this.ledger = ledger;
+        this.tuning = tuning;
+        this.host = host;
+        this.clock = new RaftClock(env);
+        this.executor = new LoopExecutor(env, this::afterTasks);
+        this.window = new CommitWindow(tuning.windowBytes());
+        this.lastTermWithLeader = ledger.term();
+        this.node = (RaftNodeImpl) RaftNode.newBuilder()
+                .setGroupId(Models.GROUP)
+                .setRestoredState(Models.restoredState(env.self().name(), members, ledger))
+                .setConfig(config(tuning, ledger.committed().index()))
+                .setExecutor(executor)
+                .setTransport(new Outbox())
+                .setStateMachine(window)
+                .setStore(new LedgerStore(ledger))
+                .setClock(clock.withZone(ZoneOffset.UTC))
+                .setRandom(new ElectionJitter())
+                .build();
+        this.state = node.state();
+    }
+
+    /** Starts as a follower. */
+    public void start() {
+        Check.that(!node.start().isCompletedExceptionally(), "MicroRaft did not start");
+    }
+
+    /** Ends the run. Messages that wait for a sync are still sent. */
+    public void stop() {
+        executor.stop();
+    }
+
+    /** Whether this member has won the current term's election. */
+    public boolean isLeader() {
+        return state.leaderState() != null;
+    }
+
+    /** The leader of the current term, if it is known. */
+    public @Nullable String leader() {
+        return state.leader() == null ? null : Endpoint.nameOf(state.leader());
+    }
+
+    /** Appends an entry to the log of this member, which is the leader. */
+    public void replicate(List<byte[]> commands) {
+        Check.that(!node.replicate(new Payload(commands)).isCompletedExceptionally(), "MicroRaft refused an entry");
+    }
+
+    /** Gives up the lead. */
+    public void resign() {
+        executor.execute(() -> node.toFollower(state.term()));
+    }
+
+    /** Handles a message from another member's engine. */
+    public void receive(String member, RaftMessage message) {
+        Endpoint sender = new Endpoint(member);
+        switch (message) {
+            case RaftMessage.Append append -> node.handle(Models.toLibrary(sender, append));
+            case RaftMessage.Accepted accepted -> node.handle(Models.toLibrary(sender, accepted));
+            case RaftMessage.Canvass canvass -> node.handle(Models.toLibrary(sender, canvass));
+            case RaftMessage.Vote vote -> node.handle(Models.toLibrary(sender, vote));
+            case RaftMessage.Rejected rejected -> executor.execute(() -> rejected(sender, rejected));
+            case RaftMessage.Behind behind -> behind(member, behind);
+        }
+    }
+
+    /** Notes that the leader of this term is alive. Returns false if this member does not follow it yet. */
+    public boolean heardFromLeader(String member, int term) {
+        boolean following = term == state.term() && member.equals(leader());
+        if (following) {
+            node.leaderHeartbeatReceived();
+        }
+        return following;
+    }
+
+    /** Notes that a follower is alive, however slow its disk may be. */
+    public void heardFromFollower(String member) {
+        long until = clock.millis() + RaftClock.toMillis(LEADER_PATIENCE);
+        withFollower(new Endpoint(member), follower -> follower.responseReceived(NO_SEQUENCE, until));
+    }
+
+    /** Sends to a follower without waiting any longer for an answer that was probably lost. */
+    public void resend(String member) {
+        executor.execute(() -> resend(new Endpoint(member)));
+    }
+
+    /** A member's link has closed. If it was the leader, it has probably died, and there is no point in waiting. */
+    public void lostContact(String member) {
+        if (member.equals(leader())) {
+            clock.skip(tuning.failureTimeout());
+        }
+    }
+
+    private void resend(Endpoint member) {
+        withFollower(member, follower -> {
+            follower.resetRequestBackoff();
+            node.sendAppendEntriesRequest(member);
+        });
+    }
+
+    // MicroRaft would step back one entry per round trip, and never below what the follower once acknowledged. What
+    // the follower knows to be committed matches every leader's log, so one step is enough.
+    private void rejected(Endpoint member, RaftMessage.Rejected rejected) {
+        if (rejected.term() > state.term()) {
+            node.toFollower(rejected.term());
+        } else if (rejected.term() == state.term()) {
+            withFollower(member, follower -> {
+                follower.matchIndex(rejected.committed());
+                follower.nextIndex(rejected.committed() + 1);
+            });
+            resend(member);
+        }
+    }
+
+    private void behind(String leader, RaftMessage.Behind behind) {
+        if (behind.term() > state.term()) {
+            executor.execute(() -> node.toFollower(behind.term()));
+        }
+        if (behind.term() == state.term() && state.commitIndex() < behind.index()) {
+            host.onFallenBehind(leader);
+        } else {
+            sendWhenDurable(leader, new RaftMessage.Rejected(state.term(), state.commitIndex()));
+        }
+    }
+
+    private void withFollower(Endpoint member, Consumer<FollowerState> action) {
+        LeaderState leading = state.leaderState();
+        if (leading != null) {
+            action.accept(leading.getFollowerState(member));
+        }
+    }
+
+    private void afterTasks() {
+        Check.that(node.getStatus() == RaftNodeStatus.ACTIVE, "MicroRaft has failed");
+        if (state.leader() != null) {
+            lastTermWithLeader = state.term();
+        }
+        ledger.commitUpTo(state.commitIndex());
+        LogPosition last = ledger.last();
+        if (isLeader() && !last.equals(syncing)) {
+            syncing = last;
+            ledger.whenDurable(() -> executor.execute(() -> synced(last)));
+        }
+        host.onProgress();
+    }
+
+    private void synced(LogPosition position) {
+        LeaderState leading = state.leaderState();
+        if (leading != null && position.term() == state.term() && position.index() > leading.flushedLogIndex()) {
+            leading.flushedLogIndex(position.index());
+            node.tryAdvanceCommitIndex();
+        }
+    }
+
+    private void sendWhenDurable(String member, RaftMessage message) {
+        ledger.whenDurable(() -> host.send(member, message));
+    }
+
+    private static RaftConfig config(Tuning tuning, long restoredIndex) {
+        // MicroRaft snapshots at multiples of this count, and believes that it still has the tenth of the entries
+        // before one. That is false if it was restored just short of a multiple, so choose a count where it was not.
+        int count = (int) Math.clamp(tuning.windowBytes() / 1024, 64, 1 << 16);
+        while (restoredIndex % count > count / 2) {
+            count++;
+        }
+        return RaftConfig.newBuilder()
+                .setLeaderHeartbeatPeriodSecs(1)
+                .setLeaderHeartbeatTimeoutSecs(tuning.failureTimeout().dividedBy(BEAT))
+                .setLeaderElectionTimeoutMillis(RaftClock.toMillis(SHORTEST_ELECTION))
+                .setAppendEntriesRequestBatchSize(ENTRIES_PER_APPEND)
+                .setCommitCountToTakeSnapshot(count)
+                .setTransferSnapshotsFromFollowersEnabled(false)
+                .setRaftNodeReportPublishPeriodSecs(Integer.MAX_VALUE)
+                .build();
+    }
+
+    private final class Outbox implements Transport {
+        @Override
+        public void send(RaftEndpoint target, io.microraft.model.message.RaftMessage message) {
+            String member = Endpoint.nameOf(target);
+            switch (message) {
+                // A leader may send entries before it has synced them, since it counts itself only afterwards.
+                case AppendEntriesRequest request
+                when isInMemory(request) -> host.send(member, Models.fromLibrary(request));
+                case AppendEntriesRequest _, InstallSnapshotRequest _ -> {
+                    long index = Math.max(window.evictedUpTo(), state.log().snapshotIndex());
+                    host.send(member, new RaftMessage.Behind(state.term(), index));
+                }
+                default -> sendWhenDurable(member, Models.fromLibrary(message, state.commitIndex()));
+            }
+        }
+
+        @Override
+        public boolean isReachable(RaftEndpoint endpoint) {
+            return true;
+        }
+
+        private static boolean isInMemory(AppendEntriesRequest request) {
+            return request.getLogEntries().isEmpty()
+                    || !((Payload) request.getLogEntries().getFirst().getOperation()).isEvicted();
+        }
+    }
+
+    /**
+     * MicroRaft's only use of randomness is to add a few milliseconds to an election's timeout. We add more, and double
+     * it with each election that fails, so that one ends even when every vote takes a slow sync.
+     */
+    @SuppressWarnings("serial")
+    private final class ElectionJitter extends Random {
+        @Override
+        public int nextInt(int ignoredBound) {
+            int doublings = Math.clamp(state.term() - lastTermWithLeader - 1L, 0, MOST_ELECTION_DOUBLINGS);
+            return env.random().nextInt((int) RaftClock.toMillis(ELECTION_SPREAD) << doublings);
+        }
+    }
+}

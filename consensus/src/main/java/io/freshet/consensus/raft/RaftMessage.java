@@ -1,0 +1,35 @@
+package io.freshet.consensus.raft;
+
+import io.freshet.consensus.storage.LogEntry;
+import io.freshet.consensus.storage.LogPosition;
+import java.util.List;
+
+/** What the members' engines send each other. Each carries its sender's term, or the term that it asks about. */
+public sealed interface RaftMessage {
+    /**
+     * The leader's entries after {@code previous}.
+     *
+     * @param sequence echoed in the answer, which releases the leader's next message
+     */
+    record Append(int term, LogPosition previous, List<LogEntry> entries, long committed, long sequence)
+            implements RaftMessage {}
+
+    /** The follower's log durably matches the leader's up to this index. */
+    record Accepted(int term, long index, long sequence) implements RaftMessage {}
+
+    /** The follower cannot use what it was sent, and the leader should go on from its commit index. */
+    record Rejected(int term, long committed) implements RaftMessage {}
+
+    /** The leader no longer has the entries up to this index in memory, so the follower must fetch what it lacks. */
+    record Behind(int term, long index) implements RaftMessage {}
+
+    /**
+     * Asks for a vote.
+     *
+     * @param trial whether this only asks if the vote would be given, so that a hopeless candidate raises no term
+     */
+    record Canvass(int term, LogPosition last, boolean trial) implements RaftMessage {}
+
+    /** The answer to a {@link Canvass}. */
+    record Vote(int term, boolean granted, boolean trial) implements RaftMessage {}
+}
