@@ -1,13 +1,36 @@
 package io.freshet.dataflow;
 
+import io.freshet.core.Check;
+import io.freshet.core.KeyRange;
+import io.freshet.dataflow.graph.Graph;
+import io.freshet.dataflow.graph.Node;
+import io.freshet.dataflow.graph.Op;
+import io.freshet.dataflow.lower.Lowering;
+import io.freshet.dataflow.optimize.Optimizer;
+import io.freshet.dataflow.optimize.Program;
+import io.freshet.dataflow.optimize.Technique;
+import io.freshet.plan.Plan;
 import io.freshet.plan.ViewDef;
+import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Deque;
+import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** A compiled group of views. It is immutable, and equal arguments compile to the same dataflow on every node. */
 public final class Dataflow {
-    private Dataflow() {}
+    private final Program program;
+    private final List<Long> viewIds;
+    private final int ranges;
+
+    private Dataflow(Program program, List<Long> viewIds, int ranges) {
+        this.program = program;
+        this.viewIds = viewIds;
+        this.ranges = ranges;
+    }
 
     /**
      * @param views the views to give output for
@@ -17,24 +40,72 @@ public final class Dataflow {
      */
     public static Dataflow compile(
             List<ViewDef> views, Collection<ViewDef> definitions, int ranges, Map<Long, Long> tableRows) {
-        throw new UnsupportedOperationException();
+        return compile(views, definitions, ranges, tableRows, EnumSet.allOf(Technique.class));
+    }
+
+    static Dataflow compile(
+            List<ViewDef> views,
+            Collection<ViewDef> definitions,
+            int ranges,
+            Map<Long, Long> tableRows,
+            Set<Technique> techniques) {
+        Graph graph = new Graph();
+        Program program = Optimizer.optimize(graph, lower(graph, views, definitions), ranges, tableRows, techniques);
+        return new Dataflow(program, views.stream().map(ViewDef::id).toList(), ranges);
     }
 
     /** Throws the {@link io.freshet.core.SqlException} that compiling any group with this view would. */
-    public static void check(ViewDef view) {}
+    public static void check(ViewDef view) {
+        new Lowering(new Graph()).lower(view.plan());
+    }
 
     /** The tables to feed, in the cheapest order for a first fill. */
     public List<TableInput> inputs() {
-        throw new UnsupportedOperationException();
+        return program.sources().stream()
+                .map(source -> new TableInput(
+                        ((Plan.TableScan) ((Op.Source) source.node().op()).scan()).table(),
+                        source.live().stream().boxed().toList()))
+                .toList();
     }
 
     /** The number of stages in a pass; 1 for a single range. */
     public int stages() {
-        throw new UnsupportedOperationException();
+        return program.stages();
     }
 
     /** Starts one range, with empty tables. */
     public RangeDataflow open(int range, Limits limits) {
-        throw new UnsupportedOperationException();
+        return new RunningRange(program, viewIds, new KeyRange(range, ranges), limits);
+    }
+
+    /** One line for each operator, inputs first. */
+    public List<String> explain() {
+        return Explanation.of(program);
+    }
+
+    /** Lowers each view after those that it reads, without recursion, since views may be stacked to any depth. */
+    private static List<Node> lower(Graph graph, List<ViewDef> views, Collection<ViewDef> definitions) {
+        Map<Long, ViewDef> byId = new HashMap<>();
+        definitions.forEach(view -> byId.put(view.id(), view));
+        views.forEach(view -> byId.put(view.id(), view));
+        Lowering lowering = new Lowering(graph);
+        Map<Long, Node> results = new HashMap<>();
+        Deque<ViewDef> pending = new ArrayDeque<>(views);
+        while (!pending.isEmpty()) {
+            ViewDef view = pending.getFirst();
+            List<ViewDef> missing = view.plan().find(Plan.ViewScan.class).stream()
+                    .filter(scan -> !results.containsKey(scan.viewId()))
+                    .map(scan -> Check.notNull(byId.get(scan.viewId()), "the definition of " + scan.name()))
+                    .toList();
+            if (missing.isEmpty()) {
+                results.put(
+                        view.id(),
+                        lowering.view(view.id(), pending.removeFirst().plan()));
+            }
+            missing.forEach(pending::addFirst);
+        }
+        return views.stream()
+                .map(view -> Check.notNull(results.get(view.id()), "a lowered view"))
+                .toList();
     }
 }

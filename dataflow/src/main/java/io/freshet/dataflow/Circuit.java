@@ -1,0 +1,126 @@
+package io.freshet.dataflow;
+
+import io.freshet.core.Check;
+import io.freshet.core.Hashing;
+import io.freshet.core.KeyRange;
+import io.freshet.core.row.RowBatch;
+import io.freshet.dataflow.StageMessage.Parcel;
+import io.freshet.dataflow.batch.Layout;
+import io.freshet.dataflow.graph.Node;
+import io.freshet.dataflow.graph.Op;
+import io.freshet.dataflow.operator.Columns;
+import io.freshet.dataflow.operator.ConsolidateOperator;
+import io.freshet.dataflow.operator.ConstantOperator;
+import io.freshet.dataflow.operator.ExchangeOperator;
+import io.freshet.dataflow.operator.FilterOperator;
+import io.freshet.dataflow.operator.IndexOperator;
+import io.freshet.dataflow.operator.JoinOperator;
+import io.freshet.dataflow.operator.LookupOperator;
+import io.freshet.dataflow.operator.Operator;
+import io.freshet.dataflow.operator.OutputOperator;
+import io.freshet.dataflow.operator.ProjectOperator;
+import io.freshet.dataflow.operator.Relay;
+import io.freshet.dataflow.operator.TopKOperator;
+import io.freshet.dataflow.operator.Workspace;
+import io.freshet.dataflow.operator.aggregate.AggregateOperator;
+import io.freshet.dataflow.optimize.Program;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** One range's operators, wired as a program says and sorted into stages. */
+final class Circuit {
+    /**
+     * @param operators those whose input is whole in this stage, inputs first
+     * @param senders the exchanges that they feed
+     */
+    record Stage(List<Operator> operators, List<ExchangeOperator> senders, Outbox outbox) {}
+
+    /** The hash of the empty key. Its range holds whatever must be in a single range. */
+    private static final long NO_KEY = Hashing.hash(new byte[0]);
+
+    private final KeyRange here;
+    private final Workspace workspace;
+    private final List<Stage> stages;
+    private final List<ExchangeOperator> exchanges = new ArrayList<>();
+    private final Map<Node, Operator> operators = new HashMap<>();
+
+    Circuit(Program program, KeyRange here, Workspace workspace) {
+        this.here = here;
+        this.workspace = workspace;
+        this.stages = Stream.generate(() -> new Stage(new ArrayList<>(), new ArrayList<>(), new Outbox(here.count())))
+                .limit(program.stages())
+                .toList();
+        for (Program.Step step : program.steps()) {
+            Operator operator = create(step);
+            operators.put(step.node(), operator);
+            stages.get(step.stage()).operators.add(operator);
+            if (!(operator instanceof JoinOperator)) {
+                step.node().inputs().forEach(input -> operatorOf(input).addReader(operator));
+            }
+        }
+    }
+
+    List<Stage> stages() {
+        return stages;
+    }
+
+    /** Gives a source rows that are laid out like this. */
+    void feed(Node source, Layout layout, RowBatch rows) {
+        Operator operator = operatorOf(source);
+        layout.decode(rows, chunk -> {
+            workspace.checkpoint().run();
+            operator.accept(chunk);
+        });
+    }
+
+    void deliver(Parcel parcel) {
+        workspace.checkpoint().run();
+        exchanges.get(parcel.exchange()).receive(parcel.rows());
+    }
+
+    private Operator create(Program.Step step) {
+        Node node = step.node();
+        Columns columns = new Columns(step.read(), step.live(), node.width());
+        return switch (node.op()) {
+            case Op.Source _, Op.Union _ -> new Relay();
+            case Op.Constant constant -> here.contains(NO_KEY) ? new ConstantOperator(constant) : new Relay();
+            case Op.Filter filter -> new FilterOperator(filter, columns, workspace);
+            case Op.Project project -> new ProjectOperator(project, columns);
+            case Op.Lookup lookup -> new LookupOperator(lookup, columns, workspace);
+            case Op.Index index -> new IndexOperator(index, columns, workspace);
+            case Op.Join join ->
+                new JoinOperator(
+                        join.kind(),
+                        (IndexOperator) operatorOf(node.input()),
+                        (IndexOperator) operatorOf(node.inputs().getLast()),
+                        node.input().width(),
+                        columns,
+                        workspace);
+            case Op.Aggregate aggregate ->
+                new AggregateOperator(aggregate, node.input().types(), columns, workspace);
+            case Op.TopK top -> new TopKOperator(top, node.input().types(), columns, workspace);
+            case Op.Boundary boundary ->
+                boundary.consolidates() ? new ConsolidateOperator(columns, workspace) : new Relay();
+            case Op.Exchange exchange -> exchange(step, exchange.keys(), false, columns);
+            case Op.Broadcast _ -> exchange(step, List.of(), true, columns);
+            case Op.Output output -> new OutputOperator(output, columns, workspace);
+        };
+    }
+
+    private Operator exchange(Program.Step step, List<Integer> keys, boolean broadcast, Columns columns) {
+        Stage sending = stages.get(step.stage() - 1);
+        int number = exchanges.size();
+        ExchangeOperator exchange = new ExchangeOperator(
+                keys, broadcast, columns, here, (range, rows) -> sending.outbox.add(range, new Parcel(number, rows)));
+        exchanges.add(exchange);
+        sending.senders.add(exchange);
+        return exchange;
+    }
+
+    private Operator operatorOf(Node node) {
+        return Check.notNull(operators.get(node), "a node's operator");
+    }
+}

@@ -1,0 +1,135 @@
+package io.freshet.dataflow;
+
+import io.freshet.core.Check;
+import io.freshet.core.KeyRange;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.core.row.RowBatch;
+import io.freshet.dataflow.StageMessage.Parcel;
+import io.freshet.dataflow.batch.Layout;
+import io.freshet.dataflow.batch.Telescope;
+import io.freshet.dataflow.graph.Node;
+import io.freshet.dataflow.operator.ExchangeOperator;
+import io.freshet.dataflow.operator.Operator;
+import io.freshet.dataflow.operator.Results;
+import io.freshet.dataflow.operator.Workspace;
+import io.freshet.dataflow.optimize.Program;
+import io.freshet.dataflow.state.StateStore;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Runs passes. A stage is flushed only while no range has reported unfinished work in this pass, so that operators
+ * that aren't linear see whole inputs, and a fill of many passes gives each of their rows once.
+ */
+final class RunningRange implements RangeDataflow {
+    private final Program program;
+    private final List<Long> viewIds;
+    private final Limits limits;
+    private final StateStore store = StateStore.inMemory();
+    private final Results results;
+    private final Circuit circuit;
+
+    /** The stage that runs next, which is 0 between passes. */
+    private int nextStage;
+
+    private boolean unfinished;
+
+    RunningRange(Program program, List<Long> viewIds, KeyRange here, Limits limits) {
+        this.program = program;
+        this.viewIds = viewIds;
+        this.limits = limits;
+        this.results = new Results(store, viewIds.size());
+        this.circuit = new Circuit(program, here, new Workspace(store, results, this::checkpoint));
+    }
+
+    @Override
+    public void feed(int input, RowBatch changes) {
+        Program.Step source = program.sources().get(input);
+        Layout layout = new Layout(source.node().width(), source.live().stream().toArray());
+        feed(source.node(), layout, Telescope.collapse(changes));
+    }
+
+    void feed(Node source, Layout layout, RowBatch changes) {
+        Check.that(nextStage == 0, "fed in the middle of a pass");
+        circuit.feed(source, layout, changes);
+    }
+
+    @Override
+    public void setTime(long microsSince1970) {}
+
+    @Override
+    public List<byte[]> beginPass(boolean moreInput) {
+        Check.that(nextStage == 0, "a pass began in the middle of another");
+        unfinished = moreInput;
+        return finishStage();
+    }
+
+    @Override
+    public List<byte[]> nextStage(List<byte[]> received) {
+        Check.that(nextStage > 0, "no pass is running");
+        for (byte[] bytes : received) {
+            StageMessage message = StageMessage.CODEC.decode(bytes);
+            unfinished |= message.unfinished();
+            message.parcels().forEach(circuit::deliver);
+        }
+        return finishStage();
+    }
+
+    @Override
+    public boolean stepComplete() {
+        return nextStage == 0 && !unfinished;
+    }
+
+    @Override
+    public boolean hasOutput() {
+        return !results.isEmpty();
+    }
+
+    @Override
+    public List<ViewDelta> takeOutput(int maxBytes) {
+        Check.that(stepComplete(), "output was taken in the middle of a step");
+        List<ViewDelta> deltas = new ArrayList<>();
+        results.take(maxBytes)
+                .forEach((view, changes) -> deltas.add(new ViewDelta(
+                        viewIds.get(view),
+                        changes.rows().build(),
+                        changes.errors().build())));
+        return deltas;
+    }
+
+    @Override
+    public long stateBytes() {
+        long bytes = store.bytes();
+        for (Circuit.Stage stage : circuit.stages()) {
+            bytes += stage.outbox().bytes();
+        }
+        return bytes;
+    }
+
+    private List<byte[]> finishStage() {
+        Circuit.Stage stage = circuit.stages().get(nextStage);
+        if (!unfinished) {
+            stage.operators().forEach(Operator::flush);
+        }
+        nextStage = (nextStage + 1) % circuit.stages().size();
+        if (nextStage == 0) {
+            return List.of();
+        }
+        stage.senders().forEach(ExchangeOperator::dispatch);
+        List<List<Parcel>> messages = stage.outbox().take();
+        unfinished |= stage.outbox().bytes() > 0;
+        return messages.stream()
+                .map(parcels -> StageMessage.CODEC.encode(new StageMessage(unfinished, parcels)))
+                .toList();
+    }
+
+    private void checkpoint() {
+        limits.checkpoint().run();
+        if (stateBytes() > limits.stateBytes()) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "the query needs more than its limit of " + (limits.stateBytes() >> 20) + " MB of memory");
+        }
+    }
+}

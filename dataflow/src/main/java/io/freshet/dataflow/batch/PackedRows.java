@@ -1,0 +1,84 @@
+package io.freshet.dataflow.batch;
+
+import io.freshet.core.Hashing;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.core.row.Vector;
+import java.util.Arrays;
+
+/** Some columns of a chunk as encoded rows, each beginning with a hashed key. The buffers are used again. */
+public final class PackedRows {
+    private final int[] columns;
+    private final int keyColumns;
+    private final RowBuilder bytes = new RowBuilder();
+    private final int[] starts = new int[Chunk.CAPACITY + 1];
+    private final int[] keyLengths = new int[Chunk.CAPACITY];
+    private final long[] hashes = new long[Chunk.CAPACITY];
+
+    /** @param keyColumns how many of the columns, from the first, are the key */
+    public PackedRows(int[] columns, int keyColumns) {
+        this.columns = columns;
+        this.keyColumns = keyColumns;
+    }
+
+    /** For rows that are all key. */
+    public PackedRows(int[] columns) {
+        this(columns, columns.length);
+    }
+
+    public void pack(Chunk chunk) {
+        Vector[] vectors = new Vector[columns.length];
+        for (int i = 0; i < vectors.length; i++) {
+            vectors[i] = chunk.vector(columns[i]);
+        }
+        bytes.clear();
+        for (int row = 0; row < chunk.size(); row++) {
+            for (int i = 0; i < keyColumns; i++) {
+                bytes.add(vectors[i], row);
+            }
+            keyLengths[row] = bytes.length() - starts[row];
+            for (int i = keyColumns; i < vectors.length; i++) {
+                bytes.add(vectors[i], row);
+            }
+            starts[row + 1] = bytes.length();
+        }
+        for (int row = 0; row < chunk.size(); row++) {
+            hashes[row] = Hashing.hash(bytes.data(), starts[row], keyLengths[row]);
+        }
+    }
+
+    public byte[] data() {
+        return bytes.data();
+    }
+
+    public int start(int row) {
+        return starts[row];
+    }
+
+    public int length(int row) {
+        return starts[row + 1] - starts[row];
+    }
+
+    public int keyLength(int row) {
+        return keyLengths[row];
+    }
+
+    public long[] hashes() {
+        return hashes;
+    }
+
+    /** The half of the key's hash that tables use. */
+    public int hash(int row) {
+        return (int) hashes[row];
+    }
+
+    public boolean sameKey(int row, int other) {
+        return hashes[row] == hashes[other]
+                && Arrays.equals(
+                        data(),
+                        starts[row],
+                        starts[row] + keyLengths[row],
+                        data(),
+                        starts[other],
+                        starts[other] + keyLengths[other]);
+    }
+}

@@ -1,0 +1,149 @@
+package io.freshet.dataflow.graph;
+
+import io.freshet.expr.Datum;
+import io.freshet.expr.Expr;
+import io.freshet.expr.SqlType;
+import io.freshet.plan.JoinKind;
+import io.freshet.plan.Plan;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Derives what is known of a node's result from its operation and its inputs. */
+final class Facts {
+    private static final int MAX_UNIQUE_KEYS = 4;
+
+    private Facts() {}
+
+    static List<SqlType> types(Op op, List<Node> inputs) {
+        return switch (op) {
+            case Op.Source source -> source.scan().types();
+            case Op.Constant constant -> constant.types();
+            case Op.Project project ->
+                project.outputs().stream().map(Expr::type).toList();
+            case Op.Lookup lookup -> concat(inputs.getFirst().types(), lookup.added());
+            case Op.Join join
+            when join.kind().keepsRight() ->
+                concat(inputs.getFirst().types(), inputs.getLast().types());
+            case Op.Aggregate aggregate ->
+                concat(
+                        aggregate.keys().stream()
+                                .map(inputs.getFirst().types()::get)
+                                .toList(),
+                        aggregate.folds().stream().map(Fold::type).toList());
+            case Op.TopK top when top.numbered() -> concat(inputs.getFirst().types(), List.of(SqlType.INT8));
+            case Op.Union _ -> unionTypes(inputs);
+            default -> inputs.getFirst().types();
+        };
+    }
+
+    /** The columns that may hold an ERROR. */
+    static BitSet failingColumns(Op op, List<Node> inputs) {
+        BitSet failing = new BitSet();
+        switch (op) {
+            case Op.Source _ -> {}
+            case Op.Constant constant -> constant.rows().forEach(row -> markFailures(row, 0, failing));
+            case Op.Project project -> {
+                for (int i = 0; i < project.outputs().size(); i++) {
+                    failing.set(i, inputs.getFirst().mayFail(project.outputs().get(i)));
+                }
+            }
+            case Op.Filter filter -> {
+                failing.or(inputs.getFirst().failing());
+                for (Condition condition : filter.conditions()) {
+                    if (condition.mode() == Condition.Mode.EVALUATES
+                            && condition.expr() instanceof Expr.Column column) {
+                        failing.clear(column.index());
+                    }
+                }
+            }
+            case Op.Join join
+            when join.kind().keepsRight() -> {
+                Node left = inputs.getFirst();
+                failing.or(left.failing());
+                inputs.getLast().failing().stream().forEach(column -> failing.set(left.width() + column));
+            }
+            case Op.Aggregate aggregate ->
+                markAggregate(aggregate, inputs.getFirst().failing(), failing);
+            case Op.Union _ -> inputs.forEach(input -> failing.or(input.failing()));
+            default -> failing.or(inputs.getFirst().failing());
+        }
+        return failing;
+    }
+
+    /** Some sets of columns on which no two rows agree. */
+    static List<Set<Integer>> uniqueKeys(Op op, List<Node> inputs) {
+        return switch (op) {
+            case Op.Source(Plan.TableScan scan) ->
+                List.of(Set.copyOf(scan.table().primaryKey()));
+            case Op.Constant constant when constant.rows().size() <= 1 -> List.of(Set.of());
+            case Op.Source _, Op.Constant _, Op.Union _, Op.Lookup _ -> List.of();
+            case Op.Project project -> projectedKeys(project, inputs.getFirst());
+            case Op.Join join -> joinedKeys(join, inputs.getFirst(), inputs.getLast());
+            case Op.Aggregate aggregate ->
+                List.of(IntStream.range(0, aggregate.keys().size()).boxed().collect(Collectors.toSet()));
+            default -> inputs.getFirst().uniqueKeys();
+        };
+    }
+
+    private static List<SqlType> unionTypes(List<Node> inputs) {
+        List<SqlType> types = new ArrayList<>(inputs.getFirst().types());
+        for (Node input : inputs) {
+            for (int i = 0; i < types.size(); i++) {
+                if (!types.get(i).equals(input.types().get(i))) {
+                    types.set(i, types.get(i).withoutModifier());
+                }
+            }
+        }
+        return List.copyOf(types);
+    }
+
+    private static void markFailures(List<Datum> values, int first, BitSet failing) {
+        for (int i = 0; i < values.size(); i++) {
+            if (values.get(i) instanceof Datum.Failure) {
+                failing.set(first + i);
+            }
+        }
+    }
+
+    private static void markAggregate(Op.Aggregate aggregate, BitSet input, BitSet failing) {
+        int column = 0;
+        for (int key : aggregate.keys()) {
+            failing.set(column++, input.get(key));
+        }
+        for (Fold fold : aggregate.folds()) {
+            boolean overflows = fold.kind() == Fold.Kind.SUM || fold.kind() == Fold.Kind.AVERAGE;
+            failing.set(column++, overflows || (fold.column() != Fold.ROWS && input.get(fold.column())));
+        }
+    }
+
+    private static List<Set<Integer>> projectedKeys(Op.Project project, Node input) {
+        return input.uniqueKeys().stream()
+                .map(key -> key.stream()
+                        .map(column -> project.outputs().indexOf(input.column(column)))
+                        .collect(Collectors.toSet()))
+                .filter(key -> !key.contains(-1))
+                .toList();
+    }
+
+    private static List<Set<Integer>> joinedKeys(Op.Join join, Node left, Node right) {
+        List<Set<Integer>> keys = new ArrayList<>();
+        if (!join.kind().keepsRight() || right.isUniqueOn(join.columns(1))) {
+            keys.addAll(left.uniqueKeys());
+        }
+        if (join.kind() == JoinKind.INNER && left.isUniqueOn(join.columns(0))) {
+            for (Set<Integer> key : right.uniqueKeys()) {
+                keys.add(key.stream().map(column -> left.width() + column).collect(Collectors.toSet()));
+            }
+        }
+        return keys.stream().limit(MAX_UNIQUE_KEYS).toList();
+    }
+
+    private static List<SqlType> concat(List<SqlType> first, List<SqlType> second) {
+        return Stream.concat(first.stream(), second.stream()).toList();
+    }
+}

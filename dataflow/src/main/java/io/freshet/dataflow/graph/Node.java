@@ -1,0 +1,95 @@
+package io.freshet.dataflow.graph;
+
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
+import io.freshet.expr.SqlType;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** An operation on other nodes, with what is known of its result. Two nodes are equal only if they are the same. */
+public final class Node {
+    private final int id;
+    private final Op op;
+    private final List<Node> inputs;
+    private final List<SqlType> types;
+    private final BitSet failing;
+    private final List<Set<Integer>> uniqueKeys;
+
+    Node(int id, Op op, List<Node> inputs) {
+        this.id = id;
+        this.op = op;
+        this.inputs = inputs;
+        this.types = Facts.types(op, inputs);
+        this.failing = Facts.failingColumns(op, inputs);
+        this.uniqueKeys = Facts.uniqueKeys(op, inputs);
+    }
+
+    public int id() {
+        return id;
+    }
+
+    public Op op() {
+        return op;
+    }
+
+    public List<Node> inputs() {
+        return inputs;
+    }
+
+    /** The first input. */
+    public Node input() {
+        return inputs.getFirst();
+    }
+
+    public List<SqlType> types() {
+        return types;
+    }
+
+    public int width() {
+        return types.size();
+    }
+
+    public Expr column(int index) {
+        return new Expr.Column(index, types.get(index));
+    }
+
+    public List<Expr> columns() {
+        return IntStream.range(0, width()).mapToObj(this::column).toList();
+    }
+
+    /** Whether an expression over this node's rows may give an ERROR. */
+    public boolean mayFail(Expr expr) {
+        return Exprs.canFail(expr) || failing.intersects(Exprs.columns(expr));
+    }
+
+    /** Whether no two rows agree on all these columns. */
+    public boolean isUniqueOn(Collection<Integer> columns) {
+        return uniqueKeys.stream().anyMatch(columns::containsAll);
+    }
+
+    BitSet failing() {
+        return failing;
+    }
+
+    List<Set<Integer>> uniqueKeys() {
+        return uniqueKeys;
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return this == other;
+    }
+
+    @Override
+    public int hashCode() {
+        return id;
+    }
+
+    @Override
+    public String toString() {
+        return "#" + id + " " + op.getClass().getSimpleName();
+    }
+}

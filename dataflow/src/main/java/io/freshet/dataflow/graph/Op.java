@@ -1,0 +1,85 @@
+package io.freshet.dataflow.graph;
+
+import io.freshet.expr.Datum;
+import io.freshet.expr.Expr;
+import io.freshet.expr.SqlType;
+import io.freshet.plan.JoinKind;
+import io.freshet.plan.Plan;
+import io.freshet.plan.SortKey;
+import java.util.List;
+
+/** What a node does. Keys match when their encodings do, so the compiler makes them canonical first. */
+public sealed interface Op {
+    /** Rows that are fed from outside: a table or, in a one-shot query, any scan. */
+    record Source(Plan scan) implements Op {}
+
+    record Constant(List<SqlType> types, List<List<Datum>> rows) implements Op {}
+
+    /**
+     * The rows that meet every condition. A row that none rejects, but for which one is an ERROR, is raised.
+     *
+     * @param audience the views that fail with what is raised
+     */
+    record Filter(List<Condition> conditions, Audience audience) implements Op {}
+
+    record Project(List<Expr> outputs) implements Op {}
+
+    /** A join with a fixed table. Each row comes out once for each entry of its key, with that entry's values added. */
+    record Lookup(List<Integer> keys, List<Entry> entries, List<SqlType> added) implements Op {
+        public record Entry(List<Datum> key, List<Datum> values) {}
+    }
+
+    /** An equijoin of any kind but FULL. */
+    record Join(JoinKind kind, List<JoinKey> keys) implements Op {
+        /** The key's columns in one input: 0 for the left and 1 for the right. */
+        public List<Integer> columns(int side) {
+            return keys.stream()
+                    .map(key -> side == 0 ? key.left() : key.right())
+                    .toList();
+        }
+    }
+
+    /** The keys and then the folds, for each group that has a row. */
+    record Aggregate(List<Integer> keys, List<Fold> folds) implements Op {}
+
+    /**
+     * The first rows of each partition.
+     *
+     * @param limits the number of rows for each tag, or one number if there is no tag
+     * @param ties whether two rows may tie in the order, so that every column counts
+     */
+    record TopK(
+            List<Integer> partition,
+            List<SortKey> order,
+            int tagColumn,
+            List<Long> limits,
+            boolean numbered,
+            boolean ties)
+            implements Op {}
+
+    record Union() implements Op {}
+
+    /**
+     * A view's result. Its readers' filters and aggregates are not moved below it, so it is computed once.
+     *
+     * @param consolidates whether changes are summed before they are passed on
+     */
+    record Boundary(boolean consolidates) implements Op {}
+
+    /** Moves each row to the range of its key. */
+    record Exchange(List<Integer> keys) implements Op {}
+
+    /** Copies each row to every range. */
+    record Broadcast() implements Op {}
+
+    /**
+     * Stores its input for the joins that read it.
+     *
+     * @param nullsMatch for each key column, whether a NULL there can match
+     * @param copy tells apart the two sides of a self-join
+     */
+    record Index(List<Integer> keys, List<Boolean> nullsMatch, int copy) implements Op {}
+
+    /** Gives the first {@code width} columns to views. */
+    record Output(int width, Audience audience) implements Op {}
+}

@@ -1,0 +1,135 @@
+package io.freshet.dataflow.lower;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.row.Vector;
+import io.freshet.dataflow.graph.Audience;
+import io.freshet.dataflow.graph.Condition;
+import io.freshet.dataflow.graph.Graph;
+import io.freshet.dataflow.graph.Node;
+import io.freshet.dataflow.graph.Op;
+import io.freshet.expr.Comparison;
+import io.freshet.expr.Datum;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
+import io.freshet.expr.eval.Evaluator;
+import io.freshet.plan.JoinKind;
+import io.freshet.plan.Plan;
+import io.freshet.plan.SortKey;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Lowers plans into one graph. A scan of a view that was lowered before reads that view's node; any other is fed. */
+public final class Lowering {
+    private final Graph graph;
+    private final Filters filters;
+    private final Joins joins;
+    private final Aggregates aggregates;
+    private final Map<Long, Node> views = new HashMap<>();
+    /** By identity, since a plan that uses a WITH query twice at each level is small only as a graph. */
+    private final IdentityHashMap<Plan, Node> lowered = new IdentityHashMap<>();
+
+    public Lowering(Graph graph) {
+        this.graph = graph;
+        this.filters = new Filters(graph);
+        this.joins = new Joins(graph, filters);
+        this.aggregates = new Aggregates(graph);
+    }
+
+    /** Lowers a view, after those that it reads. */
+    public Node view(long id, Plan plan) {
+        Node result = lower(plan);
+        views.put(id, result);
+        return result;
+    }
+
+    /** @throws SqlException if the plan can't be computed incrementally */
+    public Node lower(Plan plan) {
+        Node node = lowered.get(plan);
+        if (node == null) {
+            node = build(plan);
+            lowered.put(plan, node);
+        }
+        return node;
+    }
+
+    private Node build(Plan plan) {
+        return switch (plan) {
+            case Plan.ViewScan scan
+            when views.get(scan.viewId()) instanceof Node view ->
+                graph.add(new Op.Boundary(!isConsolidated(view)), view);
+            case Plan.TableScan _, Plan.ViewScan _, Plan.SystemScan _ -> graph.add(new Op.Source(plan));
+            case Plan.Values values -> constant(values);
+            case Plan.Project project -> graph.project(lower(project.input()), project.outputs());
+            case Plan.Join join
+            when join.kind() != JoinKind.INNER ->
+                joins.join(join.kind(), lower(join.left()), lower(join.right()), join.condition());
+            case Plan.Join _, Plan.Filter _ -> new InnerJoins(graph, filters, joins, this::lower).lower(plan);
+            case Plan.Aggregate aggregate ->
+                aggregates.aggregate(lower(aggregate.input()), aggregate.keys(), aggregate.calls());
+            case Plan.UnionAll union ->
+                graph.add(
+                        new Op.Union(),
+                        union.branches().stream().map(this::lower).toList());
+            case Plan.TopK top -> topK(top, lower(top.input()));
+        };
+    }
+
+    private static boolean isConsolidated(Node view) {
+        Node node = view;
+        while (node.op() instanceof Op.Project || node.op() instanceof Op.Filter) {
+            node = node.input();
+        }
+        return node.op() instanceof Op.Aggregate || node.op() instanceof Op.TopK || node.op() instanceof Op.Source;
+    }
+
+    private Node constant(Plan.Values values) {
+        List<List<Datum>> rows = values.rows().stream()
+                .map(row -> row.stream().map(Lowering::valueOf).toList())
+                .toList();
+        return graph.add(new Op.Constant(values.types(), rows));
+    }
+
+    private static Datum valueOf(Expr expr) {
+        return expr instanceof Expr.Literal literal
+                ? literal.value()
+                : Datum.of(Evaluator.compile(expr).evaluate(new Vector[0], 1), 0);
+    }
+
+    /** An offset becomes a filter on the places of the first {@code offset + limit} rows. */
+    private Node topK(Plan.TopK top, Node input) {
+        Graph.Extended keyed = graph.extend(
+                input,
+                top.partition().stream()
+                        .map(c -> Keys.canonical(input.column(c)))
+                        .toList());
+        List<Integer> deciding = new ArrayList<>(keyed.places());
+        top.order().stream().map(SortKey::column).forEach(deciding::add);
+        Node checked = Keys.checked(graph, keyed.node(), deciding);
+        long limit = top.limit() > Long.MAX_VALUE - top.offset() ? Long.MAX_VALUE : top.offset() + top.limit();
+        boolean numbered = top.numbered() || top.offset() > 0;
+        if (limit == Long.MAX_VALUE && !numbered) {
+            return graph.project(checked, input.columns());
+        }
+        Op op = new Op.TopK(
+                keyed.places(),
+                top.order(),
+                Audience.UNTAGGED,
+                List.of(limit),
+                numbered,
+                !checked.isUniqueOn(deciding));
+        Node result = graph.add(op, checked);
+        List<Expr> outputs = new ArrayList<>(input.columns());
+        if (top.numbered()) {
+            outputs.add(result.column(checked.width()));
+        }
+        if (top.offset() > 0) {
+            Expr afterOffset =
+                    new Expr.Compare(Comparison.GREATER, result.column(checked.width()), Exprs.int8(top.offset()));
+            result = graph.filter(result, List.of(Condition.holds(afterOffset)));
+        }
+        return graph.project(result, outputs);
+    }
+}

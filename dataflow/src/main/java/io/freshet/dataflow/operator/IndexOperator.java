@@ -1,0 +1,111 @@
+package io.freshet.dataflow.operator;
+
+import io.freshet.core.row.RowFormat;
+import io.freshet.dataflow.batch.Chunk;
+import io.freshet.dataflow.batch.Layout;
+import io.freshet.dataflow.batch.PackedRows;
+import io.freshet.dataflow.batch.Sieve;
+import io.freshet.dataflow.graph.Op;
+import io.freshet.dataflow.state.RowIndex;
+import io.freshet.dataflow.state.RowIndex.KeyChange;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Stores a relation by key, for any number of joins, and tells each of them of every change.
+ *
+ * <p>A chunk is stored first, and the joins hear of it from the last made to the first. So when one join's output
+ * reaches another that reads this index too, that one has already seen the chunk, and no pair is counted twice.
+ */
+public final class IndexOperator extends Operator {
+    /** Stored changes, with their encoded keys and what each did to the set of keys. */
+    record Update(Chunk chunk, PackedRows keys, KeyChange[] keyChanges) {}
+
+    @FunctionalInterface
+    interface Listener {
+        void changed(Update update);
+    }
+
+    private final RowIndex rows;
+    /** The columns of a stored row: the key, and then the others. */
+    private final int[] stored;
+
+    private final List<Boolean> nullsMatch;
+    private final Sieve sieve;
+    private final PackedRows packed;
+    private final KeyChange[] keyChanges = new KeyChange[Chunk.CAPACITY];
+    private final boolean[] unmatchable = new boolean[Chunk.CAPACITY];
+    private final List<Listener> listeners = new ArrayList<>();
+
+    public IndexOperator(Op.Index index, Columns columns, Workspace workspace) {
+        this.rows = workspace.store().index();
+        this.stored = IntStream.concat(
+                        index.keys().stream().mapToInt(Integer::intValue),
+                        columns.live().stream().filter(column -> !index.keys().contains(column)))
+                .toArray();
+        this.nullsMatch = index.nullsMatch();
+        this.sieve = new Sieve(columns.input());
+        this.packed = new PackedRows(stored, index.keys().size());
+    }
+
+    @Override
+    public void accept(Chunk changes) {
+        Chunk chunk = sieve.apply(changes);
+        if (chunk.size() == 0) {
+            return;
+        }
+        packed.pack(chunk);
+        findUnmatchable(chunk);
+        rows.prefetch(packed.hashes(), chunk.size());
+        for (int row = 0; row < chunk.size(); row++) {
+            keyChanges[row] = unmatchable[row] ? KeyChange.NEITHER : store(row, chunk.diffs()[row]);
+        }
+        Update update = new Update(chunk, packed, keyChanges);
+        for (int i = listeners.size() - 1; i >= 0; i--) {
+            listeners.get(i).changed(update);
+        }
+    }
+
+    /** Adds a join, which must not feed any that was added before. */
+    void listen(Listener listener) {
+        listeners.add(listener);
+    }
+
+    RowIndex rows() {
+        return rows;
+    }
+
+    int storedColumns() {
+        return stored.length;
+    }
+
+    /** Decodes a stored row's columns into a wider row, starting at {@code first}, leaving out those not live. */
+    Layout layout(int first, BitSet live, int width) {
+        return new Layout(
+                width,
+                IntStream.of(stored)
+                        .map(column -> live.get(first + column) ? first + column : Layout.SKIP)
+                        .toArray());
+    }
+
+    private KeyChange store(int row, long diff) {
+        return rows.add(
+                packed.data(), packed.start(row), packed.keyLength(row), packed.length(row), packed.hash(row), diff);
+    }
+
+    /** A NULL that can't match is stored on neither side, so a search for it finds nothing. */
+    private void findUnmatchable(Chunk chunk) {
+        Arrays.fill(unmatchable, 0, chunk.size(), false);
+        for (int i = 0; i < nullsMatch.size(); i++) {
+            if (!nullsMatch.get(i)) {
+                byte[] tags = chunk.vector(stored[i]).tags();
+                for (int row = 0; row < chunk.size(); row++) {
+                    unmatchable[row] |= tags[row] == RowFormat.NULL;
+                }
+            }
+        }
+    }
+}

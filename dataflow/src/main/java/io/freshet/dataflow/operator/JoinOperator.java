@@ -1,0 +1,173 @@
+package io.freshet.dataflow.operator;
+
+import static io.freshet.dataflow.state.StateStore.NONE;
+
+import io.freshet.core.Hashing;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.core.row.Vector;
+import io.freshet.dataflow.batch.Chunk;
+import io.freshet.dataflow.batch.Column;
+import io.freshet.dataflow.batch.PackedRows;
+import io.freshet.dataflow.batch.Sieve;
+import io.freshet.dataflow.state.RowIndex;
+import io.freshet.dataflow.state.RowIndex.KeyChange;
+import io.freshet.plan.JoinKind;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An equijoin of two indexes. Chunks come one at a time, so d(L ⋈ R) = dL ⋈ R + L ⋈ dR, with L and R as they stand.
+ *
+ * <p>With P the set of R's keys, a semi join is L ⋈ P, an anti join is L − L ⋈ P, and a left join is the inner join plus
+ * the anti join padded with NULLs. A key enters P at once, so that a fill needn't take back its output. It leaves P only
+ * when the step is flushed, so that replacing a key's only row doesn't touch the left rows at all.
+ */
+public final class JoinOperator extends Operator {
+    private final JoinKind kind;
+    private final RowIndex left;
+    private final RowIndex right;
+    private final Sieve leftSieve;
+    private final Sieve rightSieve;
+    /** Left changes with stored right rows. */
+    private final Matches fromLeft;
+    /** Right changes with stored left rows. */
+    private final Matches fromRight;
+
+    private final Runnable checkpoint;
+    /** Keys that have no row on the right any more, but are still in P. */
+    private final Tally leaving;
+
+    private final Chunk nullRow;
+    private final int[] kept = new int[Chunk.CAPACITY];
+    private final RowBuilder key = new RowBuilder();
+
+    public JoinOperator(
+            JoinKind kind,
+            IndexOperator leftIndex,
+            IndexOperator rightIndex,
+            int leftWidth,
+            Columns columns,
+            Workspace workspace) {
+        int width = columns.width();
+        this.kind = kind;
+        this.left = leftIndex.rows();
+        this.right = rightIndex.rows();
+        this.checkpoint = workspace.checkpoint();
+        this.leftSieve = new Sieve(columns.input());
+        this.rightSieve = new Sieve(columns.read().getLast().stream().toArray());
+        this.fromLeft = new Matches(rightIndex, rightIndex.layout(leftWidth, columns.live(), width), 0, this::give);
+        this.fromRight = new Matches(leftIndex, leftIndex.layout(0, columns.live(), width), leftWidth, this::give);
+        this.leaving = new Tally(workspace.store());
+        this.nullRow = nullRow(width - leftWidth);
+        leftIndex.listen(this::leftChanged);
+        rightIndex.listen(this::rightChanged);
+    }
+
+    @Override
+    public void accept(Chunk changes) {
+        throw new IllegalStateException("a join takes its changes from its indexes");
+    }
+
+    @Override
+    public void flush() {
+        if (leaving.isEmpty()) {
+            return;
+        }
+        fromRight.begin(nullRow);
+        while (leaving.take(key) != 0) {
+            flip(left.first(key.data(), 0, key.length(), (int) Hashing.hash(key.data(), 0, key.length())), -1);
+        }
+        fromRight.finish();
+    }
+
+    private void leftChanged(IndexOperator.Update update) {
+        if (kind.keepsRight()) {
+            probe(update, leftSieve, right, fromLeft, kind == JoinKind.LEFT);
+            return;
+        }
+        PackedRows keys = update.keys();
+        int candidates = leftSieve.list(update.chunk());
+        right.prefetch(keys.hashes(), update.chunk().size());
+        int count = 0;
+        for (int i = 0; i < candidates; i++) {
+            int row = leftSieve.rows()[i];
+            boolean matched = first(right, keys, row) != NONE || isLeaving(keys, row);
+            kept[count] = row;
+            count += matched == (kind == JoinKind.SEMI) ? 1 : 0;
+        }
+        emit(update.chunk().select(kept, count));
+    }
+
+    private void rightChanged(IndexOperator.Update update) {
+        if (kind.keepsRight()) {
+            probe(update, rightSieve, left, fromRight, false);
+        }
+        if (kind != JoinKind.INNER) {
+            trackKeys(update);
+        }
+    }
+
+    private void probe(IndexOperator.Update update, Sieve sieve, RowIndex other, Matches matches, boolean pads) {
+        Chunk chunk = update.chunk();
+        PackedRows keys = update.keys();
+        int count = sieve.list(chunk);
+        if (count == 0) {
+            return;
+        }
+        other.prefetch(keys.hashes(), chunk.size());
+        int[] rows = sieve.rows();
+        matches.begin(chunk);
+        for (int i = 0; i < count; i++) {
+            int row = rows[i];
+            int first = first(other, keys, row);
+            if (first != NONE) {
+                boolean pair = i + 1 < count && chunk.startsPair(row) && keys.sameKey(row, row + 1);
+                matches.addAll(first, row, chunk.diffs()[row], pair);
+                i += pair ? 1 : 0;
+            } else if (pads && !isLeaving(keys, row)) {
+                matches.addPadded(row, chunk.diffs()[row]);
+            }
+        }
+        matches.finish();
+    }
+
+    private void trackKeys(IndexOperator.Update update) {
+        PackedRows keys = update.keys();
+        left.prefetch(keys.hashes(), update.chunk().size());
+        fromRight.begin(nullRow);
+        for (int row = 0; row < update.chunk().size(); row++) {
+            KeyChange change = update.keyChanges()[row];
+            if (change == KeyChange.APPEARED && !isLeaving(keys, row)) {
+                flip(first(left, keys, row), 1);
+            } else if (change != KeyChange.NEITHER) {
+                long diff = change == KeyChange.VANISHED ? 1 : -1;
+                leaving.add(keys.data(), keys.start(row), keys.keyLength(row), keys.hash(row), diff);
+            }
+        }
+        fromRight.finish();
+    }
+
+    /** Gives the left rows of a key that entered P (1) or left it (-1). */
+    private void flip(int firstLeft, int direction) {
+        fromRight.addAll(firstLeft, 0, kind == JoinKind.SEMI ? direction : -direction, false);
+    }
+
+    private boolean isLeaving(PackedRows keys, int row) {
+        return leaving.count(keys.data(), keys.start(row), keys.keyLength(row), keys.hash(row)) != 0;
+    }
+
+    private void give(Chunk output) {
+        checkpoint.run();
+        emit(output);
+    }
+
+    private static int first(RowIndex index, PackedRows keys, int row) {
+        return index.first(keys.data(), keys.start(row), keys.keyLength(row), keys.hash(row));
+    }
+
+    private static Chunk nullRow(int width) {
+        @Nullable Column[] columns = new Column[width];
+        Arrays.fill(columns, Column.of(new Vector(1)));
+        return new Chunk(1, new long[] {1}, columns);
+    }
+}

@@ -1,0 +1,86 @@
+package io.freshet.dataflow.operator;
+
+import io.freshet.core.row.RowBatch;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.core.row.RowFormat;
+import io.freshet.core.row.Vector;
+import io.freshet.dataflow.state.StateStore;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** A range's output in the current step: for each view, by its place in the group, changes to its rows and errors. */
+public final class Results {
+    /** One view's changes. */
+    public record Changes(RowBatch.Builder rows, RowBatch.Builder errors) {}
+
+    /** Each entry is a view's place and then a row, or the complement of the place and then an error. */
+    private final Tally tally;
+
+    private final RowBuilder entry = new RowBuilder();
+    private final Changes[] pieces;
+
+    public Results(StateStore store, int views) {
+        this.tally = new Tally(store);
+        this.pieces = IntStream.range(0, views)
+                .mapToObj(_ -> new Changes(RowBatch.builder(), RowBatch.builder()))
+                .toArray(Changes[]::new);
+    }
+
+    static boolean hasError(Vector values, int size) {
+        byte[] tags = values.tags();
+        for (int row = 0; row < size; row++) {
+            if (tags[row] == RowFormat.ERROR) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void addRow(int[] views, Vector[] columns, int row, long diff) {
+        for (int view : views) {
+            entry.clear().addWord(view);
+            for (Vector column : columns) {
+                entry.add(column, row);
+            }
+            tally.add(entry, diff);
+        }
+    }
+
+    /** Gives the row's first ERROR to the views, and says whether it had one. */
+    boolean raiseFirstError(int[] views, Vector[] columns, int row, long diff) {
+        for (Vector column : columns) {
+            if (column.isError(row)) {
+                for (int view : views) {
+                    tally.add(entry.clear().addWord(~view).add(column, row), diff);
+                }
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public boolean isEmpty() {
+        return tally.isEmpty();
+    }
+
+    /** Removes about {@code maxBytes} of changes. The caller must build, and so empty, each builder. */
+    public SortedMap<Integer, Changes> take(int maxBytes) {
+        SortedMap<Integer, Changes> taken = new TreeMap<>();
+        for (long bytes = 0; bytes < maxBytes; bytes += entry.length()) {
+            long diff = tally.take(entry);
+            if (diff == 0) {
+                break;
+            }
+            int mark = (int) RowFormat.word(entry.data(), 0);
+            int view = mark < 0 ? ~mark : mark;
+            Changes changes = pieces[view];
+            if (changes.rows.isEmpty() && changes.errors.isEmpty()) {
+                taken.put(view, changes);
+            }
+            int start = RowFormat.skip(entry.data(), 0);
+            (mark < 0 ? changes.errors : changes.rows).add(diff, entry.data(), start, entry.length() - start);
+        }
+        return taken;
+    }
+}

@@ -1,0 +1,59 @@
+package io.freshet.dataflow.operator;
+
+import io.freshet.core.row.RowBuilder;
+import io.freshet.core.row.Vector;
+import io.freshet.dataflow.batch.Chunk;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.value.ValueOrder;
+import io.freshet.plan.SortKey;
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A total order of a partition's rows, as {@link TreeKeys}. Ties break by the other columns from left to right, and
+ * between equal values that are written differently, by their encoding.
+ */
+final class RowOrder {
+    /** After every byte that a value's sort key can start with. */
+    private static final byte ERROR_RANK = 3;
+
+    private final int[] stored;
+    private final int[] columns;
+    private final ValueOrder[] orders;
+    private final RowBuilder encoded = new RowBuilder();
+
+    /** @param stored the columns that a key ends with */
+    RowOrder(List<SqlType> types, int[] stored, List<Integer> partition, List<SortKey> order, boolean ties) {
+        List<SortKey> keys = new ArrayList<>(order);
+        for (int column : stored) {
+            boolean decided = partition.contains(column) || order.stream().anyMatch(key -> key.column() == column);
+            if (ties && !decided && types.get(column).isComparable()) {
+                keys.add(SortKey.ascending(column));
+            }
+        }
+        this.stored = stored;
+        this.columns = keys.stream().mapToInt(SortKey::column).toArray();
+        this.orders = keys.stream()
+                .map(key -> ValueOrder.of(types.get(key.column()), key.descending(), key.nullsFirst()))
+                .toArray(ValueOrder[]::new);
+    }
+
+    /** Replaces the contents of {@code key} with the key of a row. */
+    void write(int partition, Chunk chunk, int row, ByteArrayList key) {
+        TreeKeys.start(key, partition);
+        for (int i = 0; i < columns.length; i++) {
+            Vector values = chunk.vector(columns[i]);
+            if (values.isError(row)) {
+                key.add(ERROR_RANK);
+            } else {
+                orders[i].appendSortKey(values, row, key);
+            }
+        }
+        encoded.clear();
+        for (int column : stored) {
+            encoded.add(chunk.vector(column), row);
+        }
+        TreeKeys.appendRow(key, encoded.data(), 0, encoded.length());
+    }
+}

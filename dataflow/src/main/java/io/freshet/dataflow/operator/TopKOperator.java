@@ -1,0 +1,240 @@
+package io.freshet.dataflow.operator;
+
+import io.freshet.core.row.RowBatch;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.dataflow.batch.Chunk;
+import io.freshet.dataflow.batch.ChunkWriter;
+import io.freshet.dataflow.batch.Layout;
+import io.freshet.dataflow.batch.PackedRows;
+import io.freshet.dataflow.batch.Sieve;
+import io.freshet.dataflow.graph.Op;
+import io.freshet.dataflow.state.KeyedTable;
+import io.freshet.dataflow.state.SortedBag;
+import io.freshet.expr.SqlType;
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The first k rows of each partition: d(top(A)) = top(A + dA) − top(A).
+ *
+ * <p>All rows are kept in order, and so are those now shown. A change after the last shown row only updates the former.
+ * Any other is applied to the shown rows at the flush, which then drops or takes rows at their end until k are left. So a
+ * change costs O(log n) and, if rows are numbered, a visit to the shown rows that follow it.
+ */
+public final class TopKOperator extends Operator {
+    private static final int ROWS = 0;
+    private static final int SHOWN = 1;
+    private static final int LIMIT = 2;
+    private static final int DIRTY = 3;
+
+    private final int tagColumn;
+    private final long[] limits;
+    private final boolean numbered;
+    private final Sieve sieve;
+    private final PackedRows partitionKeys;
+    private final RowOrder order;
+    private final ChunkWriter output;
+
+    private final KeyedTable partitions;
+    private final IntArrayList dirty = new IntArrayList();
+    private final SortedBag all;
+    private final SortedBag shown;
+    /** The keys, up to their partition's last shown row, that changed in this step. */
+    private final SortedBag touched;
+
+    private final SortedBag.Cursor inAll;
+    private final SortedBag.Cursor inShown;
+    private final SortedBag.Cursor inTouched;
+    private final ByteArrayList key = new ByteArrayList();
+    private final ByteArrayList suffixStart = new ByteArrayList();
+    private final RowBatch.Builder suffix = RowBatch.builder();
+
+    public TopKOperator(Op.TopK top, List<SqlType> inputTypes, Columns columns, Workspace workspace) {
+        this.tagColumn = top.tagColumn();
+        this.limits = top.limits().stream().mapToLong(Long::longValue).toArray();
+        this.numbered = top.numbered() && columns.live().get(inputTypes.size());
+        this.sieve = new Sieve(columns.input());
+        this.partitionKeys = new PackedRows(Columns.toArray(top.partition()));
+        int[] stored = IntStream.of(columns.input())
+                .filter(column -> top.ties() || columns.live().get(column))
+                .toArray();
+        this.order = new RowOrder(inputTypes, stored, top.partition(), top.order(), top.ties());
+        int[] places = IntStream.concat(
+                        IntStream.of(stored), numbered ? IntStream.of(inputTypes.size()) : IntStream.empty())
+                .map(column -> columns.live().get(column) ? column : Layout.SKIP)
+                .toArray();
+        this.output = new ChunkWriter(new Layout(columns.width(), places), this::emit);
+        this.partitions = workspace.store().table(DIRTY + 1);
+        this.all = workspace.store().sortedBag();
+        this.shown = workspace.store().sortedBag();
+        this.touched = workspace.store().sortedBag();
+        this.inAll = all.cursor();
+        this.inShown = shown.cursor();
+        this.inTouched = touched.cursor();
+    }
+
+    @Override
+    public void accept(Chunk changes) {
+        Chunk chunk = sieve.apply(changes);
+        partitionKeys.pack(chunk);
+        for (int row = 0; row < chunk.size(); row++) {
+            int partition = partitionOf(chunk, row);
+            order.write(partition, chunk, row, key);
+            all.add(key, chunk.diffs()[row]);
+            partitions.addWord(partition, ROWS, chunk.diffs()[row]);
+            if (partitions.word(partition, SHOWN) > 0 && inShown.seek(key) && inShown.prefix() == partition) {
+                touched.add(key, 1);
+            }
+        }
+    }
+
+    @Override
+    public void flush() {
+        for (int i = 0; i < dirty.size(); i++) {
+            int partition = dirty.getInt(i);
+            boolean anyTouched = TreeKeys.seekFirst(inTouched, partition, key);
+            if (anyTouched || missing(partition) > 0) {
+                refresh(partition, anyTouched);
+            }
+            partitions.setWord(partition, DIRTY, 0);
+            if (partitions.word(partition, ROWS) == 0) {
+                partitions.remove(partition);
+            }
+        }
+        dirty.clear();
+        output.flush();
+    }
+
+    private int partitionOf(Chunk chunk, int row) {
+        int partition = partitions.findOrAdd(
+                partitionKeys.data(), partitionKeys.start(row), partitionKeys.keyLength(row), partitionKeys.hash(row));
+        if (partitions.word(partition, DIRTY) == 0) {
+            partitions.setWord(partition, DIRTY, 1);
+            partitions.setWord(partition, LIMIT, limits[Recipients.tagOf(chunk, tagColumn, row)]);
+            dirty.add(partition);
+        }
+        return partition;
+    }
+
+    /** How many more rows should be shown; negative if there are too many. */
+    private long missing(int partition) {
+        return Math.min(partitions.word(partition, LIMIT), partitions.word(partition, ROWS))
+                - partitions.word(partition, SHOWN);
+    }
+
+    private void refresh(int partition, boolean anyTouched) {
+        if (!numbered) {
+            updateShown(partition);
+            return;
+        }
+        if (anyTouched) {
+            inTouched.copyKey(suffixStart);
+        } else if (TreeKeys.seekLast(inShown, partition, suffixStart)) {
+            inShown.copyKey(suffixStart);
+        } else {
+            TreeKeys.start(suffixStart, partition);
+        }
+        long unaffected = partitions.word(partition, SHOWN) - copySuffix(partition);
+        RowBatch before = suffix.build();
+        updateShown(partition);
+        copySuffix(partition);
+        renumber(new Places(before), new Places(suffix.build()), unaffected + 1);
+    }
+
+    private void updateShown(int partition) {
+        while (TreeKeys.seekFirst(inTouched, partition, key)) {
+            inTouched.copyKey(key);
+            touched.add(key, -inTouched.count());
+            show(partition, all.add(key, 0) - shown.add(key, 0));
+        }
+        while (missing(partition) < 0 && TreeKeys.seekLast(inShown, partition, key)) {
+            inShown.copyKey(key);
+            show(partition, Math.max(missing(partition), -inShown.count()));
+        }
+        if (TreeKeys.seekLast(inShown, partition, key)) {
+            inShown.copyKey(key);
+        } else {
+            TreeKeys.start(key, partition);
+        }
+        // The last shown row may have further copies, so the search starts at it rather than after it.
+        for (boolean more = inAll.seek(key); more && missing(partition) > 0; more = inAll.next()) {
+            inAll.copyKey(key);
+            show(partition, Math.min(missing(partition), inAll.count() - shown.add(key, 0)));
+        }
+    }
+
+    /** Shows more or fewer copies of the row in {@link #key}. */
+    private void show(int partition, long diff) {
+        if (diff == 0) {
+            return;
+        }
+        shown.add(key, diff);
+        partitions.addWord(partition, SHOWN, diff);
+        if (!numbered) {
+            output.addRow(diff).addEncoded(key.elements(), TreeKeys.rowOffset(key), TreeKeys.rowLength(key));
+        }
+    }
+
+    /** Copies the shown rows from {@link #suffixStart} on, and returns their number. */
+    private long copySuffix(int partition) {
+        long rows = 0;
+        for (boolean more = inShown.seek(suffixStart); more && inShown.prefix() == partition; more = inShown.next()) {
+            inShown.copyKey(key);
+            suffix.add(inShown.count(), key.elements(), TreeKeys.rowOffset(key), TreeKeys.rowLength(key));
+            rows += inShown.count();
+        }
+        return rows;
+    }
+
+    private void renumber(Places before, Places after, long firstPlace) {
+        for (long place = firstPlace; before.present || after.present; place++) {
+            if (!before.sameRow(after)) {
+                before.write(output, -1, place);
+                after.write(output, 1, place);
+            }
+            before.advance();
+            after.advance();
+        }
+    }
+
+    /** Walks counted rows one copy at a time. */
+    private static final class Places {
+        private final RowBatch.Cursor rows;
+        private long copiesLeft;
+        private boolean present;
+
+        Places(RowBatch batch) {
+            this.rows = batch.cursor();
+            advance();
+        }
+
+        void advance() {
+            if (--copiesLeft <= 0) {
+                present = rows.next();
+                copiesLeft = present ? rows.diff() : 0;
+            }
+        }
+
+        boolean sameRow(Places other) {
+            return present
+                    && other.present
+                    && Arrays.equals(
+                            rows.data(),
+                            rows.offset(),
+                            rows.offset() + rows.length(),
+                            other.rows.data(),
+                            other.rows.offset(),
+                            other.rows.offset() + other.rows.length());
+        }
+
+        void write(ChunkWriter output, long diff, long place) {
+            if (present) {
+                RowBuilder row = output.addRow(diff);
+                row.addEncoded(rows.data(), rows.offset(), rows.length()).addWord(place);
+            }
+        }
+    }
+}

@@ -1,0 +1,116 @@
+package io.freshet.dataflow.operator.aggregate;
+
+import io.freshet.core.row.RowBuilder;
+import io.freshet.dataflow.batch.Chunk;
+import io.freshet.dataflow.graph.Fold;
+import io.freshet.dataflow.state.KeyedTable;
+import io.freshet.dataflow.state.StateStore;
+import io.freshet.expr.SqlType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The groups of one aggregation and their accumulators. Folds that can share an accumulator, like min and max, do. */
+final class Groups {
+    /** The slot of a group's number of rows. */
+    static final int ROWS = 0;
+    /** The slot that says whether the group changed in this step. */
+    static final int DIRTY = 1;
+
+    private enum Method {
+        COUNT(Count.WORDS),
+        TOTAL(Count.WORDS),
+        SUM(Sum.WORDS),
+        WORD_EXTREMES(WordExtremes.WORDS),
+        EXTREMES(0);
+
+        private final int words;
+
+        Method(int words) {
+            this.words = words;
+        }
+    }
+
+    private record Need(Method method, int column) {}
+
+    private final KeyedTable table;
+    private final Fold[] folds;
+    private final Argument[] arguments;
+    /** For each fold, where its result comes from; null for {@code count(*)}. */
+    private final @Nullable Argument[] sources;
+
+    Groups(List<Fold> folds, List<SqlType> types, StateStore store) {
+        List<Need> needs = folds.stream()
+                .filter(fold -> fold.column() != Fold.ROWS)
+                .map(fold -> need(fold, types))
+                .distinct()
+                .toList();
+        int slot = DIRTY + 1;
+        this.table = store.table(
+                slot + needs.stream().mapToInt(need -> need.method.words).sum());
+        this.folds = folds.toArray(Fold[]::new);
+        this.arguments = new Argument[needs.size()];
+        for (int i = 0; i < arguments.length; i++) {
+            Need need = needs.get(i);
+            Accumulator accumulator = accumulator(need.method, types.get(need.column), table, slot, store);
+            arguments[i] = new Argument(need.column, accumulator, store);
+            slot += need.method.words;
+        }
+        this.sources = new Argument[folds.size()];
+        for (int i = 0; i < sources.length; i++) {
+            Fold fold = folds.get(i);
+            sources[i] = fold.column() == Fold.ROWS ? null : arguments[needs.indexOf(need(fold, types))];
+        }
+    }
+
+    KeyedTable table() {
+        return table;
+    }
+
+    /** Adds each row of the chunk to the group that is given for it. */
+    void add(int[] groups, Chunk chunk) {
+        for (int row = 0; row < chunk.size(); row++) {
+            table.addWord(groups[row], ROWS, chunk.diffs()[row]);
+        }
+        for (Argument argument : arguments) {
+            argument.add(groups, chunk);
+        }
+    }
+
+    void appendResults(int group, RowBuilder out) {
+        for (int i = 0; i < folds.length; i++) {
+            Argument source = sources[i];
+            if (source == null) {
+                out.addWord(table.word(group, ROWS));
+            } else {
+                source.appendResult(group, folds[i], out);
+            }
+        }
+    }
+
+    void remove(int group) {
+        for (Argument argument : arguments) {
+            argument.release(group);
+        }
+        table.remove(group);
+    }
+
+    private static Need need(Fold fold, List<SqlType> types) {
+        Method method = switch (fold.kind()) {
+            case COUNT -> Method.COUNT;
+            case TOTAL -> Method.TOTAL;
+            case SUM, AVERAGE -> Method.SUM;
+            case MIN, MAX -> types.get(fold.column()).kind().isPlainWord() ? Method.WORD_EXTREMES : Method.EXTREMES;
+        };
+        return new Need(method, fold.column());
+    }
+
+    private static Accumulator accumulator(Method method, SqlType type, KeyedTable table, int slot, StateStore store) {
+        return switch (method) {
+            case COUNT -> new Count(table, slot, false);
+            case TOTAL -> new Count(table, slot, true);
+            case SUM -> new Sum(table, slot, type, store);
+            case WORD_EXTREMES -> new WordExtremes(table, slot, store.sortedBag());
+            case EXTREMES -> new Extremes(type, store.sortedBag());
+        };
+    }
+}

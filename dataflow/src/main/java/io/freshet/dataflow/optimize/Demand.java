@@ -1,0 +1,73 @@
+package io.freshet.dataflow.optimize;
+
+import io.freshet.dataflow.graph.Audience;
+import io.freshet.dataflow.graph.Fold;
+import io.freshet.dataflow.graph.Node;
+import io.freshet.dataflow.graph.Op;
+import io.freshet.expr.Exprs;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Works out which of its inputs' columns a node needs in order to give the columns that are needed of it. */
+final class Demand {
+    private Demand() {}
+
+    static List<BitSet> of(Node node, BitSet live) {
+        return IntStream.range(0, node.inputs().size())
+                .mapToObj(side -> of(node, live, side))
+                .toList();
+    }
+
+    private static BitSet of(Node node, BitSet live, int side) {
+        int width = node.inputs().get(side).width();
+        BitSet read = live.get(0, width);
+        switch (node.op()) {
+            case Op.Source _, Op.Constant _, Op.Union _, Op.Boundary _, Op.Broadcast _ -> {}
+            case Op.Filter filter -> {
+                filter.conditions().forEach(condition -> read.or(Exprs.columns(condition.expr())));
+                addTag(filter.audience(), read);
+            }
+            case Op.Project project -> {
+                read.clear();
+                live.stream()
+                        .forEach(column ->
+                                read.or(Exprs.columns(project.outputs().get(column))));
+            }
+            case Op.Lookup lookup -> lookup.keys().forEach(read::set);
+            case Op.Exchange exchange -> exchange.keys().forEach(read::set);
+            case Op.Index index -> index.keys().forEach(read::set);
+            case Op.Join join -> {
+                if (side == 1) {
+                    read.clear();
+                    read.or(live.get(node.input().width(), node.input().width() + width));
+                }
+                join.columns(side).forEach(read::set);
+            }
+            case Op.Aggregate aggregate -> {
+                read.clear();
+                aggregate.keys().forEach(read::set);
+                live.get(aggregate.keys().size(), node.width()).stream()
+                        .map(fold -> aggregate.folds().get(fold).column())
+                        .filter(column -> column != Fold.ROWS)
+                        .forEach(read::set);
+            }
+            case Op.TopK top -> {
+                read.set(0, top.ties() ? width : 0);
+                top.partition().forEach(read::set);
+                top.order().forEach(key -> read.set(key.column()));
+            }
+            case Op.Output output -> {
+                read.set(0, output.width());
+                addTag(output.audience(), read);
+            }
+        }
+        return read;
+    }
+
+    private static void addTag(Audience audience, BitSet read) {
+        if (audience.tagColumn() != Audience.UNTAGGED) {
+            read.set(audience.tagColumn());
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package io.freshet.dataflow.optimize;
+
+import io.freshet.dataflow.graph.Graph;
+import io.freshet.dataflow.graph.Node;
+import io.freshet.dataflow.graph.Op;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Runs the passes in order. */
+public final class Optimizer {
+    private Optimizer() {}
+
+    /**
+     * @param views each view's lowered result
+     * @param tableRows hints, by table id
+     */
+    public static Program optimize(
+            Graph graph, List<Node> views, int ranges, Map<Long, Long> tableRows, Set<Technique> techniques) {
+        Estimates estimates = new Estimates(tableRows);
+        EarlyAggregation early = new EarlyAggregation(graph, estimates);
+        List<Node> reshaped = Graph.rewrite(views, (node, inputs) -> switch (node.op()) {
+            case Op.Join join
+            when techniques.contains(Technique.SHARED_INDEXES) -> LateFilters.join(graph, estimates, join, inputs);
+            case Op.Aggregate aggregate -> {
+                Node result = techniques.contains(Technique.EARLY_AGGREGATION)
+                        ? early.belowJoins(aggregate, inputs.getFirst())
+                        : graph.add(aggregate, inputs);
+                yield aggregate.keys().isEmpty() ? EmptyInput.seed(graph, result) : result;
+            }
+            default -> graph.add(node.op(), inputs);
+        });
+        List<Node> outputs = new Families(graph, techniques.contains(Technique.FAMILIES)).merge(reshaped);
+        List<Node> placed = Graph.rewrite(outputs, new Distribution(graph, estimates, ranges, techniques)::place);
+        return Program.of(placed, estimates);
+    }
+}

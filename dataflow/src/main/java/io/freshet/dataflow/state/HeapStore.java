@@ -1,0 +1,36 @@
+package io.freshet.dataflow.state;
+
+/** The store whose structures are arrays on the Java heap. */
+final class HeapStore implements StateStore {
+    private long bytes;
+
+    @Override
+    public KeyedTable table(int words) {
+        return new PagedTable(this, words);
+    }
+
+    @Override
+    public RowIndex index() {
+        return new PagedIndex(this);
+    }
+
+    @Override
+    public SortedBag sortedBag() {
+        return new BTree(this);
+    }
+
+    @Override
+    public Blobs blobs() {
+        return new PagedBlobs(this);
+    }
+
+    @Override
+    public long bytes() {
+        return bytes;
+    }
+
+    /** Records memory that a structure took or, when negative, gave back. */
+    void account(long change) {
+        bytes += change;
+    }
+}

@@ -1,0 +1,31 @@
+package io.freshet.dataflow.state;
+
+import java.util.Arrays;
+
+/** A record is its length and its bytes. */
+final class PagedBlobs implements Blobs {
+    private final Arena arena;
+
+    PagedBlobs(HeapStore store) {
+        this.arena = new Arena(store);
+    }
+
+    @Override
+    public int add(byte[] bytes, int offset, int length) {
+        int blob = arena.allocate(Integer.BYTES + length);
+        arena.putInt(blob, 0, length);
+        arena.putBytes(blob, Integer.BYTES, bytes, offset, length);
+        return blob;
+    }
+
+    @Override
+    public byte[] get(int blob) {
+        int start = Arena.offset(blob) + Integer.BYTES;
+        return Arrays.copyOfRange(arena.page(blob), start, start + arena.getInt(blob, 0));
+    }
+
+    @Override
+    public void remove(int blob) {
+        arena.free(blob, Integer.BYTES + arena.getInt(blob, 0));
+    }
+}

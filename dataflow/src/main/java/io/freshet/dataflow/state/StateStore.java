@@ -1,0 +1,23 @@
+package io.freshet.dataflow.state;
+
+/** Makes the structures of one key range, and accounts for their memory. */
+public interface StateStore {
+    /** What a search gives in place of an entry when there is none. */
+    int NONE = 0;
+
+    static StateStore inMemory() {
+        return new HeapStore();
+    }
+
+    /** A table with this many words in each entry. */
+    KeyedTable table(int words);
+
+    RowIndex index();
+
+    SortedBag sortedBag();
+
+    Blobs blobs();
+
+    /** The memory that all the structures take. */
+    long bytes();
+}

@@ -1,0 +1,104 @@
+package io.freshet.dataflow.state;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A page of a {@link BTree}. A cell is four words: the key's first sixteen bytes, its length with the record that holds
+ * the rest, and a count. In a branch, cell i is the least key that child i may hold, and cell 0 is not used.
+ */
+final class TreePage {
+    static final int CAPACITY = 32;
+    static final int WORDS = 4;
+    static final int BYTES = CAPACITY * WORDS * Long.BYTES + 64;
+
+    static final int HIGH = 0;
+    static final int LOW = 1;
+    static final int TAIL = 2;
+    static final int COUNT = 3;
+
+    private static final TreePage[] NO_CHILDREN = {};
+
+    final long[] cells = new long[CAPACITY * WORDS];
+    final TreePage[] children;
+    int size;
+
+    @Nullable
+    TreePage previous;
+
+    @Nullable
+    TreePage next;
+
+    TreePage(boolean leaf) {
+        this.children = leaf ? NO_CHILDREN : new TreePage[CAPACITY];
+    }
+
+    boolean isLeaf() {
+        return children.length == 0;
+    }
+
+    long get(int cell, int word) {
+        return cells[cell * WORDS + word];
+    }
+
+    void set(int cell, int word, long value) {
+        cells[cell * WORDS + word] = value;
+    }
+
+    int keyLength(int cell) {
+        return (int) get(cell, TAIL);
+    }
+
+    int tailRecord(int cell) {
+        return (int) (get(cell, TAIL) >>> Integer.SIZE);
+    }
+
+    void setTail(int cell, int record, int keyLength) {
+        set(cell, TAIL, (long) record << Integer.SIZE | keyLength);
+    }
+
+    /** Makes room for a cell. */
+    void open(int cell) {
+        copy(cell, this, cell + 1, size - cell);
+        size++;
+    }
+
+    void close(int cell) {
+        size--;
+        copy(cell + 1, this, cell, size - cell);
+    }
+
+    /** Moves the cells from {@code first} on to the end of another page. */
+    void moveTo(TreePage target, int first) {
+        copy(first, target, target.size, size - first);
+        target.size += size - first;
+        size = first;
+    }
+
+    /** Puts this leaf after another in the chain of leaves. */
+    void linkAfter(TreePage left) {
+        previous = left;
+        next = left.next;
+        left.next = this;
+        if (next != null) {
+            next.previous = this;
+        }
+    }
+
+    void unlink() {
+        if (previous != null) {
+            previous.next = next;
+        }
+        if (next != null) {
+            next.previous = previous;
+        }
+        previous = null;
+        next = null;
+    }
+
+    private void copy(int from, TreePage target, int to, int count) {
+        System.arraycopy(cells, from * WORDS, target.cells, to * WORDS, count * WORDS);
+        if (!isLeaf()) {
+            System.arraycopy(children, from, target.children, to, count);
+        }
+    }
+}
