@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 public interface Mirror {
     /** Starts a mirror on a loop of its own. */
     static Mirror start(Env env) {
-        throw new UnsupportedOperationException();
+        return new LoopMirror(env.fork("mirror"));
     }
 
     /**

@@ -8,8 +8,7 @@ import java.util.concurrent.CompletableFuture;
 public interface Pin extends AutoCloseable {
     /**
      * Reads a view at exactly this moment, waiting for it to get there. Besides the errors of {@link Mirror#read}, it
-     * fails with 40001 if the moment lacks one of the view's sources or the view has no version at it, and with 72000
-     * if that version is no longer kept.
+     * fails with 40001 if the moment lacks one of the view's sources or the view has no version at it.
      */
     CompletableFuture<ViewRows> read(ViewDef view, Expr filter);
 

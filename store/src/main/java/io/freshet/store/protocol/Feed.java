@@ -75,8 +75,8 @@ public final class Feed {
 
     public record EarlierPiece(int handle, RowBatch rows) implements Item {}
 
-    /** The earlier pieces since the last such item lead from one moment to a frontier. */
-    public record Earlier(int handle, Moment from, Frontier to) implements Item {}
+    /** The earlier pieces since the last such item lead from this frontier to this moment. */
+    public record Earlier(int handle, Frontier from, Moment to) implements Item {}
 
     /** Ends the answer to a {@link Recall}. It had no steps if one of its frontiers is not in the kept history. */
     public record Recalled(int handle, boolean kept) implements Item {}

@@ -92,7 +92,10 @@ final class Follower {
         recall = Pieces.of(wanted)
                 .flatMap(transition -> Pieces.of(transition.step().changesOf(viewId))
                         .<Feed.Item>map(rows -> new Feed.EarlierPiece(handle, rows))
-                        .followedBy(new Feed.Earlier(handle, transition.from(), endOf(transition))))
+                        .followedBy(new Feed.Earlier(
+                                handle,
+                                transition.from().frontier(),
+                                transition.step().moment())))
                 .followedBy(new Feed.Recalled(handle, !wanted.isEmpty()));
     }
 

@@ -1,0 +1,120 @@
+package io.freshet.mirror;
+
+import io.freshet.core.Check;
+import io.freshet.core.Frontier;
+import io.freshet.core.Moment;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.expr.Expr;
+import io.freshet.mirror.contents.Filter;
+import io.freshet.mirror.delivery.Subscriber;
+import io.freshet.mirror.follow.Pins;
+import io.freshet.mirror.follow.ShardFeed;
+import io.freshet.plan.ViewDef;
+import io.freshet.runtime.Env;
+import io.freshet.store.StoreInspector;
+import io.freshet.store.ViewRef;
+import io.freshet.store.ViewStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/** Carries calls from any thread onto the mirror's loop. */
+final class LoopMirror implements Mirror {
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
+
+    private final Env env;
+    private final Pins pins = new Pins();
+    private final List<ShardFeed> feeds = new ArrayList<>();
+    private @Nullable StoreInspector inspector;
+
+    LoopMirror(Env env) {
+        this.env = env;
+        env.execute(() -> {
+            for (int shard = 1; shard <= env.config().shardCount(); shard++) {
+                feeds.add(new ShardFeed(env, shard, pins));
+            }
+            inspector = new StoreInspector(env);
+        });
+    }
+
+    @Override
+    public CompletableFuture<ViewRows> read(ViewDef view, Expr filter, Frontier atLeast) {
+        return read(view, filter, atLeast, null);
+    }
+
+    @Override
+    public Pin pin(Moment moment) {
+        env.execute(() -> pins.add(moment));
+        return new OpenPin(moment);
+    }
+
+    @Override
+    public Subscription subscribe(SubscriptionRequest request, Runnable onReady) {
+        Subscriber subscriber = new Subscriber(env, request, () -> feedOf(ViewRef.of(request.view())), onReady);
+        env.execute(subscriber::start);
+        return subscriber;
+    }
+
+    @Override
+    public void forget(long view) {
+        env.execute(() -> feeds.forEach(feed -> feed.forget(view)));
+    }
+
+    @Override
+    public CompletableFuture<Map<Long, ViewStatus>> statuses() {
+        CompletableFuture<Map<Long, ViewStatus>> answer = new CompletableFuture<>();
+        env.execute(() -> Check.notNull(inspector, "the inspector").describe(STATUS_TIMEOUT, answer::complete));
+        return answer;
+    }
+
+    private CompletableFuture<ViewRows> read(ViewDef view, Expr condition, Frontier atLeast, @Nullable Moment pinned) {
+        Filter filter;
+        try {
+            filter = Filter.compile(view, condition);
+        } catch (SqlException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+        Read read = new Read(env, filter, atLeast, pinned, new CompletableFuture<>());
+        ViewRef ref = ViewRef.of(view);
+        env.execute(() -> feedOf(ref).submit(ref, filter.keyColumns(), read));
+        return read.answer();
+    }
+
+    private ShardFeed feedOf(ViewRef view) {
+        return feeds.get(view.shard(feeds.size()) - 1);
+    }
+
+    private final class OpenPin implements Pin {
+        private final Moment moment;
+        private final AtomicBoolean closed = new AtomicBoolean();
+
+        OpenPin(Moment moment) {
+            this.moment = moment;
+        }
+
+        @Override
+        public CompletableFuture<ViewRows> read(ViewDef view, Expr filter) {
+            if (!moment.frontier().hasAll(view.sources())) {
+                return CompletableFuture.failedFuture(new SqlException(
+                        SqlState.SERIALIZATION_FAILURE,
+                        "view \"" + view.name() + "\" reads the sources " + view.sources()
+                                + ", but this transaction's moment has only "
+                                + moment.frontier().sources()));
+            }
+            Moment own = moment.restrict(view.sources());
+            return LoopMirror.this.read(view, filter, own.frontier(), own);
+        }
+
+        @Override
+        public void close() {
+            if (!closed.getAndSet(true)) {
+                env.execute(() -> pins.remove(moment));
+            }
+        }
+    }
+}

@@ -1,0 +1,19 @@
+package io.freshet.mirror.contents;
+
+import io.freshet.core.SqlError;
+import io.freshet.core.row.RowBatch;
+import io.freshet.core.row.RowFormat;
+import io.freshet.core.row.RowReader;
+
+/** A view's errors travel among its rows, each as a row of one ERROR value. */
+public final class ErrorRows {
+    private ErrorRows() {}
+
+    public static boolean isError(RowBatch.Cursor row) {
+        return row.length() > 0 && RowFormat.tag(row.data(), row.offset()) == RowFormat.ERROR;
+    }
+
+    static SqlError errorOf(RowBatch.Cursor row) {
+        return new RowReader().wrap(row).error(0);
+    }
+}

@@ -1,0 +1,99 @@
+package io.freshet.mirror.contents;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.row.RowBatch;
+import io.freshet.core.row.Vector;
+import io.freshet.core.storage.Slice;
+import io.freshet.expr.Datum;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
+import io.freshet.expr.eval.Bindings;
+import io.freshet.expr.eval.Evaluator;
+import io.freshet.plan.RowFilter;
+import io.freshet.plan.ViewDef;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A condition on one view, compiled: a key that an index finds, and a residual for the rows that have it. Immutable. */
+public final class Filter {
+    private final KeyColumns keyColumns;
+    private final Slice key;
+    private final Expr residual;
+    private final @Nullable Evaluator evaluator;
+    private final int width;
+
+    private Filter(KeyColumns keyColumns, Slice key, Expr residual) {
+        this.keyColumns = keyColumns;
+        this.key = key;
+        this.residual = residual;
+        this.evaluator = residual.equals(Exprs.TRUE) ? null : Evaluator.compile(residual);
+        this.width = Exprs.columns(residual).length();
+    }
+
+    /**
+     * Compiles a condition.
+     *
+     * @throws SqlException if a constant that a column must equal fails to evaluate
+     */
+    public static Filter compile(ViewDef view, Expr condition) {
+        RowFilter parts = RowFilter.of(condition);
+        KeyColumns columns = new KeyColumns(
+                parts.equalities().stream().mapToInt(RowFilter.Equality::column).toArray(), view.types());
+        List<Datum> values = parts.equalities().stream()
+                .map(equality -> valueOf(equality.value()))
+                .toList();
+        boolean equalsNull = values.stream().anyMatch(Datum::isNull);
+        return new Filter(columns, columns.keyOf(values), equalsNull ? Exprs.FALSE : parts.residual());
+    }
+
+    private static Datum valueOf(Expr constant) {
+        return constant instanceof Expr.Literal literal
+                ? literal.value()
+                : Evaluator.compile(constant).value(Bindings.NONE);
+    }
+
+    public KeyColumns keyColumns() {
+        return keyColumns;
+    }
+
+    public Slice key() {
+        return key;
+    }
+
+    /**
+     * Of rows that have the key, those that pass.
+     *
+     * @throws SqlException if the condition fails on one
+     */
+    public RowBatch applyResidual(RowBatch rows) {
+        if (evaluator == null) {
+            return rows;
+        }
+        Vector verdicts = evaluator.evaluate(rows.toColumns(width), rows.size());
+        RowBatch.Builder passed = RowBatch.builder();
+        RowBatch.Cursor row = rows.cursor();
+        for (int i = 0; row.next(); i++) {
+            if (verdicts.isError(i)) {
+                throw verdicts.error(i).toException();
+            }
+            if (Evaluator.isTrue(verdicts, i)) {
+                passed.add(row);
+            }
+        }
+        return passed.build();
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Filter that
+                && keyColumns.equals(that.keyColumns)
+                && key.equals(that.key)
+                && residual.equals(that.residual);
+    }
+
+    @Override
+    public int hashCode() {
+        return Objects.hash(keyColumns, key, residual);
+    }
+}

@@ -1,0 +1,81 @@
+package io.freshet.mirror.contents;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.row.RowBatch;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.runtime.Env;
+import io.freshet.store.rows.Batches;
+import io.freshet.store.rows.RowSum;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The rows of {@code added} less those of {@code removed}, under a filter. Every read and first update is one. */
+public record Query(Filter filter, Changes added, Changes removed) {
+    /** More than this takes over a millisecond, so it is done off the loop. */
+    private static final long MAX_INLINE_BYTES = 256 << 10;
+
+    /** Gives each row once. It completes on the loop, and fails with an error row that remains, or the filter's. */
+    public CompletableFuture<List<RowBatch>> run(Env env) {
+        if (added.byteSize() + removed.byteSize() <= MAX_INLINE_BYTES) {
+            return attempt();
+        }
+        CompletableFuture<List<RowBatch>> result = new CompletableFuture<>();
+        env.offload(this::attempt, done -> {
+            if (done.isCompletedExceptionally()) {
+                result.completeExceptionally(done.exceptionNow());
+            } else {
+                result.complete(done.resultNow());
+            }
+        });
+        return result;
+    }
+
+    private CompletableFuture<List<RowBatch>> attempt() {
+        try {
+            return CompletableFuture.completedFuture(compute());
+        } catch (SqlException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private List<RowBatch> compute() {
+        Batches addedErrors = new Batches();
+        Batches removedErrors = new Batches();
+        List<RowBatch> addedRows = withKey(added, addedErrors);
+        List<RowBatch> removedRows = withKey(removed, removedErrors);
+        for (RowBatch errors : RowSum.difference(addedErrors.take(), removedErrors.take())) {
+            for (RowBatch.Cursor error = errors.cursor(); error.next(); ) {
+                if (error.diff() > 0) {
+                    throw ErrorRows.errorOf(error).toException();
+                }
+            }
+        }
+        // The residual comes after the sum, so that it can't fail on a row that has come and gone.
+        List<RowBatch> result = new ArrayList<>();
+        for (RowBatch rows : RowSum.difference(addedRows, removedRows)) {
+            RowBatch passed = filter.applyResidual(rows);
+            if (!passed.isEmpty()) {
+                result.add(passed);
+            }
+        }
+        return result;
+    }
+
+    private List<RowBatch> withKey(Changes changes, Batches errors) {
+        RowBuilder scratch = new RowBuilder();
+        Batches kept = new Batches();
+        for (RowBatch batch = changes.pieces().next();
+                batch != null;
+                batch = changes.pieces().next()) {
+            for (RowBatch.Cursor row = batch.cursor(); row.next(); ) {
+                if (ErrorRows.isError(row)) {
+                    errors.add(row);
+                } else if (filter.keyColumns().keyOf(row, scratch).equals(filter.key())) {
+                    kept.add(row);
+                }
+            }
+        }
+        return kept.take();
+    }
+}

@@ -1,0 +1,120 @@
+package io.freshet.mirror.contents;
+
+import io.freshet.core.row.RowBatch;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.core.storage.Slice;
+import io.freshet.store.rows.Batches;
+import io.freshet.store.rows.RowSum;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * All the rows of a view, in buckets by the hash of a key. A change is only appended to its bucket, and a bucket is
+ * added up when it has grown by half. So a change costs the same whether its key has one row or a million, and what a
+ * lookup returns is immutable. The table grows by splitting one bucket at a time (linear hashing).
+ */
+final class RowIndex {
+    private static final int BYTES_PER_BUCKET = 4 << 10;
+    private static final int SLACK_BYTES = 512;
+
+    private final KeyColumns columns;
+    private final RowBuilder scratch = new RowBuilder();
+    private final List<Bucket> buckets = new ArrayList<>(List.of(new Bucket()));
+    private long byteSize;
+
+    private static final class Bucket {
+        final List<RowBatch> sealed = new ArrayList<>(1);
+        RowBatch.Builder open = RowBatch.builder();
+        long bytes;
+        long addUpAt = SLACK_BYTES;
+
+        List<RowBatch> seal() {
+            if (!open.isEmpty()) {
+                sealed.add(open.build());
+                open = RowBatch.builder();
+            }
+            return sealed;
+        }
+
+        void replace(List<RowBatch> rows) {
+            sealed.clear();
+            sealed.addAll(rows);
+            bytes = Batches.byteSize(rows);
+            addUpAt = bytes + bytes / 2 + SLACK_BYTES;
+        }
+    }
+
+    RowIndex(KeyColumns columns) {
+        this.columns = columns;
+    }
+
+    KeyColumns columns() {
+        return columns;
+    }
+
+    long byteSize() {
+        return byteSize;
+    }
+
+    void add(RowBatch.Cursor row) {
+        Bucket bucket = buckets.get(bucketOf(hashOf(row)));
+        int before = bucket.open.byteSize();
+        int added = bucket.open.add(row).byteSize() - before;
+        bucket.bytes += added;
+        byteSize += added;
+        if (bucket.bytes > bucket.addUpAt || bucket.open.byteSize() > Batches.PIECE_BYTES) {
+            compact(bucket);
+        }
+        if (byteSize > (long) buckets.size() * BYTES_PER_BUCKET) {
+            split();
+        }
+    }
+
+    /** Changes that add up to the rows with this key, among those of a few other keys. */
+    List<RowBatch> lookUp(Slice key) {
+        return List.copyOf(buckets.get(bucketOf(key.hash())).seal());
+    }
+
+    /** Changes that add up to all the rows. */
+    List<RowBatch> all() {
+        List<RowBatch> all = new ArrayList<>();
+        buckets.forEach(bucket -> all.addAll(bucket.seal()));
+        return all;
+    }
+
+    private void compact(Bucket bucket) {
+        List<RowBatch> changes = bucket.seal();
+        if (bucket.bytes > bucket.addUpAt) {
+            byteSize -= bucket.bytes;
+            bucket.replace(RowSum.of(changes));
+            byteSize += bucket.bytes;
+        }
+    }
+
+    private void split() {
+        int source = buckets.size() - Integer.highestOneBit(buckets.size());
+        Bucket old = buckets.get(source);
+        Bucket added = new Bucket();
+        buckets.add(added);
+        Batches staying = new Batches();
+        Batches moving = new Batches();
+        for (RowBatch batch : old.seal()) {
+            for (RowBatch.Cursor row = batch.cursor(); row.next(); ) {
+                (bucketOf(hashOf(row)) == source ? staying : moving).add(row);
+            }
+        }
+        old.replace(staying.take());
+        added.replace(moving.take());
+    }
+
+    /** Without a key, rows are spread by their whole selves. */
+    private long hashOf(RowBatch.Cursor row) {
+        return (columns.isEmpty() ? Slice.of(row) : columns.keyOf(row, scratch)).hash();
+    }
+
+    private int bucketOf(long hash) {
+        int round = Integer.highestOneBit(buckets.size());
+        int bucket = (int) hash & (2 * round - 1);
+        return bucket < buckets.size() ? bucket : bucket - round;
+    }
+}

@@ -1,0 +1,162 @@
+package io.freshet.mirror.delivery;
+
+import io.freshet.core.Frontier;
+import io.freshet.core.Moment;
+import io.freshet.core.SqlError;
+import io.freshet.core.row.RowBatch;
+import io.freshet.mirror.Update;
+import io.freshet.mirror.contents.Changes;
+import io.freshet.mirror.contents.Filter;
+import io.freshet.mirror.contents.KeyColumns;
+import io.freshet.mirror.contents.Query;
+import io.freshet.mirror.contents.ViewContents;
+import io.freshet.mirror.follow.FollowedView;
+import io.freshet.mirror.follow.Watcher;
+import io.freshet.runtime.Env;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The subscribers of one view. A step costs its changed rows and the subscribers it is sent to, not the others. */
+final class Audience implements Watcher {
+    private final Env env;
+    private final FollowedView view;
+    private final Map<Filter, Topic> topics = new LinkedHashMap<>();
+    private final Map<KeyColumns, Router> routers = new LinkedHashMap<>();
+    private final List<Topic> touched = new ArrayList<>();
+    private final List<Topic> changed = new ArrayList<>();
+    /** Those who get the next new frontier even if it brings them no row. */
+    private final Set<Subscriber> due = new LinkedHashSet<>();
+    /** The first updates made at the view's present moment, for the many who connect together. */
+    private final Map<Start, Mailbox.Entry> firstUpdates = new HashMap<>();
+
+    private @Nullable Moment quietMoment;
+    private Mailbox.@Nullable Entry quiet;
+
+    private record Start(Filter filter, @Nullable Frontier after) {}
+
+    Audience(Env env, FollowedView view) {
+        this.env = env;
+        this.view = view;
+    }
+
+    FollowedView view() {
+        return view;
+    }
+
+    /** Adds a subscriber, whose first update is these changes under its filter. */
+    void join(Subscriber subscriber, @Nullable Frontier after, Supplier<Changes> changes, Moment moment) {
+        Filter filter = subscriber.filter();
+        topics.computeIfAbsent(filter, this::openTopic).subscribers().add(subscriber);
+        Mailbox.Entry first = firstUpdates.computeIfAbsent(
+                new Start(filter, after), _ -> compute(new Query(filter, changes.get(), Changes.NONE), moment));
+        subscriber.sendWhenComputed(first, moment);
+    }
+
+    void leave(Subscriber subscriber) {
+        due.remove(subscriber);
+        Topic topic = topics.get(subscriber.filter());
+        if (topic != null
+                && topic.subscribers().remove(subscriber)
+                && topic.subscribers().isEmpty()) {
+            topics.remove(topic.filter());
+            routers.computeIfPresent(topic.filter().keyColumns(), (_, router) -> {
+                router.remove(topic);
+                return router.isEmpty() ? null : router;
+            });
+        }
+    }
+
+    void setDue(Subscriber subscriber, boolean isDue) {
+        if (isDue) {
+            due.add(subscriber);
+        } else {
+            due.remove(subscriber);
+        }
+    }
+
+    /** The update that brings this moment and no rows. */
+    Mailbox.Entry quietUpdate(Moment moment) {
+        if (quiet == null || !moment.equals(quietMoment)) {
+            quietMoment = moment;
+            quiet = Mailbox.Entry.of(new Update(moment, List.of()));
+        }
+        return quiet;
+    }
+
+    @Override
+    public void onChanges(RowBatch changes) {
+        routers.values().forEach(router -> router.route(changes, touched));
+        for (Topic topic : touched) {
+            if (topic.endPiece()) {
+                changed.add(topic);
+            }
+        }
+        touched.clear();
+    }
+
+    @Override
+    public void onAdvanced(Moment moment, boolean newFrontier) {
+        firstUpdates.clear();
+        SqlError error = view.contents().error();
+        if (error != null) {
+            onInterrupted();
+            onDropped(error);
+            return;
+        }
+        if (changed.isEmpty() && (due.isEmpty() || !newFrontier)) {
+            return;
+        }
+        long now = env.nanoTime();
+        changed.forEach(topic -> topic.publish(moment, now));
+        changed.clear();
+        for (Subscriber subscriber : due.toArray(Subscriber[]::new)) {
+            if (!subscriber.hasReached(moment)) {
+                subscriber.send(quietUpdate(moment), moment, now);
+            }
+        }
+    }
+
+    @Override
+    public void onInterrupted() {
+        changed.forEach(Topic::discard);
+        changed.clear();
+    }
+
+    @Override
+    public void onReplaced(ViewContents previous, Moment moment) {
+        firstUpdates.clear();
+        for (Topic topic : List.copyOf(topics.values())) {
+            Filter filter = topic.filter();
+            Mailbox.Entry difference =
+                    compute(new Query(filter, view.contents().candidates(filter), previous.candidates(filter)), moment);
+            List.copyOf(topic.subscribers()).forEach(subscriber -> subscriber.sendWhenComputed(difference, moment));
+        }
+    }
+
+    @Override
+    public void onDropped(SqlError error) {
+        List.copyOf(topics.values()).forEach(topic -> topic.end(error));
+    }
+
+    @Override
+    public boolean isInUse() {
+        return !topics.isEmpty();
+    }
+
+    private Topic openTopic(Filter filter) {
+        Topic topic = new Topic(filter);
+        routers.computeIfAbsent(filter.keyColumns(), Router::new).add(topic);
+        return topic;
+    }
+
+    private Mailbox.Entry compute(Query query, Moment moment) {
+        return new Mailbox.Entry(query.run(env).thenApply(rows -> new Update(moment, rows)), 0);
+    }
+}

@@ -1,0 +1,128 @@
+package io.freshet.mirror.delivery;
+
+import io.freshet.core.Moment;
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlException;
+import io.freshet.mirror.Update;
+import io.freshet.store.rows.Batches;
+import io.freshet.store.rows.RowBag;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The updates that wait for one reader. It gives way in three stages: a short queue of shared updates; then one sum of
+ * all later ones; and when even that is too big, nothing, until the reader has emptied it and resumes from history.
+ */
+final class Mailbox {
+    private static final int MAX_QUEUED = 64;
+    private static final long MAX_QUEUED_BYTES = 1 << 20;
+    private static final long MAX_MERGED_BYTES = 1 << 20;
+
+    private final Runnable onReady;
+    private final Runnable onEmptied;
+    private final Deque<Entry> queue = new ArrayDeque<>(4);
+    private long queuedBytes;
+    private @Nullable Merged merged;
+    private @Nullable SqlError end;
+    private boolean overflowed;
+    private boolean readerWaits = true;
+
+    /** An update in its place in the stream, perhaps still being computed. */
+    record Entry(CompletableFuture<Update> update, long bytes) {
+        static Entry of(Update update) {
+            return new Entry(CompletableFuture.completedFuture(update), Batches.byteSize(update.changes()));
+        }
+    }
+
+    private record Merged(Moment moment, RowBag changes) {}
+
+    /** Calls {@code onEmptied} on the reader's thread, once it has pulled all that came before a refused update. */
+    Mailbox(Runnable onReady, Runnable onEmptied) {
+        this.onReady = onReady;
+        this.onEmptied = onEmptied;
+    }
+
+    /** Returns false if there is no room, and then must be offered nothing until it has been emptied. */
+    boolean offer(Entry entry) {
+        boolean accepted = add(entry);
+        signal();
+        return accepted;
+    }
+
+    /** Ends the stream after the updates so far. */
+    void end(SqlError error) {
+        synchronized (this) {
+            end = error;
+        }
+        signal();
+    }
+
+    /** Wakes the reader if it waits and there is something for it. */
+    void signal() {
+        synchronized (this) {
+            if (!readerWaits || !(queue.isEmpty() ? merged != null || end != null : isComputed(queue.getFirst()))) {
+                return;
+            }
+            readerWaits = false;
+        }
+        onReady.run();
+    }
+
+    @Nullable
+    Update poll() {
+        Merged sum;
+        synchronized (this) {
+            if (!queue.isEmpty() || merged == null) {
+                return pollQueue();
+            }
+            sum = merged;
+            merged = null;
+        }
+        return new Update(sum.moment, sum.changes.snapshot().toList());
+    }
+
+    private @Nullable Update pollQueue() {
+        Entry first = queue.peekFirst();
+        if (first != null && isComputed(first)) {
+            if (first.update.isCompletedExceptionally()) {
+                throw (SqlException) first.update.exceptionNow();
+            }
+            queuedBytes -= queue.removeFirst().bytes;
+            return first.update.resultNow();
+        }
+        if (first == null && end != null) {
+            throw end.toException();
+        }
+        if (first == null && overflowed) {
+            overflowed = false;
+            onEmptied.run();
+        }
+        readerWaits = true;
+        return null;
+    }
+
+    private synchronized boolean add(Entry entry) {
+        if (merged == null && queue.size() < MAX_QUEUED && queuedBytes < MAX_QUEUED_BYTES) {
+            queue.addLast(entry);
+            queuedBytes += entry.bytes;
+            return true;
+        }
+        RowBag sum = merged == null ? new RowBag() : merged.changes;
+        if (!isComputed(entry)
+                || entry.update.isCompletedExceptionally()
+                || sum.byteSize() + entry.bytes > MAX_MERGED_BYTES) {
+            overflowed = true;
+            return false;
+        }
+        Update update = entry.update.resultNow();
+        update.changes().forEach(sum::add);
+        merged = new Merged(update.moment(), sum);
+        return true;
+    }
+
+    private static boolean isComputed(Entry entry) {
+        return entry.update.isDone();
+    }
+}

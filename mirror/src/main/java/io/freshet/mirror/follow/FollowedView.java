@@ -1,0 +1,244 @@
+package io.freshet.mirror.follow;
+
+import io.freshet.core.Check;
+import io.freshet.core.Frontier;
+import io.freshet.core.Moment;
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlState;
+import io.freshet.core.row.RowBatch;
+import io.freshet.mirror.contents.Changes;
+import io.freshet.mirror.contents.Filter;
+import io.freshet.mirror.contents.KeyColumns;
+import io.freshet.mirror.contents.ViewContents;
+import io.freshet.runtime.Env;
+import io.freshet.store.ViewRef;
+import io.freshet.store.protocol.Feed;
+import io.freshet.store.rows.Batches;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The mirror's copy of one view. */
+public final class FollowedView {
+    private final Env env;
+    private final ShardFeed feed;
+    private final ViewRef ref;
+    private final int handle;
+    private final KeyColumns firstIndex;
+    private final List<Waiting> waiting = new ArrayList<>();
+    /** The pieces of the next step that are already in the contents. */
+    private final List<RowBatch> incoming = new ArrayList<>();
+
+    private final List<RowBatch> recalled = new ArrayList<>();
+    private ViewContents contents;
+    private ViewHistory history;
+    private @Nullable ViewContents snapshot;
+    private @Nullable Watcher watcher;
+    private List<Frontier> tombstones = List.of();
+    private volatile @Nullable Moment moment;
+    private boolean live;
+    private @Nullable Frontier recalling;
+    private @Nullable Frontier notKept;
+    private long usedNanos;
+
+    private record Waiting(Request request, long confirmation) {}
+
+    FollowedView(Env env, ShardFeed feed, ViewRef ref, int handle, KeyColumns firstIndex) {
+        this.env = env;
+        this.feed = feed;
+        this.ref = ref;
+        this.handle = handle;
+        this.firstIndex = firstIndex;
+        this.contents = new ViewContents(env, firstIndex);
+        this.history = new ViewHistory(feed.pins(), Frontier.EMPTY);
+    }
+
+    public ViewRef ref() {
+        return ref;
+    }
+
+    /** The moment of the last whole step, or null before the first. Any thread may ask. */
+    public @Nullable Moment moment() {
+        return moment;
+    }
+
+    public ViewContents contents() {
+        return contents;
+    }
+
+    /** Whether the view is current as far as a leader that is being heard from knows. */
+    public boolean isCurrent() {
+        return live && feed.isResponsive();
+    }
+
+    /** Whether an earlier view of the same name may have published this frontier. */
+    public boolean isAmbiguous(Frontier frontier) {
+        return tombstones.stream().anyMatch(last -> last.sources().equals(frontier.sources()) && last.covers(frontier));
+    }
+
+    /** The view's one watcher, made on first use. */
+    public <W extends Watcher> W watcher(Class<W> type, Function<FollowedView, W> create) {
+        if (watcher == null) {
+            watcher = create.apply(this);
+        }
+        return type.cast(watcher);
+    }
+
+    /** Says whether the filter is best answered now. If not, waiting requests are tried again when it is. */
+    public boolean prepare(Filter filter) {
+        return contents.prepare(filter, this::answerWaiting);
+    }
+
+    /** What has changed since a frontier that the view's own covers. */
+    public Past since(Frontier frontier) {
+        Changes changes = history.since(frontier);
+        if (changes != null) {
+            return new Past.Known(changes);
+        }
+        if (!history.oldest().covers(frontier) || frontier.equals(notKept)) {
+            return new Past.Unknown();
+        }
+        if (recalling == null) {
+            recalling = frontier;
+            feed.send(new Feed.Recall(handle, frontier, history.oldest()));
+        }
+        return new Past.Recalling();
+    }
+
+    int handle() {
+        return handle;
+    }
+
+    Feed.Follow follow() {
+        Moment known = moment;
+        return new Feed.Follow(handle, ref.id(), known == null ? 0 : known.seq());
+    }
+
+    void await(Request request, long confirmation) {
+        waiting.add(new Waiting(request, confirmation));
+        usedNanos = env.nanoTime();
+    }
+
+    void answerWaiting() {
+        Moment now = moment;
+        if (live && now != null && !waiting.isEmpty()) {
+            waiting.removeIf(entry -> entry.request.isAbandoned()
+                    || (feed.isConfirmed(entry.confirmation) && entry.request.attempt(this, now)));
+        }
+    }
+
+    /** Clears out abandoned requests, and returns how long it is since anybody needed the view. */
+    long sweep() {
+        waiting.removeIf(entry -> entry.request.isAbandoned());
+        if (!waiting.isEmpty() || history.isPinned() || (watcher != null && watcher.isInUse())) {
+            usedNanos = env.nanoTime();
+        }
+        return env.nanoTime() - usedNanos;
+    }
+
+    void setLive(boolean isLive) {
+        live = isLive;
+        answerWaiting();
+    }
+
+    void onReset(List<Frontier> lastFrontiers) {
+        tombstones = lastFrontiers;
+        snapshot = new ViewContents(env, firstIndex);
+    }
+
+    void onPiece(RowBatch changes) {
+        if (snapshot != null) {
+            snapshot.add(changes);
+            return;
+        }
+        contents.add(changes);
+        incoming.add(changes);
+        if (watcher != null) {
+            watcher.onChanges(changes);
+        }
+    }
+
+    /** Ends a snapshot or a step. */
+    void onAdvance(Moment to) {
+        if (snapshot == null) {
+            onStep(new ViewStep(frontier(), to, List.of()));
+            return;
+        }
+        ViewContents previous = contents;
+        contents = snapshot;
+        snapshot = null;
+        history = new ViewHistory(feed.pins(), to.frontier());
+        moveTo(to);
+        if (watcher != null) {
+            watcher.onReplaced(previous, to);
+        }
+    }
+
+    /** Ends a step, given as it would be if it had changed nothing. */
+    void onStep(ViewStep quiet) {
+        history.append(
+                incoming.isEmpty()
+                        ? quiet
+                        : new ViewStep(quiet.from(), quiet.to(), List.copyOf(incoming), quiet.movesFrontier()));
+        incoming.clear();
+        moveTo(quiet.to());
+        if (watcher != null) {
+            watcher.onAdvanced(quiet.to(), quiet.movesFrontier());
+        }
+        answerWaiting();
+        if (recalling == null) {
+            history.trim(quiet.to());
+        }
+    }
+
+    Frontier frontier() {
+        return Check.notNull(moment, "the moment of a view that takes a step").frontier();
+    }
+
+    void onEarlierPiece(RowBatch changes) {
+        recalled.add(changes);
+    }
+
+    void onEarlier(Frontier from, Moment to) {
+        history.prepend(new ViewStep(from, to, List.copyOf(recalled)));
+        recalled.clear();
+    }
+
+    void onRecalled(boolean kept) {
+        notKept = kept ? null : recalling;
+        recalling = null;
+        answerWaiting();
+        notKept = null;
+    }
+
+    void onDisconnected() {
+        live = false;
+        snapshot = null;
+        recalling = null;
+        recalled.clear();
+        incoming.forEach(changes -> contents.add(Batches.negate(changes)));
+        incoming.clear();
+        if (watcher != null) {
+            watcher.onInterrupted();
+        }
+    }
+
+    void onDropped() {
+        SqlError error = new SqlError(SqlState.UNDEFINED_TABLE, "view \"" + ref.name() + "\" has been dropped");
+        live = false;
+        waiting.forEach(entry -> entry.request.fail(error));
+        waiting.clear();
+        if (watcher != null) {
+            watcher.onDropped(error);
+        }
+    }
+
+    private void moveTo(Moment to) {
+        Moment from = moment;
+        if (from != null && to.seq() <= from.seq()) {
+            throw new IllegalStateException("view " + ref.name() + " would go back from " + from + " to " + to);
+        }
+        moment = to;
+    }
+}

@@ -1,0 +1,205 @@
+package io.freshet.mirror.follow;
+
+import io.freshet.consensus.client.LeaderLink;
+import io.freshet.mirror.contents.KeyColumns;
+import io.freshet.runtime.Env;
+import io.freshet.store.ViewRef;
+import io.freshet.store.protocol.Feed;
+import io.freshet.store.protocol.FencingToken;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the views of one shard that are in use, from whichever voter leads it.
+ *
+ * <p>A request is answered only after a confirmation that was asked for after it arrived. One is in flight at a time,
+ * and serves every request that came before it was sent.
+ */
+public final class ShardFeed {
+    private static final Duration SWEEP = Duration.ofSeconds(1);
+    private static final Duration UNFOLLOW_AFTER = Duration.ofMinutes(5);
+
+    private final Env env;
+    private final Pins pins;
+    private final LeaderLink<Feed.Request, Feed.Event> link;
+    private final Int2ObjectMap<FollowedView> byHandle = new Int2ObjectLinkedOpenHashMap<>();
+    private final Long2ObjectMap<FollowedView> byId = new Long2ObjectOpenHashMap<>();
+    private final Map<FencingToken, SequencedSet<FollowedView>> riders = new HashMap<>();
+    private final Map<FollowedView, FencingToken> tokens = new HashMap<>();
+    private Set<FollowedView> confirming = new LinkedHashSet<>();
+    private Set<FollowedView> toConfirm = new LinkedHashSet<>();
+    private long asked;
+    private long confirmed;
+    private int lastHandle;
+
+    /** Connects to the shard. */
+    public ShardFeed(Env env, int shard, Pins pins) {
+        this.env = env;
+        this.pins = pins;
+        this.link = new LeaderLink<>(env, env.config().storeVoters(shard), Feed.PROTOCOL, new Session());
+        env.every(SWEEP, this::sweep);
+    }
+
+    /**
+     * Makes the request wait at its view, which is followed from now on.
+     *
+     * @param index what to index the view by, if this is its first use
+     */
+    public FollowedView submit(ViewRef ref, KeyColumns index, Request request) {
+        FollowedView view = byId.get(ref.id());
+        if (view == null) {
+            view = new FollowedView(env, this, ref, ++lastHandle, index);
+            byId.put(ref.id(), view);
+            byHandle.put(view.handle(), view);
+            link.send(view.follow());
+        }
+        view.await(request, asked + 1);
+        toConfirm.add(view);
+        askForConfirmation();
+        return view;
+    }
+
+    /** Ends everything that depends on a dropped view, if it is followed here. */
+    public void forget(long id) {
+        FollowedView view = byId.get(id);
+        if (view != null) {
+            unfollow(view);
+            view.onDropped();
+        }
+    }
+
+    Pins pins() {
+        return pins;
+    }
+
+    boolean isResponsive() {
+        return link.isResponsive();
+    }
+
+    boolean isConfirmed(long confirmation) {
+        return confirmation <= confirmed;
+    }
+
+    void send(Feed.Request request) {
+        link.send(request);
+    }
+
+    private void askForConfirmation() {
+        if (asked == confirmed && !toConfirm.isEmpty()) {
+            asked++;
+            confirming = toConfirm;
+            toConfirm = new LinkedHashSet<>();
+            link.send(new Feed.Confirm());
+        }
+    }
+
+    private void onConfirmed() {
+        confirmed = asked;
+        Set<FollowedView> ready = confirming;
+        askForConfirmation();
+        ready.forEach(FollowedView::answerWaiting);
+    }
+
+    private void onStep(Feed.Step step) {
+        step.changes().forEach(this::onItem);
+        SequencedSet<FollowedView> views = riders.get(step.token());
+        if (views != null) {
+            ViewStep quiet = new ViewStep(views.getFirst().frontier(), step.moment(), List.of());
+            views.forEach(view -> view.onStep(quiet));
+        }
+    }
+
+    private void onItem(Feed.Item item) {
+        FollowedView view = byHandle.get(item.handle());
+        if (view == null) {
+            return;
+        }
+        switch (item) {
+            case Feed.Reset reset -> view.onReset(reset.tombstones());
+            case Feed.Piece piece -> view.onPiece(piece.rows());
+            case Feed.Advance advance -> view.onAdvance(advance.moment());
+            case Feed.Live live -> resume(view, live.token());
+            case Feed.Dropped _ -> forget(view.ref().id());
+            case Feed.EarlierPiece piece -> view.onEarlierPiece(piece.rows());
+            case Feed.Earlier earlier -> view.onEarlier(earlier.from(), earlier.to());
+            case Feed.Recalled recalled -> view.onRecalled(recalled.kept());
+        }
+    }
+
+    private void resume(FollowedView view, @Nullable FencingToken token) {
+        if (token != null) {
+            tokens.put(view, token);
+            riders.computeIfAbsent(token, _ -> new LinkedHashSet<>()).add(view);
+        }
+        view.setLive(true);
+    }
+
+    private void pause(@Nullable FollowedView view) {
+        if (view != null) {
+            view.setLive(false);
+            riders.computeIfPresent(tokens.remove(view), (_, views) -> {
+                views.remove(view);
+                return views.isEmpty() ? null : views;
+            });
+        }
+    }
+
+    private void unfollow(FollowedView view) {
+        pause(view);
+        byId.remove(view.ref().id());
+        byHandle.remove(view.handle());
+        link.send(new Feed.Unfollow(view.handle()));
+    }
+
+    private void sweep() {
+        for (FollowedView view : List.copyOf(byHandle.values())) {
+            if (view.sweep() > UNFOLLOW_AFTER.toNanos()) {
+                unfollow(view);
+            }
+        }
+    }
+
+    private final class Session implements LeaderLink.Listener<Feed.Event> {
+        @Override
+        public void onConnected(String leader) {
+            byHandle.values().forEach(view -> link.send(view.follow()));
+            if (asked > confirmed) {
+                link.send(new Feed.Confirm());
+            }
+        }
+
+        @Override
+        public void onMessage(Feed.Event event) {
+            switch (event) {
+                case Feed.Step step -> onStep(step);
+                case Feed.Confirmed _ -> onConfirmed();
+                case Feed.Paused(int[] handles) -> {
+                    for (int handle : handles) {
+                        pause(byHandle.get(handle));
+                    }
+                }
+                case Feed.Bulk(List<Feed.Item> items) -> {
+                    items.forEach(ShardFeed.this::onItem);
+                    link.send(new Feed.Consumed());
+                }
+            }
+        }
+
+        @Override
+        public void onDisconnected() {
+            riders.clear();
+            tokens.clear();
+            byHandle.values().forEach(FollowedView::onDisconnected);
+        }
+    }
+}

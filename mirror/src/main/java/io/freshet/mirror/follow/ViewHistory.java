@@ -1,0 +1,121 @@
+package io.freshet.mirror.follow;
+
+import io.freshet.core.Frontier;
+import io.freshet.core.Moment;
+import io.freshet.core.row.RowBatch;
+import io.freshet.mirror.contents.Changes;
+import io.freshet.store.rows.Pieces;
+import io.freshet.store.rows.RowBag;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A view's last few seconds, step by step; older steps are recalled from the store. Steps after a pinned frontier are
+ * not forgotten but added up, so that a long transaction costs at most the size of the view, however long it lasts.
+ */
+final class ViewHistory {
+    private static final long KEPT_MICROS = TimeUnit.SECONDS.toMicros(4);
+
+    private final Pins pins;
+    private final Deque<ViewStep> steps = new ArrayDeque<>();
+    private final List<Anchor> anchors = new ArrayList<>();
+    private Frontier current;
+    /** Where the last anchor's changes end. */
+    private Frontier anchoredTo;
+
+    /** The sum of the changes from a pinned frontier to the next anchor. */
+    private record Anchor(Frontier from, RowBag changes) {}
+
+    ViewHistory(Pins pins, Frontier start) {
+        this.pins = pins;
+        this.current = start;
+        this.anchoredTo = start;
+    }
+
+    /** The frontier back to which every step is here. */
+    Frontier oldest() {
+        return steps.isEmpty() ? current : steps.getFirst().from();
+    }
+
+    boolean isPinned() {
+        return !anchors.isEmpty();
+    }
+
+    void append(ViewStep step) {
+        if (step.movesFrontier()) {
+            steps.addLast(step);
+            current = step.to().frontier();
+        }
+    }
+
+    /** Adds a recalled step, if it is the one before the oldest. */
+    void prepend(ViewStep step) {
+        if (step.to().frontier().equals(oldest())) {
+            steps.addFirst(step);
+        }
+    }
+
+    /** What has changed since the view stood at this frontier, or null if that isn't known here. */
+    @Nullable
+    Changes since(Frontier frontier) {
+        if (frontier.equals(current)) {
+            return Changes.NONE;
+        }
+        List<RowBatch> changes = new ArrayList<>();
+        for (ViewStep step : steps.reversed()) {
+            changes.addAll(step.changes());
+            if (step.from().equals(frontier)) {
+                return Changes.of(changes);
+            }
+        }
+        return frontier.equals(anchoredTo) ? null : sinceAnchor(frontier);
+    }
+
+    void trim(Moment now) {
+        while (!steps.isEmpty() && now.timeMicros() - steps.getFirst().to().timeMicros() > KEPT_MICROS) {
+            retire(steps.removeFirst());
+        }
+        while (!anchors.isEmpty() && !pins.holds(anchors.getFirst().from, now)) {
+            anchors.removeFirst();
+        }
+    }
+
+    private @Nullable Changes sinceAnchor(Frontier frontier) {
+        Changes changes = anchors.isEmpty() ? null : since(anchoredTo);
+        for (int i = anchors.size() - 1; i >= 0 && changes != null; i--) {
+            changes = changes.plus(Changes.of(anchors.get(i).changes));
+            if (anchors.get(i).from.equals(frontier)) {
+                return changes;
+            }
+        }
+        return null;
+    }
+
+    private void retire(ViewStep step) {
+        // A recalled step may be one that the anchors have already.
+        if (!anchors.isEmpty() && !step.from().equals(anchoredTo)) {
+            return;
+        }
+        if (pins.holds(step.from(), step.to())) {
+            mergeUnpinned(step.to());
+            anchors.add(new Anchor(step.from(), new RowBag()));
+        }
+        if (!anchors.isEmpty()) {
+            step.changes().forEach(anchors.getLast().changes::add);
+            anchoredTo = step.to().frontier();
+        }
+    }
+
+    private void mergeUnpinned(Moment later) {
+        for (int i = anchors.size() - 1; i > 0; i--) {
+            if (!pins.holds(anchors.get(i).from, later)) {
+                Pieces<RowBatch> merged = anchors.remove(i).changes.snapshot();
+                merged.toList().forEach(anchors.get(i - 1).changes::add);
+            }
+        }
+    }
+}
