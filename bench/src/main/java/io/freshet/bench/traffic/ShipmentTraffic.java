@@ -68,10 +68,10 @@ final class ShipmentTraffic {
         if (hotRow == Rows.NO_SLOT) {
             hotRow = shipments.pick(slot -> status(slot) == Status.IN_TRANSIT
                     && shipments.get(slot, SHIPMENT_ETA) > shipments.get(slot, SHIPMENT_PROMISED_AT));
-            return null;
         }
-        Change change = shipments.update(hotRow, SET_ETA, shipments.get(hotRow, SHIPMENT_ETA) + 1);
-        return keepLocked(change);
+        return hotRow == Rows.NO_SLOT
+                ? null
+                : keepLocked(shipments.update(hotRow, SET_ETA, shipments.get(hotRow, SHIPMENT_ETA) + 1));
     }
 
     /** Puts a booked shipment on a truck, as picked up or straight in transit. */

@@ -1,0 +1,140 @@
+package io.freshet.bench;
+
+import io.freshet.bench.data.Source;
+import io.freshet.bench.drive.Gateways;
+import io.freshet.bench.drive.Parallel;
+import io.freshet.bench.drive.Progress;
+import io.freshet.bench.drive.Run;
+import io.freshet.bench.measure.Clock;
+import io.freshet.bench.measure.Meters;
+import io.freshet.bench.scenario.Cluster;
+import io.freshet.bench.scenario.Scenario;
+import io.freshet.bench.scenario.Stage;
+import io.freshet.bench.verify.Findings;
+import io.freshet.bench.verify.History;
+import io.freshet.bench.verify.Oracle;
+import io.freshet.bench.verify.Sample;
+import io.freshet.core.Frontier;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+
+/** One run of the benchmark: load, warm up, measure through a scenario, and check every answer that was sampled. */
+public final class Bench {
+    /**
+     * What to run.
+     *
+     * @param length the least time to measure for
+     * @param replayLag how late every replica replays
+     */
+    public record Options(Scenario scenario, Load load, Duration warmUp, Duration length, Duration replayLag) {}
+
+    private static final Duration CATCH_UP_LIMIT = Duration.ofMinutes(3);
+
+    private final Cluster cluster;
+    private final Options options;
+    private final PrintWriter out;
+    private final Gateways gateways;
+    private final SplittableRandom random;
+
+    /** Progress is written to {@code out}. */
+    public Bench(Cluster cluster, Options options, PrintWriter out) {
+        this.cluster = cluster;
+        this.options = options;
+        this.out = out;
+        this.gateways = options.scenario().route(cluster);
+        this.random = new SplittableRandom(options.load().seed());
+    }
+
+    /** Runs on an empty cluster, and stops it before recomputing, to leave the oracle the machine's memory. */
+    public Report run(Path scratch) throws IOException, SQLException {
+        History history = new History(scratch);
+        Lumen lumen = Lumen.prepare(gateways, options.load(), history, out);
+        Timeline timeline;
+        try (lumen) {
+            lagReplicas();
+            lumen.start(random, options.length(), out);
+            timeline = new Timeline(lumen.run(), cluster, out);
+            try (timeline) {
+                measure(lumen, timeline);
+                finish(lumen);
+            }
+        }
+        cluster.stop();
+        verify(history, lumen.run().findings());
+        return new Report(options, lumen, timeline);
+    }
+
+    private void lagReplicas() {
+        if (options.replayLag().isPositive()) {
+            cluster.members().stream()
+                    .filter(node -> node.role().equals("replica"))
+                    .forEach(replica -> cluster.lagReplay(replica.name(), options.replayLag()));
+        }
+    }
+
+    private void measure(Lumen lumen, Timeline timeline) throws IOException, SQLException {
+        Run run = lumen.run();
+        run.supervisor().sleep(options.warmUp());
+        timeline.openWindow();
+        lumen.dispatchers().sampleSubscribers(random, options.length());
+        options.scenario()
+                .play(new Stage(
+                        cluster,
+                        gateways,
+                        lumen.traffic(),
+                        lumen.writers(),
+                        run.supervisor(),
+                        options.load().scale(),
+                        options.replayLag(),
+                        timeline::note));
+        run.supervisor()
+                .sleep(options.length()
+                        .minusNanos(Clock.now() - run.meters().window().start()));
+        timeline.closeWindow();
+    }
+
+    /** The load goes on until the window's commits have reached every view, and while the views are read whole. */
+    private void finish(Lumen lumen) {
+        Run run = lumen.run();
+        Meters meters = run.meters();
+        Frontier heads = meters.heads();
+        run.supervisor()
+                .await(
+                        () -> meters.viewsBehind(heads).isEmpty(),
+                        CATCH_UP_LIMIT,
+                        () -> "some views are still behind " + heads + ", such as "
+                                + meters.viewsBehind(heads).stream().limit(3).toList());
+        lumen.dispatchers().sampleSubscribers(random, Duration.ZERO);
+        Progress reading =
+                new Progress(out, "Reading %,d views whole", lumen.preparation().views());
+        lumen.dispatchers().sampleWholeViews(reading);
+        reading.finish();
+        lumen.writers().finish();
+        for (String source : Source.sqlNames()) {
+            long gaps = meters.acks(source).gaps();
+            if (gaps > 0) {
+                run.findings().wrong(gaps + " positions of " + source + " belong to no commit that was acknowledged");
+            }
+        }
+    }
+
+    private void verify(History history, Findings findings) throws SQLException {
+        List<Sample> samples = findings.samples();
+        Progress progress = new Progress(out, "Recomputing %,d answers with DuckDB", samples.size());
+        try (Oracle oracle = new Oracle(history)) {
+            Parallel.map(samples, Parallel.clientThreads(), (_, sample) -> {
+                        Optional<String> difference = oracle.judge(sample);
+                        progress.advance(1);
+                        return difference;
+                    })
+                    .forEach(difference -> difference.ifPresent(findings::wrong));
+        }
+        progress.finish();
+    }
+}

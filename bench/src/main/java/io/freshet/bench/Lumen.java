@@ -1,0 +1,70 @@
+package io.freshet.bench;
+
+import io.freshet.bench.data.LumenData;
+import io.freshet.bench.data.LumenSql;
+import io.freshet.bench.drive.Dispatchers;
+import io.freshet.bench.drive.Gateways;
+import io.freshet.bench.drive.Progress;
+import io.freshet.bench.drive.Run;
+import io.freshet.bench.drive.Setup;
+import io.freshet.bench.drive.Supervisor;
+import io.freshet.bench.drive.Writers;
+import io.freshet.bench.measure.Meters;
+import io.freshet.bench.traffic.Traffic;
+import io.freshet.bench.verify.Findings;
+import io.freshet.bench.verify.History;
+import io.freshet.core.Frontier;
+import java.io.PrintWriter;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** Lumen on a cluster: its rows loaded, its views filled, and its clients ready to start. */
+record Lumen(Run run, Traffic traffic, Writers writers, Dispatchers dispatchers, Preparation preparation)
+        implements AutoCloseable {
+
+    /** What was set up, and how long it took. */
+    record Preparation(long rows, int views, int subscribers, double loadSeconds, double fillSeconds) {}
+
+    static Lumen prepare(Gateways gateways, Load load, @Nullable History history, PrintWriter out) throws SQLException {
+        Supervisor supervisor = new Supervisor();
+        Setup setup = new Setup(gateways, supervisor);
+        LumenData data = LumenData.generate(load.seed(), load.scale());
+        Progress loading = new Progress(out, "Loading %,d rows", data.rowCount());
+        Frontier loaded = setup.load(data, history, loading);
+        double loadSeconds = loading.finish();
+
+        List<LumenSql.View> views = LumenSql.views();
+        Progress filling = new Progress(out, "Creating and filling %,d views", views.size());
+        setup.fillViews(views, loaded, filling);
+        double fillSeconds = filling.finish();
+
+        Run run = new Run(supervisor, new Meters(loaded, load.rate()), new Findings(), history);
+        Traffic traffic = new Traffic(data);
+        int subscribers = load.dispatchers(views.size());
+        return new Lumen(
+                run,
+                traffic,
+                new Writers(run, traffic, gateways, load.rate()),
+                new Dispatchers(
+                        run, gateways, views.stream().map(LumenSql.View::name).toList(), subscribers),
+                new Preparation(data.rowCount(), views.size(), subscribers, loadSeconds, fillSeconds));
+    }
+
+    /** Starts the subscribers, then the commits and the reads. The reads are sampled for a window of this length. */
+    void start(SplittableRandom random, Duration window, PrintWriter out) {
+        Progress subscribing = new Progress(out, "Subscribing %,d dispatchers", preparation.subscribers());
+        dispatchers.subscribe(random, subscribing);
+        subscribing.finish();
+        writers.start(random);
+        dispatchers.startReading(random, window);
+    }
+
+    @Override
+    public void close() {
+        writers.close();
+        dispatchers.close();
+    }
+}

@@ -1,0 +1,130 @@
+package io.freshet.bench;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import io.freshet.bench.measure.Cost;
+import io.freshet.bench.measure.Freshness;
+import io.freshet.bench.measure.Meters;
+import io.freshet.bench.measure.Percentiles;
+import io.freshet.bench.verify.Findings;
+import io.freshet.bench.verify.Sample;
+import java.io.UncheckedIOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The result of a run, as named values that docs/benchmark.md describes. A run with a wrong answer has no figures. */
+public final class Report {
+    private final Map<String, @Nullable Object> values = new LinkedHashMap<>();
+    private final List<String> wrongAnswers;
+    private final Timeline timeline;
+
+    Report(Bench.Options options, Lumen lumen, Timeline timeline) {
+        this.wrongAnswers = lumen.run().findings().examples();
+        this.timeline = timeline;
+        Meters meters = lumen.run().meters();
+        addSetup(options, lumen.preparation(), meters.window().seconds());
+        addChecks(lumen.run().findings());
+        figure("load_s", lumen.preparation().loadSeconds());
+        figure("fill_s", lumen.preparation().fillSeconds());
+        addFreshness(meters.freshness());
+        figure("commits_per_s", meters.commits().perSecond());
+        addPercentiles("commit", meters.commits().takeTotal());
+        figure("commit_retries", lumen.writers().retries());
+        figure("commit_unknown_outcomes", lumen.writers().unknownOutcomes());
+        figure("reads_per_s", meters.reads().perSecond());
+        addPercentiles("read", meters.reads().takeTotal());
+        figure("subscriber_reconnects", lumen.dispatchers().reconnects());
+        addCost(timeline.cost(), meters.window().seconds());
+    }
+
+    /** The first wrong answers. */
+    public List<String> wrongAnswers() {
+        return wrongAnswers;
+    }
+
+    /** One line of JSON. */
+    public String json() {
+        Map<String, @Nullable Object> all = new LinkedHashMap<>(values);
+        all.put("wrong_answers", wrongAnswers);
+        all.put("events", timeline.events());
+        all.put("timeline", wrongAnswers.isEmpty() ? timeline.seconds() : null);
+        try {
+            return new ObjectMapper()
+                    .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+                    .writeValueAsString(all);
+        } catch (JsonProcessingException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** One value a line. */
+    public String text() {
+        return values.entrySet().stream()
+                .filter(entry -> entry.getValue() != null)
+                .map(entry -> "%-28s %s".formatted(entry.getKey(), entry.getValue()))
+                .collect(Collectors.joining("\n"));
+    }
+
+    private void addSetup(Bench.Options options, Lumen.Preparation preparation, double seconds) {
+        values.put("scenario", options.scenario().toString());
+        values.put("seed", options.load().seed());
+        values.put("scale", options.load().scale());
+        values.put("rate", options.load().rate());
+        values.put("seconds", Math.round(seconds));
+        values.put("replay_lag_ms", options.replayLag().toMillis());
+        values.put("rows", preparation.rows());
+        values.put("subscribers", preparation.subscribers());
+    }
+
+    private void addChecks(Findings findings) {
+        Map<Sample.Origin, Long> checked =
+                findings.samples().stream().collect(Collectors.groupingBy(Sample::origin, Collectors.counting()));
+        values.put("views_checked", checked.getOrDefault(Sample.Origin.WHOLE_VIEW, 0L));
+        values.put("reads_checked", checked.getOrDefault(Sample.Origin.READ, 0L));
+        values.put("subscriber_sums_checked", checked.getOrDefault(Sample.Origin.SUBSCRIBER, 0L));
+        values.put("wrong", findings.wrongCount());
+        values.put("phantoms", findings.phantomCount());
+    }
+
+    private void addFreshness(Freshness freshness) {
+        addPercentiles("freshness", freshness.worse());
+        figure("freshness_probes_p99_ms", freshness.probes().p99());
+        figure("freshness_others_p99_ms", freshness.others().p99());
+        figure("worst_view", freshness.worstView());
+        figure("worst_view_p99_ms", freshness.worstViewP99Ms());
+        figure("resumed_max_ms", freshness.resumedMaxMs());
+    }
+
+    private void addPercentiles(String name, Percentiles percentiles) {
+        figure(name + "_p50_ms", percentiles.p50());
+        figure(name + "_p99_ms", percentiles.p99());
+        figure(name + "_p999_ms", percentiles.p999());
+        figure(name + "_max_ms", percentiles.max());
+    }
+
+    private void addCost(Cost cost, double seconds) {
+        SortedMap<String, Double> cores = cost.cpuSecondsPer(seconds);
+        SortedMap<String, Long> memory = cost.peakMemoryMb();
+        figure("cores", cores);
+        figure("cpu_seconds", cost.cpuSecondsPer(1));
+        figure("peak_memory_mb", memory);
+        figure("cluster_cores", Math.round(100 * sumOfNodes(cores)) / 100.0);
+        figure("cluster_memory_mb", Math.round(sumOfNodes(memory)));
+    }
+
+    private void figure(String name, Object value) {
+        values.put(name, wrongAnswers.isEmpty() ? value : null);
+    }
+
+    private static double sumOfNodes(Map<String, ? extends Number> byRole) {
+        return byRole.entrySet().stream()
+                .filter(entry -> !entry.getKey().equals(Cost.DRIVER))
+                .mapToDouble(entry -> entry.getValue().doubleValue())
+                .sum();
+    }
+}

@@ -1,0 +1,89 @@
+package io.freshet.bench;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.freshet.bench.drive.Run;
+import io.freshet.bench.measure.Clock;
+import io.freshet.bench.measure.Cost;
+import io.freshet.bench.measure.Tick;
+import io.freshet.bench.scenario.Cluster;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/** A benchmark's work of every second: it prints and keeps the latest figures, samples cost, and saves the history. */
+final class Timeline implements AutoCloseable {
+    /** The figures of the second that ended this long after the window opened. */
+    record Second(long second, @JsonUnwrapped Tick tick) {}
+
+    /** Something that the scenario did. */
+    record Event(double second, String event) {}
+
+    private final Run run;
+    private final Cluster cluster;
+    private final PrintWriter out;
+    private final Cost cost = new Cost();
+    private final List<Second> seconds = new CopyOnWriteArrayList<>();
+    private final List<Event> events = new CopyOnWriteArrayList<>();
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("timeline").daemon().factory());
+
+    @SuppressWarnings("FutureReturnValueIgnored") // Failures go to the supervisor.
+    Timeline(Run run, Cluster cluster, PrintWriter out) {
+        this.run = run;
+        this.cluster = cluster;
+        this.out = out;
+        run.meters().tick();
+        timer.scheduleAtFixedRate(run.supervisor().watched(this::tick), 1, 1, TimeUnit.SECONDS);
+    }
+
+    void openWindow() {
+        cost.sample(cluster.processes());
+        run.meters().window().open();
+    }
+
+    void closeWindow() {
+        run.meters().window().close();
+        cost.sample(cluster.processes());
+    }
+
+    void note(String event) {
+        Event noted = new Event(Clock.secondsSince(run.meters().window().start()), event);
+        events.add(noted);
+        out.printf("%5.0f s  ** %s%n", noted.second(), event);
+    }
+
+    Cost cost() {
+        return cost;
+    }
+
+    List<Second> seconds() {
+        return List.copyOf(seconds);
+    }
+
+    List<Event> events() {
+        return List.copyOf(events);
+    }
+
+    @Override
+    public void close() {
+        timer.close();
+    }
+
+    private void tick() {
+        Tick tick = run.meters().tick();
+        if (run.meters().window().contains(Clock.now())) {
+            Second second = new Second(seconds.size() + 1L, tick);
+            seconds.add(second);
+            out.printf("%5d s %s%n", second.second(), tick.line());
+            cost.sample(cluster.processes());
+        } else if (seconds.isEmpty()) {
+            out.println("warm-up " + tick.line());
+        }
+        if (run.history() != null) {
+            run.history().flush();
+        }
+    }
+}

@@ -1,0 +1,63 @@
+package io.freshet.bench.drive;
+
+import io.freshet.bench.data.LumenSql;
+import io.freshet.bench.verify.Filter;
+import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** What one dispatcher looks at: a view, or its rows for one depot, carrier, customer or region. */
+record Desk(String view, @Nullable Filter filter) {
+    /** Desks for one view, with values drawn from those that it holds. A view that holds none is watched whole. */
+    static List<Desk> draw(Statement sql, String view, int count, SplittableRandom random) throws SQLException {
+        Optional<String> column = filterColumn(sql, view);
+        List<String> values = column.isEmpty() ? List.of() : values(sql, view, column.get());
+        List<Desk> desks = new ArrayList<>();
+        for (int i = 0; i < count; i++) {
+            desks.add(new Desk(
+                    view,
+                    values.isEmpty()
+                            ? null
+                            : new Filter(column.orElseThrow(), values.get(random.nextInt(values.size())))));
+        }
+        return desks;
+    }
+
+    boolean mustStayEmpty() {
+        return LumenSql.ALWAYS_EMPTY.contains(view);
+    }
+
+    private static Optional<String> filterColumn(Statement sql, String view) throws SQLException {
+        Set<String> columns = new HashSet<>();
+        try (ResultSet none = sql.executeQuery("SELECT * FROM " + view + " LIMIT 0")) {
+            ResultSetMetaData description = none.getMetaData();
+            for (int i = 1; i <= description.getColumnCount(); i++) {
+                columns.add(description.getColumnLabel(i));
+            }
+        }
+        List<String> choices =
+                view.equals("customer_spend") ? List.of("customer_id") : List.of("depot_id", "carrier_id", "region");
+        return LumenSql.ALWAYS_EMPTY.contains(view)
+                ? Optional.empty()
+                : choices.stream().filter(columns::contains).findFirst();
+    }
+
+    private static List<String> values(Statement sql, String view, String column) throws SQLException {
+        Set<String> values = new TreeSet<>();
+        try (ResultSet row = sql.executeQuery("SELECT " + column + " FROM " + view)) {
+            while (row.next()) {
+                values.add(row.getString(1));
+            }
+        }
+        return List.copyOf(values);
+    }
+}

@@ -1,0 +1,144 @@
+package io.freshet.bench.drive;
+
+import io.freshet.bench.data.LumenSql;
+import io.freshet.bench.verify.Bag;
+import io.freshet.bench.verify.Sample;
+import io.freshet.bench.wire.Loops;
+import io.freshet.core.Frontier;
+import io.netty.channel.EventLoop;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.postgresql.PGConnection;
+
+/** Everyone who watches the views: subscribers with a connection each, and their SELECTs. */
+public final class Dispatchers implements AutoCloseable {
+    private static final int SUBSCRIBERS_PER_LOOP = 2000;
+    /** More logins at once than this could overflow a listener's queue. */
+    private static final int MAX_STARTING = 400;
+
+    private static final Duration START_LIMIT = Duration.ofMinutes(2);
+    private static final int SAMPLED_READS = 300;
+
+    private final Run run;
+    private final Gateways gateways;
+    private final List<String> views;
+    private final int count;
+    private final Loops subscriberLoops;
+    private final Loops readerLoop = new Loops("reader", 1);
+    private final List<Audience> audiences = new ArrayList<>();
+    private final List<Desk> desks = new ArrayList<>();
+
+    /** There must be at least as many dispatchers as views. */
+    public Dispatchers(Run run, Gateways gateways, List<String> views, int count) {
+        this.run = run;
+        this.gateways = gateways;
+        this.views = views;
+        this.count = count;
+        this.subscriberLoops = new Loops("subscriber", Math.ceilDiv(count, SUBSCRIBERS_PER_LOOP));
+    }
+
+    /** Returns when every subscriber has its first frontier. */
+    public void subscribe(SplittableRandom random, Progress progress) {
+        List<EventLoop> loops = subscriberLoops.all();
+        for (List<Desk> ofView : drawDesks(random)) {
+            awaitStarted(desks.size() - MAX_STARTING, progress);
+            EventLoop loop = loops.get(random.nextInt(loops.size()));
+            Audience audience = new Audience(
+                    run,
+                    gateways,
+                    loop,
+                    ofView,
+                    random.nextInt(gateways.shared().size()));
+            audiences.add(audience);
+            desks.addAll(ofView);
+            audience.connect();
+        }
+        awaitStarted(count, progress);
+    }
+
+    /** Starts the SELECTs. Some of those in a window of this length are kept for the oracle. */
+    public void startReading(SplittableRandom random, Duration window) {
+        EventLoop loop = readerLoop.all().getFirst();
+        Readers readers = new Readers(run, gateways, loop, desks, random.split(), window.toNanos() / SAMPLED_READS);
+        new Pacer(loop, random.split(), readers, run.supervisor()).start();
+    }
+
+    /** Keeps the sum of one subscriber of each view for the oracle, at a random time within a period from now. */
+    public void sampleSubscribers(SplittableRandom random, Duration period) {
+        for (Audience audience : audiences) {
+            int turn = random.nextInt(Integer.MAX_VALUE);
+            Loops.later(audience.loop(), random.nextLong(period.toNanos() + 1), () -> audience.takeSample(turn));
+        }
+    }
+
+    /** Reads every view whole, and keeps the rows for the oracle. */
+    public void sampleWholeViews(Progress progress) {
+        Parallel.map(views, Parallel.clientThreads(), (turn, view) -> {
+                    try (Connection connection = gateways.pick(turn).connect();
+                            Statement sql = connection.createStatement();
+                            ResultSet rows = sql.executeQuery("SELECT * FROM " + view)) {
+                        String frontier = connection.unwrap(PGConnection.class).getParameterStatus("freshet.frontier");
+                        progress.advance(1);
+                        return new Sample(
+                                Sample.Origin.WHOLE_VIEW,
+                                view,
+                                null,
+                                Frontier.parse(Objects.requireNonNullElse(frontier, "")),
+                                Bag.of(rows));
+                    }
+                })
+                .forEach(this::keep);
+    }
+
+    /** How often a subscriber had to connect again. */
+    public int reconnects() {
+        return audiences.stream().mapToInt(Audience::reconnectCount).sum();
+    }
+
+    @Override
+    public void close() {
+        readerLoop.close();
+        subscriberLoops.close();
+    }
+
+    private void keep(Sample sample) {
+        if (LumenSql.ALWAYS_EMPTY.contains(sample.view()) && sample.rows().distinctRows() > 0) {
+            run.findings().phantom(sample.view(), "at " + sample.frontier());
+        }
+        run.findings().sample(sample);
+    }
+
+    private List<List<Desk>> drawDesks(SplittableRandom random) {
+        List<SplittableRandom> randoms =
+                Stream.generate(random::split).limit(views.size()).toList();
+        return Parallel.map(views, Parallel.clientThreads(), (index, view) -> {
+            try (Connection connection = gateways.pick(index).connect();
+                    Statement sql = connection.createStatement()) {
+                int share = count / views.size() + (index < count % views.size() ? 1 : 0);
+                return Desk.draw(sql, view, share, randoms.get(index));
+            }
+        });
+    }
+
+    private void awaitStarted(int least, Progress progress) {
+        run.supervisor()
+                .await(
+                        () -> {
+                            progress.set(started());
+                            return started() >= least;
+                        },
+                        START_LIMIT,
+                        () -> (desks.size() - started()) + " subscribers have had no frontier");
+    }
+
+    private int started() {
+        return audiences.stream().mapToInt(Audience::startedCount).sum();
+    }
+}

@@ -1,0 +1,44 @@
+package io.freshet.bench.drive;
+
+import io.freshet.bench.data.Source;
+import io.freshet.bench.wire.Endpoint;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Which gateways the clients use. */
+public final class Gateways {
+    private final List<Endpoint> shared;
+    private final Map<Source, Endpoint> dedicated;
+    private final Set<Endpoint> failed = ConcurrentHashMap.newKeySet();
+
+    /** Everyone uses the shared gateways, except the writers of a source that has one dedicated to it. */
+    public Gateways(List<Endpoint> shared, Map<Source, Endpoint> dedicated) {
+        this.shared = List.copyOf(shared);
+        this.dedicated = Map.copyOf(dedicated);
+    }
+
+    public List<Endpoint> shared() {
+        return shared;
+    }
+
+    /** The shared gateways in turn. */
+    public Endpoint pick(int turn) {
+        return shared.get(turn % shared.size());
+    }
+
+    List<Endpoint> forWriters(Source source) {
+        Endpoint own = dedicated.get(source);
+        return own == null ? shared : List.of(own);
+    }
+
+    /** Says that a scenario is about to kill this gateway, so its subscribers' way back is reported apart. */
+    public void aboutToFail(Endpoint gateway) {
+        failed.add(gateway);
+    }
+
+    boolean hasFailed(Endpoint gateway) {
+        return failed.contains(gateway);
+    }
+}

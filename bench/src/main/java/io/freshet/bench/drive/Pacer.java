@@ -1,0 +1,60 @@
+package io.freshet.bench.drive;
+
+import io.freshet.bench.measure.Clock;
+import io.freshet.bench.wire.Loops;
+import io.netty.channel.EventLoop;
+import java.util.random.RandomGenerator;
+
+/** A Poisson schedule on an event loop. A request that is sent late keeps the time at which it was due. */
+final class Pacer {
+    /** What is sent on the schedule. */
+    interface Load {
+        double perSecond();
+
+        /** Whether to make no more requests for now, because too many are waiting. Their due times don't move. */
+        boolean isFull();
+
+        void send(long due);
+    }
+
+    /** Waking for every request would cost more than sending it. The wait counts as latency. */
+    private static final long MIN_SLEEP = Clock.MILLISECOND / 4;
+
+    private static final int MAX_PER_TURN = 1000;
+
+    private final EventLoop loop;
+    private final RandomGenerator random;
+    private final Load load;
+    private final Runnable turn;
+    private long nextDue;
+    private volatile boolean stopped;
+
+    Pacer(EventLoop loop, RandomGenerator random, Load load, Supervisor supervisor) {
+        this.loop = loop;
+        this.random = random;
+        this.load = load;
+        this.turn = supervisor.watched(this::sendWhatIsDue);
+    }
+
+    void start() {
+        nextDue = Clock.now();
+        loop.execute(turn);
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    private void sendWhatIsDue() {
+        if (stopped) {
+            return;
+        }
+        long now = Clock.now();
+        double meanGap = Clock.SECOND / load.perSecond();
+        for (int sent = 0; nextDue <= now && sent < MAX_PER_TURN && !load.isFull(); sent++) {
+            load.send(nextDue);
+            nextDue += (long) (random.nextExponential() * meanGap);
+        }
+        Loops.later(loop, Math.max(MIN_SLEEP, nextDue - Clock.now()), turn);
+    }
+}

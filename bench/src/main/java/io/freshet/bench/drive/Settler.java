@@ -1,0 +1,186 @@
+package io.freshet.bench.drive;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.freshet.bench.data.Column;
+import io.freshet.bench.data.Source;
+import io.freshet.bench.data.Table;
+import io.freshet.bench.measure.Acks;
+import io.freshet.bench.measure.Clock;
+import io.freshet.bench.traffic.Change;
+import io.freshet.bench.traffic.Commit;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Queue;
+import java.util.StringJoiner;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Finds out whether commits with an unknown outcome were saved, and at which position.
+ *
+ * <p>Positions have no gaps, so a saved commit is at a position that nobody was acknowledged, and the source's log shows
+ * its row there. A commit that isn't there once the source has acknowledged others for a while is taken as not saved.
+ * If that is ever mistaken, the run ends with a position that nobody was acknowledged, and is refused.
+ */
+final class Settler implements AutoCloseable {
+    /** A commit in doubt. One of its two outcomes is called, on the settler's thread. */
+    interface Doubt {
+        Commit commit();
+
+        void foundAt(long position);
+
+        void notSaved();
+    }
+
+    private static final Duration POLL = Duration.ofMillis(100);
+    private static final long PATIENCE = Clock.SECOND;
+    /** Nearby gaps are read with one query, as long as it stays this small. */
+    private static final int MAX_RANGE = 5000;
+
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    private record Case(Doubt doubt, long since) {}
+
+    private final Run run;
+    private final Gateways gateways;
+    private final Queue<Case> cases = new ConcurrentLinkedQueue<>();
+    private final AtomicLong count = new AtomicLong();
+    /** For each source, a position up to which every commit is acknowledged. */
+    private final Map<Source, Long> accountedFor = new HashMap<>();
+
+    private final Thread thread;
+    private int gateway;
+
+    Settler(Run run, Gateways gateways) {
+        this.run = run;
+        this.gateways = gateways;
+        this.thread = Thread.ofPlatform()
+                .name("settler")
+                .daemon()
+                .start(run.supervisor().watched(this::work));
+    }
+
+    void settle(Doubt doubt) {
+        count.incrementAndGet();
+        cases.add(new Case(doubt, Clock.now()));
+    }
+
+    long count() {
+        return count.get();
+    }
+
+    @Override
+    public void close() {
+        thread.interrupt();
+    }
+
+    private void work() {
+        while (true) {
+            try {
+                Thread.sleep(POLL);
+                for (Source source : Source.ALL) {
+                    settle(source);
+                }
+            } catch (SQLException _) {
+                gateway++; // The fault that raised the doubt may not be over.
+            } catch (InterruptedException _) {
+                return;
+            }
+        }
+    }
+
+    private void settle(Source source) throws SQLException {
+        Acks acks = run.meters().acks(source.sqlName());
+        long highest = acks.highest();
+        List<Long> gaps = gaps(source, acks, highest);
+        List<Case> open = cases.stream()
+                .filter(each -> each.doubt().commit().source() == source)
+                .toList();
+        if (open.isEmpty()) {
+            return;
+        }
+        Map<String, Long> logged = readLog(source, gaps);
+        if (!logged.values().containsAll(gaps)) {
+            return; // The log isn't readable that far yet.
+        }
+        for (Case each : open) {
+            Change change = each.doubt().commit().changes().getFirst();
+            StringBuilder row = new StringBuilder();
+            change.table().appendLine(change.row(), row);
+            Long position = logged.get(describe(change.table(), change.isDelete(), row.toString()));
+            if (position != null && acks.timeOf(position) == Clock.NEVER) {
+                cases.remove(each);
+                each.doubt().foundAt(position);
+            } else if (acks.timeOf(highest) > each.since() + PATIENCE) {
+                cases.remove(each);
+                each.doubt().notSaved();
+            }
+        }
+    }
+
+    private List<Long> gaps(Source source, Acks acks, long highest) {
+        List<Long> gaps = new ArrayList<>();
+        for (long position = accountedFor.getOrDefault(source, acks.loaded()) + 1; position <= highest; position++) {
+            if (acks.timeOf(position) == Clock.NEVER) {
+                gaps.add(position);
+            }
+        }
+        accountedFor.put(source, gaps.isEmpty() ? highest : gaps.getFirst() - 1);
+        return gaps;
+    }
+
+    /** The changes at these positions, each as {@link #describe} writes it, with its position. */
+    private Map<String, Long> readLog(Source source, List<Long> positions) throws SQLException {
+        Map<String, Long> logged = new HashMap<>();
+        try (Connection connection = gateways.pick(gateway).connect();
+                Statement sql = connection.createStatement()) {
+            for (int from = 0, to = 0; from < positions.size(); from = to) {
+                while (to < positions.size() && positions.get(to) - positions.get(from) < MAX_RANGE) {
+                    to++;
+                }
+                List<Long> wanted = positions.subList(from, to);
+                try (ResultSet change = sql.executeQuery(
+                        "SELECT position, table_name, old_row, new_row FROM freshet.changes('%s', %d, %d)"
+                                .formatted(source.sqlName(), wanted.getFirst() - 1, wanted.getLast()))) {
+                    while (change.next()) {
+                        if (wanted.contains(change.getLong(1))) {
+                            logged.put(describe(change), change.getLong(1));
+                        }
+                    }
+                }
+            }
+        }
+        return logged;
+    }
+
+    private static String describe(ResultSet change) throws SQLException {
+        String name = change.getString("table_name");
+        Table table = Table.valueOf(name.substring(name.indexOf('.') + 1).toUpperCase(Locale.ROOT));
+        boolean isDelete = change.getString("new_row") == null;
+        try {
+            JsonNode values = JSON.readTree(change.getString(isDelete ? "old_row" : "new_row"));
+            StringJoiner row = new StringJoiner("\t", "", "\n");
+            for (Column column : table.columns()) {
+                JsonNode value = values.path(column.sqlName());
+                row.add(value.isNull() ? "\\N" : value.asText());
+            }
+            return describe(table, isDelete, row.toString());
+        } catch (JsonProcessingException e) {
+            throw BenchException.of(e);
+        }
+    }
+
+    private static String describe(Table table, boolean isDelete, String row) {
+        return table + (isDelete ? " - " : " + ") + row;
+    }
+}

@@ -1,0 +1,121 @@
+package io.freshet.bench.drive;
+
+import io.freshet.bench.data.LumenData;
+import io.freshet.bench.data.LumenSql;
+import io.freshet.bench.data.Rows;
+import io.freshet.bench.data.Table;
+import io.freshet.bench.measure.Clock;
+import io.freshet.bench.verify.History;
+import io.freshet.core.Frontier;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
+
+/** Creates Lumen's tables, loads their rows, and creates and fills its views. */
+public final class Setup {
+    private static final int ROWS_PER_COPY = 50_000;
+    private static final Duration FILL_LIMIT = Duration.ofMinutes(15);
+    private static final long FRESH_MILLIS = 2000;
+
+    private record Piece(Rows rows, int from, int to) {}
+
+    private final Gateways gateways;
+    private final Supervisor supervisor;
+
+    public Setup(Gateways gateways, Supervisor supervisor) {
+        this.gateways = gateways;
+        this.supervisor = supervisor;
+    }
+
+    /** Returns the sources' positions after the load. */
+    public Frontier load(LumenData data, @Nullable History history, Progress progress) throws SQLException {
+        try (Connection connection = gateways.pick(0).connect();
+                Statement sql = connection.createStatement()) {
+            for (String table : LumenSql.createTables()) {
+                sql.execute(table);
+            }
+        }
+        return Parallel.map(pieces(data), Parallel.clientThreads(), (turn, piece) -> {
+                    Table table = piece.rows().table();
+                    String lines = piece.rows().copyText(piece.from(), piece.to());
+                    if (history != null) {
+                        history.loaded(table, lines);
+                    }
+                    try (Connection connection = gateways.pick(turn).connect()) {
+                        Frontier position = copy(connection, table, lines);
+                        progress.advance(piece.to() - piece.from());
+                        return position;
+                    }
+                })
+                .stream()
+                .reduce(Frontier.EMPTY, Frontier::join);
+    }
+
+    /** Creates the views in one transaction, and returns when all are fresh and hold the load. */
+    public void fillViews(List<LumenSql.View> views, Frontier loaded, Progress progress) throws SQLException {
+        try (Connection connection = gateways.pick(0).connect();
+                Statement sql = connection.createStatement()) {
+            connection.setAutoCommit(false);
+            for (LumenSql.View view : views) {
+                sql.execute(view.createStatement());
+            }
+            connection.setAutoCommit(true);
+            long deadline = Clock.now() + FILL_LIMIT.toNanos();
+            for (List<String> waiting = unfilled(sql, loaded); !waiting.isEmpty(); waiting = unfilled(sql, loaded)) {
+                if (Clock.now() > deadline) {
+                    throw new BenchException(waiting.size() + " views never filled, such as " + waiting.getFirst());
+                }
+                progress.set(views.size() - waiting.size());
+                supervisor.sleep(Duration.ofMillis(200));
+            }
+        }
+    }
+
+    /** Copies lines into a table in one transaction, and returns its position. */
+    static Frontier copy(Connection connection, Table table, String lines) throws SQLException, IOException {
+        PGConnection postgres = connection.unwrap(PGConnection.class);
+        postgres.getCopyAPI()
+                .copyIn(
+                        "COPY " + table.qualifiedName() + " FROM STDIN",
+                        new ByteArrayInputStream(lines.getBytes(StandardCharsets.UTF_8)));
+        return Frontier.parse(Objects.requireNonNullElse(postgres.getParameterStatus("freshet.last_commit"), ""));
+    }
+
+    /** The views that can't answer yet, each with what it waits for. */
+    private static List<String> unfilled(Statement sql, Frontier loaded) throws SQLException {
+        List<String> waiting = new ArrayList<>();
+        try (ResultSet view = sql.executeQuery("SELECT name, frontier, lag_ms, waiting_for FROM freshet.views")) {
+            while (view.next()) {
+                Frontier frontier = Frontier.parse(Objects.requireNonNullElse(view.getString(2), ""));
+                if (frontier.sources().isEmpty() || !frontier.covers(loaded) || view.getLong(3) > FRESH_MILLIS) {
+                    waiting.add(view.getString(1) + " (" + view.getString(4) + ")");
+                }
+            }
+        }
+        return waiting;
+    }
+
+    /** The tables take turns, so that all sources load at once. */
+    private static List<Piece> pieces(LumenData data) {
+        List<Piece> pieces = new ArrayList<>();
+        for (int from = 0; from < data.rowCount(); from += ROWS_PER_COPY) {
+            for (Table table : Table.values()) {
+                Rows rows = data.rows(table);
+                if (from < rows.slots()) {
+                    pieces.add(new Piece(rows, from, Math.min(rows.slots(), from + ROWS_PER_COPY)));
+                }
+            }
+        }
+        return pieces;
+    }
+}

@@ -1,0 +1,179 @@
+package io.freshet.bench.drive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.freshet.bench.measure.Clock;
+import io.freshet.bench.verify.Bag;
+import io.freshet.bench.verify.Filter;
+import io.freshet.bench.verify.Sample;
+import io.freshet.bench.wire.Loops;
+import io.freshet.bench.wire.PgConnection;
+import io.freshet.bench.wire.Pool;
+import io.freshet.bench.wire.ServerError;
+import io.freshet.core.Frontier;
+import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
+
+/** One dispatcher's subscription. When its connection ends, it resumes with AFTER on the next gateway. */
+final class Subscriber implements PgConnection.Listener {
+    private static final byte TAB = '\t';
+    private static final String TOO_OLD_TO_RESUME = "72000";
+
+    private enum Stage {
+        LOGGING_IN,
+        SETTING,
+        SUBSCRIBED
+    }
+
+    private final Audience audience;
+    private final Run run;
+    private final Desk desk;
+    private final boolean isProbe;
+    /** Sums the lines for the oracle, if this subscriber is one of the sample. */
+    private final @Nullable Sum sum;
+
+    private int gateway;
+    private @Nullable PgConnection connection;
+    private Stage stage = Stage.LOGGING_IN;
+    private @Nullable Frontier frontier;
+    private boolean canResume;
+    private boolean hasRows;
+    private boolean leftFailedGateway;
+
+    /** The sum of a subscription's lines up to its last frontier, and the lines since. */
+    private record Sum(Bag closed, Bag open) {}
+
+    Subscriber(Audience audience, Desk desk, int gateway, boolean isProbe, boolean isSampled) {
+        this.audience = audience;
+        this.run = audience.run();
+        this.desk = desk;
+        this.gateway = gateway;
+        this.isProbe = isProbe;
+        this.sum = isSampled ? new Sum(new Bag(), new Bag()) : null;
+    }
+
+    void connect() {
+        stage = Stage.LOGGING_IN;
+        connection = PgConnection.open(audience.loop(), audience.gateways().pick(gateway), this);
+    }
+
+    /** Hands the oracle what this subscriber has at its last frontier. */
+    void takeSample() {
+        if (sum != null && frontier != null) {
+            run.findings()
+                    .sample(new Sample(
+                            Sample.Origin.SUBSCRIBER,
+                            desk.view(),
+                            desk.filter(),
+                            frontier,
+                            sum.closed().copy()));
+        }
+    }
+
+    boolean isAwayFromFailedGateway() {
+        return leftFailedGateway;
+    }
+
+    @Override
+    public void ready(@Nullable ServerError error) {
+        if (connection == null) {
+            return;
+        }
+        if (error != null || stage == Stage.SUBSCRIBED) {
+            ended(error);
+            connection.close();
+        } else if (stage == Stage.LOGGING_IN && isProbe) {
+            stage = Stage.SETTING;
+            connection.query("SET freshet.progress_interval = 0");
+        } else {
+            stage = Stage.SUBSCRIBED;
+            String after = canResume ? " AFTER '" + frontier + "'" : "";
+            connection.query("COPY (SUBSCRIBE " + desk.view() + Filter.where(desk.filter()) + after + ") TO STDOUT");
+        }
+    }
+
+    @Override
+    public void copyLine(ByteBuf line) {
+        int start = line.readerIndex();
+        int diffAt = line.indexOf(start, line.writerIndex(), TAB) + 1;
+        if (line.getByte(diffAt) == '0') {
+            reached(audience.parseFrontier(line.toString(start, diffAt - 1 - start, UTF_8)));
+            return;
+        }
+        hasRows = true;
+        if (desk.mustStayEmpty()) {
+            run.findings().phantom(desk.view(), line.toString(UTF_8).strip());
+        }
+        if (sum != null) {
+            String[] diffAndRow = line.toString(diffAt, line.writerIndex() - 1 - diffAt, UTF_8)
+                    .split("\t", 2);
+            sum.open().add(diffAndRow[1], Long.parseLong(diffAndRow[0]));
+        }
+    }
+
+    @Override
+    public void notice(ServerError notice) {
+        audience.freshness().noticed(notice.message());
+    }
+
+    @Override
+    public void closed() {
+        leftFailedGateway |= audience.gateways().hasFailed(audience.gateways().pick(gateway));
+        connection = null;
+        hasRows = false;
+        if (sum != null) {
+            sum.open().clear();
+        }
+        gateway++;
+        audience.reconnecting();
+        Loops.later(audience.loop(), Pool.RECONNECT_NANOS, this::connect);
+    }
+
+    @Override
+    public void broken(Throwable cause) {
+        run.supervisor().fail(cause);
+    }
+
+    private void ended(@Nullable ServerError error) {
+        if (error != null && error.sqlState().equals(TOO_OLD_TO_RESUME)) {
+            canResume = false;
+        } else if (error != null && !error.isTransient()) {
+            run.supervisor().fail("a subscription to " + desk.view() + " failed: " + error);
+        }
+    }
+
+    private void reached(Frontier next) {
+        if (frontier == null) {
+            audience.started(isProbe, next);
+        } else if (!next.sources().equals(frontier.sources()) || !next.covers(frontier)) {
+            run.findings().wrong("a subscription to " + desk.view() + " went from " + frontier + " to " + next);
+            return;
+        } else {
+            time(frontier, next, Clock.now());
+        }
+        if (sum != null) {
+            if (!canResume) {
+                sum.closed().clear();
+            }
+            sum.closed().addAll(sum.open(), 1);
+            sum.open().clear();
+        }
+        frontier = next;
+        canResume = true;
+        hasRows = false;
+    }
+
+    private void time(Frontier previous, Frontier next, long now) {
+        if (leftFailedGateway) {
+            run.meters().resumed(previous, next, now);
+            leftFailedGateway = false;
+            if (isProbe) {
+                audience.freshness().probeStartedAt(next);
+            }
+        } else if (isProbe) {
+            audience.freshness().probeReceived(next, now);
+        } else if (hasRows && audience.knowsEveryFrontier()) {
+            audience.freshness().rowsReceived(previous, next, now);
+        }
+    }
+}

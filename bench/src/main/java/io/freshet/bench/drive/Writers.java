@@ -1,0 +1,287 @@
+package io.freshet.bench.drive;
+
+import io.freshet.bench.data.Column;
+import io.freshet.bench.data.Format;
+import io.freshet.bench.data.Source;
+import io.freshet.bench.data.Table;
+import io.freshet.bench.measure.Clock;
+import io.freshet.bench.traffic.Change;
+import io.freshet.bench.traffic.Commit;
+import io.freshet.bench.traffic.Traffic;
+import io.freshet.bench.wire.Loops;
+import io.freshet.bench.wire.PgConnection;
+import io.freshet.bench.wire.Pool;
+import io.freshet.bench.wire.ServerError;
+import io.freshet.core.Check;
+import io.freshet.core.Frontier;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.ToLongBiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Sends the traffic at a given rate, and goes on sending each commit until it is known to be saved. */
+public final class Writers implements AutoCloseable {
+    private static final int RATE_PER_LOOP = 20_000;
+    /** There are connections enough for every commit to take this long before any has to queue. */
+    private static final double ROOM_SECONDS = 0.025;
+
+    private static final Map<Source, Double> SHARES =
+            Map.of(Source.CARRIERS, 0.15, Source.ORDERS, 0.25, Source.SHIPMENTS, 0.6);
+    private static final int MAX_UNFINISHED_SECONDS = 30;
+    private static final long RETRY_NANOS = 10 * Clock.MILLISECOND;
+    private static final int BULK_PIECE = 500;
+
+    private final Run run;
+    private final Traffic traffic;
+    private final Gateways gateways;
+    private final int rate;
+    private final ToLongBiFunction<PgConnection, Source> positionOfLastCommit;
+    private final Loops loops;
+    private final List<Lane> lanes = new ArrayList<>();
+    private final Settler settler;
+    private final AtomicLong unfinished = new AtomicLong();
+    private final LongAdder retries = new LongAdder();
+    private volatile String lastTrouble = "no error came";
+    private volatile boolean stopping;
+
+    public Writers(Run run, Traffic traffic, Gateways gateways, int rate) {
+        this(run, traffic, gateways, rate, Writers::reportedPosition);
+    }
+
+    Writers(Run run, Traffic traffic, Gateways gateways, int rate, ToLongBiFunction<PgConnection, Source> positions) {
+        this.run = run;
+        this.traffic = traffic;
+        this.gateways = gateways;
+        this.rate = rate;
+        this.positionOfLastCommit = positions;
+        this.settler = new Settler(run, gateways);
+        this.loops = new Loops("writer", Math.ceilDiv(rate, RATE_PER_LOOP));
+    }
+
+    public void start(SplittableRandom random) {
+        for (EventLoop loop : loops.all()) {
+            lanes.add(new Lane(loop, random.split()));
+        }
+        lanes.forEach(lane -> lane.pacer.start());
+    }
+
+    /** Sends one more commit now. */
+    public void send(Commit commit) {
+        Lane lane = lanes.getFirst();
+        long due = Clock.now();
+        lane.loop.execute(() -> lane.submit(commit, due));
+    }
+
+    /** Copies in new shipments in one transaction, and returns when that is saved. */
+    public void bulkLoad(int shipments) throws SQLException, IOException {
+        // Made in pieces, so that the other commits never wait long for the traffic's lock.
+        List<Commit> pieces = new ArrayList<>();
+        StringBuilder lines = new StringBuilder();
+        for (int left = shipments; left > 0; left -= BULK_PIECE) {
+            pieces.add(traffic.bookShipments(Math.min(left, BULK_PIECE)));
+            pieces.getLast().changes().forEach(change -> Table.SHIPMENTS.appendLine(change.row(), lines));
+        }
+        try (Connection connection = gateways.pick(0).connect()) {
+            Frontier saved = Setup.copy(connection, Table.SHIPMENTS, lines.toString());
+            long position = saved.position(Source.SHIPMENTS.sqlName());
+            notePosition(Source.SHIPMENTS, position, Clock.now());
+            pieces.forEach(piece -> release(piece, position));
+        }
+    }
+
+    /** Sends nothing new, and waits until the outcome of everything sent is known. */
+    public void finish() {
+        stopping = true;
+        lanes.forEach(lane -> lane.pacer.stop());
+        run.supervisor()
+                .await(
+                        () -> unfinished.get() == 0,
+                        Duration.ofSeconds(60),
+                        () -> unfinished + " commits have no outcome (" + lastTrouble + ")");
+    }
+
+    /** How often a commit was sent again. */
+    public long retries() {
+        return retries.sum();
+    }
+
+    /** How often a commit's outcome had to be looked up. */
+    public long unknownOutcomes() {
+        return settler.count();
+    }
+
+    @Override
+    public void close() {
+        settler.close();
+        loops.close();
+    }
+
+    private static long reportedPosition(PgConnection connection, Source source) {
+        String lastCommit = connection.parameter("freshet.last_commit");
+        int colon = lastCommit.indexOf(':');
+        if (colon < 0 || !lastCommit.startsWith(source.sqlName())) {
+            throw new BenchException(
+                    "freshet.last_commit is '" + lastCommit + "' after a commit to " + source.sqlName());
+        }
+        return Long.parseLong(lastCommit, colon + 1, lastCommit.length(), 10);
+    }
+
+    private void notePosition(Source source, long position, long now) {
+        if (!run.meters().acks(source.sqlName()).record(position, now)) {
+            run.findings().wrong("two commits were given position " + source.sqlName() + ":" + position);
+        }
+    }
+
+    private List<Commit> release(Commit commit, long position) {
+        if (run.history() != null) {
+            run.history().committed(position, commit);
+        }
+        return traffic.acknowledge(commit);
+    }
+
+    /** One loop's part of the schedule. Each source has connections of its own, so a stalled one delays no other. */
+    private final class Lane implements Pacer.Load {
+        private final EventLoop loop;
+        private final Pacer pacer;
+        private final Map<Source, Pool> pools = new EnumMap<>(Source.class);
+        private final StringBuilder text = new StringBuilder();
+        private final double share = (double) rate / loops.all().size();
+
+        Lane(EventLoop loop, SplittableRandom random) {
+            this.loop = loop;
+            this.pacer = new Pacer(loop, random, this, run.supervisor());
+            SHARES.forEach((source, part) -> {
+                int size = Math.max(4, (int) (share * part * ROOM_SECONDS));
+                pools.put(source, new Pool(loop, gateways.forWriters(source), size, run.supervisor()::fail));
+            });
+        }
+
+        @Override
+        public double perSecond() {
+            return share * traffic.scheduledShare();
+        }
+
+        @Override
+        public boolean isFull() {
+            return unfinished.get() > (long) rate * MAX_UNFINISHED_SECONDS;
+        }
+
+        @Override
+        public void send(long due) {
+            submit(traffic.next(), due);
+        }
+
+        void submit(Commit commit, long due) {
+            unfinished.incrementAndGet();
+            new Write(this, commit, due).enqueue();
+        }
+
+        @Nullable
+        CharSequence value(int[] row, Column column) {
+            if (row[column.index()] == Format.NULL) {
+                return null;
+            }
+            text.setLength(0);
+            column.format().append(row[column.index()], text);
+            return text;
+        }
+    }
+
+    /** One commit, through all its attempts. Statements before one Sync are one transaction. */
+    private final class Write implements Pool.Job, Settler.Doubt {
+        private final Lane lane;
+        private final Commit commit;
+        private final long due;
+        private int rowsChanged;
+
+        Write(Lane lane, Commit commit, long due) {
+            this.lane = lane;
+            this.commit = commit;
+            this.due = due;
+        }
+
+        void enqueue() {
+            Check.notNull(lane.pools.get(commit.source()), "a source's pool").submit(this);
+        }
+
+        @Override
+        public boolean send(PgConnection connection) {
+            if (stopping) {
+                run.meters().commits().abandoned(due, Clock.now());
+                unfinished.decrementAndGet();
+                return false;
+            }
+            rowsChanged = 0;
+            for (Change change : commit.changes()) {
+                List<Column> parameters = change.statement().parameters();
+                connection.execute(
+                        change.statement().sql(), parameters.size(), i -> lane.value(change.row(), parameters.get(i)));
+            }
+            connection.sync();
+            return true;
+        }
+
+        @Override
+        public void commandComplete(String tag) {
+            rowsChanged += tag.endsWith(" 1") ? 1 : 0;
+        }
+
+        @Override
+        public void answered(PgConnection connection, @Nullable ServerError error) {
+            if (error == null && rowsChanged == commit.changes().size()) {
+                saved(positionOfLastCommit.applyAsLong(connection, commit.source()));
+            } else if (error == null || !error.isTransient()) {
+                String problem = error == null ? "a row that was saved is missing" : error.toString();
+                run.supervisor().fail(commit.changes().getLast().statement().sql() + " failed: " + problem);
+            } else if (error.leavesOutcomeUnknown()) {
+                lastTrouble = error.toString();
+                settler.settle(this);
+            } else {
+                lastTrouble = error.toString();
+                notSaved();
+            }
+        }
+
+        @Override
+        public void lost() {
+            lastTrouble = "a connection broke";
+            settler.settle(this);
+        }
+
+        @Override
+        public Commit commit() {
+            return commit;
+        }
+
+        @Override
+        public void foundAt(long position) {
+            lane.loop.execute(run.supervisor().watched(() -> saved(position)));
+        }
+
+        @Override
+        public void notSaved() {
+            retries.increment();
+            Loops.later(lane.loop, RETRY_NANOS, run.supervisor().watched(this::enqueue));
+        }
+
+        private void saved(long position) {
+            long now = Clock.now();
+            notePosition(commit.source(), position, now);
+            run.meters().commits().finished(due, now);
+            for (Commit dependent : release(commit, position)) {
+                lane.submit(dependent, now);
+            }
+            unfinished.decrementAndGet();
+        }
+    }
+}

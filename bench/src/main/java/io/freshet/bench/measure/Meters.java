@@ -1,0 +1,184 @@
+package io.freshet.bench.measure;
+
+import io.freshet.core.Check;
+import io.freshet.core.Frontier;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
+
+/** All the timings of one run. */
+public final class Meters {
+    private static final int KEPT_SECONDS = 900;
+    private static final long STALLED_NANOS = 2 * Clock.SECOND;
+
+    private final Window window = new Window();
+    private final Latency commits = new Latency(window);
+    private final Latency reads = new Latency(window);
+    private final Map<String, Acks> acks = new HashMap<>();
+    private final List<ViewFreshness> views = new CopyOnWriteArrayList<>();
+    private final Recorder recentFreshness = new Recorder(Percentiles.DIGITS);
+    private final AtomicLong worstResumed = new AtomicLong();
+    private final int stride;
+    private long lastTick = Clock.now();
+
+    /** Times the commits that come after {@code loaded}, at about {@code rate} a second. */
+    public Meters(Frontier loaded, int rate) {
+        loaded.toMap().forEach((source, position) -> acks.put(source, new Acks(position, (long) rate * KEPT_SECONDS)));
+        stride = Math.max(1, rate / 1000);
+    }
+
+    public Window window() {
+        return window;
+    }
+
+    public Latency commits() {
+        return commits;
+    }
+
+    public Latency reads() {
+        return reads;
+    }
+
+    public Acks acks(String source) {
+        return Check.notNull(acks.get(source), source);
+    }
+
+    /** The highest position acknowledged on each source. */
+    public Frontier heads() {
+        Map<String, Long> heads = new HashMap<>();
+        acks.forEach((source, times) -> heads.put(source, times.highest()));
+        return Frontier.of(heads);
+    }
+
+    public ViewFreshness watch(String view) {
+        ViewFreshness freshness = new ViewFreshness(view, this);
+        views.add(freshness);
+        return freshness;
+    }
+
+    /** The views whose probes have yet to receive a frontier. */
+    public List<String> viewsBehind(Frontier frontier) {
+        return views.stream()
+                .filter(view -> !view.received().covers(frontier))
+                .map(ViewFreshness::view)
+                .toList();
+    }
+
+    /** Times a subscriber that is back from a failed gateway. These are reported apart. */
+    public void resumed(Frontier previous, Frontier frontier, long now) {
+        worstResumed.accumulateAndGet(longestWait(previous, frontier, now), Math::max);
+    }
+
+    /** What happened since the last call. */
+    public synchronized Tick tick() {
+        long now = Clock.now();
+        SortedMap<String, Double> worstBySources = new TreeMap<>();
+        int stalled = 0;
+        String reason = "";
+        for (ViewFreshness view : views) {
+            long worst = view.takeRecentWorst(now);
+            worstBySources.merge(String.join("+", view.sources()), Clock.millis(worst), Math::max);
+            if (worst > STALLED_NANOS) {
+                stalled++;
+                reason = view.notice().isEmpty() ? reason : view.notice();
+            }
+        }
+        Histogram recentCommits = commits.takeRecent();
+        long rate = recentCommits.getTotalCount() * Clock.SECOND / (now - lastTick);
+        lastTick = now;
+        Percentiles freshness = Percentiles.of(recentFreshness.getIntervalHistogram());
+        return new Tick(
+                rate,
+                Percentiles.of(recentCommits).p99(),
+                Percentiles.of(reads.takeRecent()).p99(),
+                freshness.p50(),
+                freshness.p99(),
+                worstBySources,
+                stalled,
+                reason);
+    }
+
+    /** The freshness of the whole window. Call it once the subscribers' loops have ended. */
+    public Freshness freshness() {
+        Histogram probes = new Histogram(Percentiles.DIGITS);
+        Histogram others = new Histogram(Percentiles.DIGITS);
+        for (ViewFreshness view : views) {
+            probes.add(view.probe());
+            others.add(view.others());
+        }
+        ViewFreshness worst =
+                views.stream().max(Comparator.comparingDouble(Meters::p99)).orElseThrow();
+        return new Freshness(
+                Percentiles.of(probes),
+                Percentiles.of(others),
+                worst.view(),
+                p99(worst),
+                Clock.millis(worstResumed.get()));
+    }
+
+    /** Subscribers other than probes are timed on one commit in this many, or timing would cost more than reading. */
+    int stride() {
+        return stride;
+    }
+
+    /**
+     * Records the wait of the window's commits in ({@code from}, {@code to}]: of every position that is a multiple of
+     * {@code step}, which stands for that many, and of the first, so that the worst is never missed.
+     */
+    void time(Frontier from, Frontier to, long now, int step, Histogram histogram) {
+        for (int i = 0; i < to.positions().length; i++) {
+            Acks times = acks(to.sources().get(i));
+            for (long position = from.positions()[i] + 1;
+                    position <= to.positions()[i];
+                    position += step - position % step) {
+                long acknowledged = acknowledgedBy(times, position, now);
+                if (window.contains(acknowledged)) {
+                    histogram.recordValueWithCount(now - acknowledged, position % step == 0 ? step : 1);
+                }
+            }
+        }
+    }
+
+    /** Records a thin sample of the waits in ({@code from}, {@code to}] for the next {@link #tick}. */
+    void timeRecent(Frontier from, Frontier to, long now) {
+        long step = 8L * stride;
+        for (int i = 0; i < to.positions().length; i++) {
+            Acks times = acks(to.sources().get(i));
+            for (long position = (from.positions()[i] / step + 1) * step;
+                    position <= to.positions()[i];
+                    position += step) {
+                recentFreshness.recordValue(now - acknowledgedBy(times, position, now));
+            }
+        }
+    }
+
+    /** The wait until now of the oldest commit after {@code from}, up to {@code to} on the sources that it has. */
+    long longestWait(Frontier from, Frontier to, long now) {
+        long longest = 0;
+        for (String source : from.sources()) {
+            long upTo = to.has(source) ? to.position(source) : Long.MAX_VALUE;
+            long acknowledged = acks(source).firstTimeAfter(from.position(source), upTo);
+            longest = acknowledged == Clock.NEVER ? longest : Math.max(longest, now - acknowledged);
+        }
+        return longest;
+    }
+
+    /** A frontier may overtake the acknowledgement of a commit that it holds, and then that commit waited not at all. */
+    private static long acknowledgedBy(Acks times, long position, long now) {
+        long time = times.timeOf(position);
+        return time == Clock.NEVER ? now : Math.min(time, now);
+    }
+
+    private static double p99(ViewFreshness view) {
+        return Percentiles.of(view.probe())
+                .worseOf(Percentiles.of(view.others()))
+                .p99();
+    }
+}

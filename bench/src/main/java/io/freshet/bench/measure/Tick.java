@@ -1,0 +1,39 @@
+package io.freshet.bench.measure;
+
+import java.util.Locale;
+import java.util.SortedMap;
+
+/**
+ * About one second of a run.
+ *
+ * @param worstMsBySources the longest wait among the views on each set of sources, waits that haven't ended included
+ * @param viewsStalled how many views were over 2 s behind
+ * @param reason what the server said about one of those, or nothing
+ */
+public record Tick(
+        long commitsPerS,
+        double commitP99Ms,
+        double readP99Ms,
+        double freshnessP50Ms,
+        double freshnessP99Ms,
+        SortedMap<String, Double> worstMsBySources,
+        int viewsStalled,
+        String reason) {
+
+    public double worstMs() {
+        return worstMsBySources.values().stream().max(Double::compare).orElse(0.0);
+    }
+
+    public String line() {
+        String figures = String.format(
+                Locale.ROOT,
+                "%,7d commits/s | freshness p50 %4.0f  p99 %4.0f  worst %5.0f ms | p99 commit %5.1f  read %5.1f ms",
+                commitsPerS,
+                freshnessP50Ms,
+                freshnessP99Ms,
+                worstMs(),
+                commitP99Ms,
+                readP99Ms);
+        return viewsStalled == 0 ? figures : (figures + " | " + viewsStalled + " views behind " + reason).strip();
+    }
+}

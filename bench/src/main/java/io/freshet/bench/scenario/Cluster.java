@@ -1,0 +1,48 @@
+package io.freshet.bench.scenario;
+
+import io.freshet.bench.wire.Endpoint;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster under test, as its operator controls it. Nodes are named and given roles as in {@code freshet status}. */
+public interface Cluster {
+    /**
+     * One node.
+     *
+     * @param source the source of a source voter or a replica
+     */
+    record Member(String name, String role, @Nullable String source, boolean leader) {}
+
+    /** The gateways by name. */
+    SequencedMap<String, Endpoint> gateways();
+
+    List<Member> members();
+
+    /** The processes that are running, each with its node's role. */
+    Map<ProcessHandle, String> processes();
+
+    /** The workers that compute a view, those that hold its lease first. */
+    List<String> workersOf(String view);
+
+    void kill(String node);
+
+    /** Starts a killed node, and returns when it has caught up. */
+    void start(String node);
+
+    void pause(String node);
+
+    void resume(String node);
+
+    void lagReplay(String replica, Duration lag);
+
+    /** The named nodes reach each other and no other node, until {@link #heal}. */
+    void isolate(List<String> nodes);
+
+    void heal();
+
+    /** Stops every node. */
+    void stop();
+}

@@ -1,0 +1,128 @@
+package io.freshet.bench.scenario;
+
+import io.freshet.bench.data.Source;
+import io.freshet.bench.drive.BenchException;
+import io.freshet.bench.drive.Parallel;
+import io.freshet.bench.wire.Endpoint;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** The steps of each scenario. */
+final class Scripts {
+    private static final int CALM_BEFORE = 5;
+    private static final int CALM_AFTER = 15;
+    private static final Duration LONG_LAG = Duration.ofSeconds(30);
+    /** A view over all three sources, so its workers are among the busiest. */
+    private static final String BUSY_VIEW = "late_by_carrier_and_region";
+
+    private static final String SHIPMENTS = Source.SHIPMENTS.sqlName();
+
+    private Scripts() {}
+
+    static void bulkLoad(Stage stage) throws SQLException, IOException {
+        List<String> replicas = stage.nodes(node -> node.role().equals("replica") && SHIPMENTS.equals(node.source()));
+        int rows = (int) Math.ceil(1_000_000 * stage.scale());
+        stage.waitSeconds(CALM_BEFORE);
+        stage.note("COPY of " + rows + " shipments begins, and " + replicas.getFirst() + " lags 30 s");
+        stage.cluster().lagReplay(replicas.getFirst(), LONG_LAG);
+        stage.writers().bulkLoad(rows);
+        stage.note("the COPY is acknowledged");
+        stage.waitSeconds(20);
+        stage.note("every replica of shipments lags 30 s");
+        replicas.forEach(replica -> stage.cluster().lagReplay(replica, LONG_LAG));
+        stage.waitSeconds(35);
+        stage.note("the lag ends");
+        replicas.forEach(replica -> stage.cluster().lagReplay(replica, stage.replayLag()));
+        stage.waitSeconds(CALM_AFTER);
+    }
+
+    static void zombie(Stage stage) {
+        stage.waitSeconds(CALM_BEFORE);
+        String worker = holder(stage).name();
+        stage.note(worker + " is stopped");
+        stage.cluster().pause(worker);
+        stage.waitSeconds(40);
+        stage.note(worker + " wakes");
+        stage.cluster().resume(worker);
+        stage.waitSeconds(CALM_AFTER);
+    }
+
+    static void partition(Stage stage) {
+        List<String> cutOff =
+                new ArrayList<>(stage.nodes(node -> Source.CARRIERS.sqlName().equals(node.source())));
+        cutOff.add(stage.cluster().gateways().sequencedKeySet().getLast());
+        stage.waitSeconds(CALM_BEFORE);
+        stage.note("carriers is cut off, with " + cutOff.getLast());
+        stage.cluster().isolate(cutOff);
+        stage.waitSeconds(20);
+        stage.note("the partition heals");
+        stage.cluster().heal();
+        stage.waitSeconds(CALM_AFTER);
+    }
+
+    static void threeFailures(Stage stage) {
+        List<Scenario> parts = List.of(Scenario.BULK_LOAD, Scenario.ZOMBIE, Scenario.PARTITION);
+        Parallel.map(parts, parts.size(), (_, part) -> {
+            part.play(stage);
+            return part;
+        });
+    }
+
+    static void hotRow(Stage stage) {
+        stage.waitSeconds(CALM_BEFORE);
+        stage.note("30% of all commits move one shipment's eta");
+        stage.traffic().setHotRowShare(0.3);
+        stage.waitSeconds(25);
+        stage.note("carrier 1 is renamed");
+        stage.writers().send(stage.traffic().renameHotCarrier());
+        stage.waitSeconds(CALM_AFTER);
+    }
+
+    static void nodeLoss(Stage stage) {
+        stage.waitSeconds(CALM_BEFORE);
+        lose(stage, holder(stage));
+        lose(stage, find(stage, "replica", node -> SHIPMENTS.equals(node.source())));
+        for (String role : List.of("source", "store", "controller")) {
+            for (boolean leader : List.of(false, true)) {
+                lose(
+                        stage,
+                        find(
+                                stage,
+                                role,
+                                node -> node.leader() == leader
+                                        && (node.source() == null || SHIPMENTS.equals(node.source()))));
+            }
+        }
+        lose(stage, find(stage, "gateway", _ -> true));
+    }
+
+    private static void lose(Stage stage, Cluster.Member node) {
+        Endpoint gateway = stage.cluster().gateways().get(node.name());
+        if (gateway != null) {
+            stage.gateways().aboutToFail(gateway);
+        }
+        stage.note(node.name() + (node.leader() ? ", the leader," : "") + " is killed");
+        stage.cluster().kill(node.name());
+        stage.waitSeconds(4);
+        stage.cluster().start(node.name());
+        stage.note(node.name() + " is back");
+        stage.waitSeconds(CALM_BEFORE);
+    }
+
+    private static Cluster.Member holder(Stage stage) {
+        List<String> workers = stage.cluster().workersOf(BUSY_VIEW);
+        return find(stage, "worker", node -> workers.indexOf(node.name()) == 0);
+    }
+
+    private static Cluster.Member find(Stage stage, String role, Predicate<Cluster.Member> test) {
+        return stage.cluster().members().stream()
+                .filter(node -> node.role().equals(role) && test.test(node))
+                .findFirst()
+                .orElseThrow(
+                        () -> new BenchException("the cluster lacks the " + role + " that the scenario needs next"));
+    }
+}

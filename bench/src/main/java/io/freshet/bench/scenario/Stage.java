@@ -1,0 +1,39 @@
+package io.freshet.bench.scenario;
+
+import io.freshet.bench.drive.Gateways;
+import io.freshet.bench.drive.Supervisor;
+import io.freshet.bench.drive.Writers;
+import io.freshet.bench.traffic.Traffic;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * What a scenario plays with.
+ *
+ * @param replayLag the lag that every replica has when there is no fault
+ * @param timeline takes a few words about each event
+ */
+public record Stage(
+        Cluster cluster,
+        Gateways gateways,
+        Traffic traffic,
+        Writers writers,
+        Supervisor supervisor,
+        double scale,
+        Duration replayLag,
+        Consumer<String> timeline) {
+
+    void note(String event) {
+        timeline.accept(event);
+    }
+
+    void waitSeconds(int seconds) {
+        supervisor.sleep(Duration.ofSeconds(seconds));
+    }
+
+    List<String> nodes(Predicate<Cluster.Member> test) {
+        return cluster.members().stream().filter(test).map(Cluster.Member::name).toList();
+    }
+}

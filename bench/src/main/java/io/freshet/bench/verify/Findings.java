@@ -1,0 +1,47 @@
+package io.freshet.bench.verify;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The evidence of one run: samples that wait for the oracle, and answers that are known to be wrong. */
+public final class Findings {
+    private static final int MAX_EXAMPLES = 20;
+
+    private final List<Sample> samples = new ArrayList<>();
+    private final List<String> examples = new ArrayList<>();
+    private long wrong;
+    private long phantoms;
+
+    public synchronized void sample(Sample sample) {
+        samples.add(sample);
+    }
+
+    public synchronized void wrong(String description) {
+        wrong++;
+        if (examples.size() < MAX_EXAMPLES) {
+            examples.add(description);
+        }
+    }
+
+    /** A view that is empty at every real moment has shown a row. That is a wrong answer too. */
+    public synchronized void phantom(String view, String row) {
+        phantoms++;
+        wrong("phantom in " + view + ": " + row);
+    }
+
+    public synchronized List<Sample> samples() {
+        return List.copyOf(samples);
+    }
+
+    public synchronized long wrongCount() {
+        return wrong;
+    }
+
+    public synchronized long phantomCount() {
+        return phantoms;
+    }
+
+    public synchronized List<String> examples() {
+        return List.copyOf(examples);
+    }
+}

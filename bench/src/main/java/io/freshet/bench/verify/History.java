@@ -1,0 +1,71 @@
+package io.freshet.bench.verify;
+
+import io.freshet.bench.data.Table;
+import io.freshet.bench.traffic.Change;
+import io.freshet.bench.traffic.Commit;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/**
+ * The driver's record of every row that it wrote, in two files for each table: the loaded rows, and the changed rows,
+ * each after its commit's position and whether it was deleted.
+ */
+public final class History {
+    private record Entry(long position, Commit commit) {}
+
+    private final Path directory;
+    private final Queue<Entry> unwritten = new ConcurrentLinkedQueue<>();
+
+    public History(Path directory) throws IOException {
+        this.directory = Files.createDirectories(directory);
+    }
+
+    /** Records rows of the first load, given in COPY's text format. */
+    public synchronized void loaded(Table table, String lines) {
+        append(loadedFile(table), lines);
+    }
+
+    /** Never blocks, so that a busy disk can't delay an event loop. The commit is kept until the next flush. */
+    public void committed(long position, Commit commit) {
+        unwritten.add(new Entry(position, commit));
+    }
+
+    public synchronized void flush() {
+        Map<Table, StringBuilder> lines = new EnumMap<>(Table.class);
+        for (Entry entry = unwritten.poll(); entry != null; entry = unwritten.poll()) {
+            for (Change change : entry.commit().changes()) {
+                StringBuilder out = lines.computeIfAbsent(change.table(), _ -> new StringBuilder());
+                out.append(entry.position()).append(change.isDelete() ? "\tt\t" : "\tf\t");
+                change.table().appendLine(change.row(), out);
+            }
+        }
+        lines.forEach((table, text) -> append(changedFile(table), text));
+    }
+
+    Path directory() {
+        return directory;
+    }
+
+    Path loadedFile(Table table) {
+        return directory.resolve(table.sqlName() + ".loaded.tsv");
+    }
+
+    Path changedFile(Table table) {
+        return directory.resolve(table.sqlName() + ".changed.tsv");
+    }
+
+    private static void append(Path file, CharSequence text) {
+        try {
+            Files.writeString(file, text, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

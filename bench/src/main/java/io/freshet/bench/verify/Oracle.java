@@ -1,0 +1,116 @@
+package io.freshet.bench.verify;
+
+import io.freshet.bench.data.Column;
+import io.freshet.bench.data.LumenSql;
+import io.freshet.bench.data.Source;
+import io.freshet.bench.data.Table;
+import io.freshet.core.Frontier;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.duckdb.DuckDBConnection;
+
+/**
+ * DuckDB with every version of every row. Each Lumen table is a view of the versions that were current at a position
+ * held in a session variable, so Lumen's views run unchanged at any frontier.
+ */
+public final class Oracle implements AutoCloseable {
+    /** DuckDB's own average is a float. This one is cut after 10 places, so rounding it to fewer is exact. */
+    private static final String EXACT_AVERAGE = """
+            CREATE MACRO avg(x) AS
+              CAST(CAST(sum(x) * 100 AS HUGEINT) * 100000000 // count(x) AS DECIMAL(27, 0)) * 0.0000000001""";
+
+    private final DuckDBConnection database;
+
+    public Oracle(History history) throws SQLException {
+        history.flush();
+        database = (DuckDBConnection) DriverManager.getConnection("jdbc:duckdb:");
+        try (Statement sql = database.createStatement()) {
+            sql.execute("SET temp_directory = " + literal(history.directory().resolve("spill")));
+            sql.execute("SET GLOBAL integer_division = true");
+            sql.execute(EXACT_AVERAGE);
+            for (Source source : Source.ALL) {
+                sql.execute("CREATE SCHEMA " + source.sqlName());
+            }
+            for (String table : LumenSql.createTables()) {
+                sql.execute(table);
+            }
+            for (Table table : Table.values()) {
+                loadVersions(sql, table, history);
+            }
+            for (LumenSql.View view : LumenSql.views()) {
+                sql.execute("CREATE VIEW " + view.name() + " AS " + view.query());
+            }
+        }
+    }
+
+    /** Says how a sample differs from the recomputation, if it does. */
+    public Optional<String> judge(Sample sample) throws SQLException {
+        Bag difference = sample.rows().copy();
+        difference.addAll(recompute(sample.view() + Filter.where(sample.filter()), sample.frontier()), -1);
+        return difference.distinctRows() == 0
+                ? Optional.empty()
+                : Optional.of("%s: %d rows are extra (+) or missing (-), such as %s"
+                        .formatted(sample, difference.distinctRows(), difference.examples(4)));
+    }
+
+    @Override
+    public void close() throws SQLException {
+        database.close();
+    }
+
+    /** A source that the frontier lacks has no position, so its tables are empty. */
+    private Bag recompute(String from, Frontier frontier) throws SQLException {
+        try (Connection session = database.duplicate();
+                Statement sql = session.createStatement()) {
+            for (String source : frontier.sources()) {
+                sql.execute("SET VARIABLE " + source + " = " + frontier.position(source) + "::BIGINT");
+            }
+            try (ResultSet rows = sql.executeQuery("SELECT CAST(COLUMNS(*) AS VARCHAR) FROM " + from)) {
+                return Bag.of(rows);
+            }
+        }
+    }
+
+    private static void loadVersions(Statement sql, Table table, History history) throws SQLException {
+        String columns = names(table.columns());
+        sql.execute(
+                "CREATE TABLE writes AS SELECT 0::BIGINT AS since, false AS deleted, * FROM " + table.qualifiedName());
+        sql.execute("ALTER TABLE writes ALTER since SET DEFAULT 0");
+        sql.execute("ALTER TABLE writes ALTER deleted SET DEFAULT false");
+        copy(sql, "writes (" + columns + ")", history.loadedFile(table));
+        copy(sql, "writes", history.changedFile(table));
+        sql.execute("""
+                CREATE TABLE versions_of_%s AS
+                SELECT *, lead(since, 1, %d) OVER (PARTITION BY %s ORDER BY since) AS until FROM writes
+                QUALIFY NOT deleted""".formatted(table.sqlName(), Long.MAX_VALUE, names(table.key())));
+        sql.execute("DROP TABLE writes");
+        sql.execute("DROP TABLE " + table.qualifiedName());
+        sql.execute("""
+                CREATE VIEW %1$s AS SELECT %2$s FROM versions_of_%3$s
+                WHERE since <= getvariable('%4$s') AND until > getvariable('%4$s')""".formatted(
+                table.qualifiedName(), columns, table.sqlName(), table.source().sqlName()));
+    }
+
+    private static void copy(Statement sql, String target, Path file) throws SQLException {
+        if (Files.exists(file)) {
+            sql.execute("COPY " + target + " FROM " + literal(file)
+                    + " (FORMAT csv, DELIMITER '\t', NULLSTR '\\N', HEADER false, AUTO_DETECT false)");
+        }
+    }
+
+    private static String names(List<Column> columns) {
+        return columns.stream().map(Column::sqlName).collect(Collectors.joining(", "));
+    }
+
+    private static String literal(Path path) {
+        return "'" + path.toString().replace("'", "''") + "'";
+    }
+}

@@ -1,0 +1,23 @@
+package io.freshet.bench.wire;
+
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.Properties;
+
+/** Where a server listens for SQL, and who logs in. */
+public record Endpoint(String host, int port, String database, String user, String password) {
+    /** A blocking connection, for work that isn't timed. Its values arrive in PostgreSQL's text forms. */
+    public Connection connect() throws SQLException {
+        Properties properties = new Properties();
+        properties.setProperty("user", user);
+        properties.setProperty("password", password);
+        properties.setProperty("preferQueryMode", "simple");
+        return DriverManager.getConnection("jdbc:postgresql://" + this + "/" + database, properties);
+    }
+
+    @Override
+    public String toString() {
+        return host + ":" + port;
+    }
+}
