@@ -1,6 +1,7 @@
 package io.freshet.plan;
 
 import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,5 +34,10 @@ public record ColumnDef(
             }
         }
         return -1;
+    }
+
+    /** The value that the column gets when a write gives it none. */
+    public Expr defaultOrNull() {
+        return defaultValue == null ? Exprs.nullOf(type) : defaultValue;
     }
 }

@@ -8,7 +8,10 @@ public sealed interface Statement permits Command, Statement.Unbound {
     /** A statement that names things in the catalog. */
     sealed interface Unbound extends Statement {}
 
-    record Select(Query query) implements Unbound {}
+    /** A statement whose rows COPY or a cursor can take. */
+    sealed interface Source extends Unbound {}
+
+    record Select(Query query) implements Source {}
 
     /** INSERT. DEFAULT VALUES is a VALUES list of one empty row. */
     record Insert(
@@ -69,12 +72,10 @@ public sealed interface Statement permits Command, Statement.Unbound {
 
     record CopyIn(Name table, List<String> columns, List<CopyOption> options) implements Unbound {}
 
-    /** The rows are a {@link Select} or a {@link Subscribe}. */
-    record CopyOut(Unbound rows, List<CopyOption> options) implements Unbound {}
+    record CopyOut(Source rows, List<CopyOption> options) implements Unbound {}
 
     record Subscribe(
-            Name view, @Nullable Expression where, @Nullable Expression after) implements Unbound {}
+            Name view, @Nullable Expression where, @Nullable Expression after) implements Source {}
 
-    /** The rows are a {@link Select} or a {@link Subscribe}. */
-    record DeclareCursor(String name, boolean binary, boolean withHold, Unbound rows) implements Unbound {}
+    record DeclareCursor(String name, boolean binary, boolean withHold, Source rows) implements Unbound {}
 }

@@ -1,6 +1,9 @@
 package io.freshet.sql.ast;
 
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,5 +35,23 @@ public record WindowSpec(
         CURRENT_ROW,
         FOLLOWING,
         UNBOUNDED_FOLLOWING
+    }
+
+    /** This window with what it inherits from its base, which is one of the named ones. */
+    public WindowSpec extending(Map<String, WindowSpec> named) {
+        if (base == null) {
+            return this;
+        }
+        WindowSpec inherited = named.get(base);
+        if (inherited == null) {
+            throw new SqlException(SqlState.UNDEFINED_OBJECT, "window \"" + base + "\" does not exist");
+        }
+        if (partition.isEmpty() && order.isEmpty() && frame == null) {
+            return inherited;
+        }
+        if (!partition.isEmpty() || (!order.isEmpty() && !inherited.order.isEmpty()) || inherited.frame != null) {
+            throw new SqlException(SqlState.WINDOWING_ERROR, "cannot override a clause of window \"" + base + "\"");
+        }
+        return new WindowSpec(null, inherited.partition, order.isEmpty() ? inherited.order : order, frame);
     }
 }

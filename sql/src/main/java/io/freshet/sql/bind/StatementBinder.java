@@ -1,16 +1,120 @@
 package io.freshet.sql.bind;
 
+import io.freshet.core.SqlException;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
+import io.freshet.plan.ColumnDef;
+import io.freshet.plan.Plan;
+import io.freshet.plan.SortKey;
+import io.freshet.plan.TableDef;
+import io.freshet.plan.ViewDef;
+import io.freshet.plan.Write;
+import io.freshet.sql.ast.Name;
 import io.freshet.sql.ast.Parsed;
+import io.freshet.sql.ast.Query;
+import io.freshet.sql.ast.Statement;
+import io.freshet.sql.bound.Bound;
 import io.freshet.sql.bound.Environment;
 import io.freshet.sql.bound.Prepared;
+import io.freshet.sql.rel.Lists;
+import io.freshet.sql.rel.Sort;
+import java.util.ArrayList;
 import java.util.List;
 
-/** Binds one statement. */
+/** Binds one statement, by handing it to the binder for its kind. */
 public final class StatementBinder {
-    private StatementBinder() {}
+    private final Context context;
+
+    private StatementBinder(Context context) {
+        this.context = context;
+    }
 
     public static Prepared bind(Parsed parsed, Environment environment, List<SqlType> declared) {
-        throw new UnsupportedOperationException();
+        if (!(parsed.statement() instanceof Statement.Unbound statement)) {
+            throw new IllegalArgumentException("a command needs no binding: " + parsed.text());
+        }
+        Context context = new Context(environment, declared, parsed.parameters());
+        return context.prepared(new StatementBinder(context).bind(statement));
+    }
+
+    private Bound bind(Statement.Unbound statement) {
+        return switch (statement) {
+            case Statement.Source source -> rows(source);
+            case Statement.Insert insert -> new InsertBinder(context, insert).bind();
+            case Statement.Update u -> new ChangeBinder(context, u.with(), u.table(), u.from()).update(u);
+            case Statement.Delete d -> new ChangeBinder(context, d.with(), d.table(), d.using()).delete(d);
+            case Statement.Truncate(List<Name> tables) -> truncate(tables);
+            case Statement.CreateTable create -> new DefinitionBinder(context).createTable(create);
+            case Statement.CreateView create -> new DefinitionBinder(context).createView(create);
+            case Statement.CreateSchema create -> new DefinitionBinder(context).createSchema(create);
+            case Statement.Drop drop -> new DefinitionBinder(context).drop(drop);
+            case Statement.CopyIn copy -> {
+                TableDef table = new Relations(context).table(copy.table());
+                yield new Bound.CopyIn(table, Relations.columns(table, copy.columns()), copy.options());
+            }
+            case Statement.CopyOut copy -> new Bound.CopyOut(rows(copy.rows()), copy.options());
+            case Statement.DeclareCursor c ->
+                new Bound.DeclareCursor(c.name(), c.binary(), c.withHold(), rows(c.rows()));
+        };
+    }
+
+    private Bound.Rows rows(Statement.Source source) {
+        return switch (source) {
+            case Statement.Select(Query query) ->
+                select(new QueryBinder(context).bind(query, Scope.root(Clause.FROM)), context);
+            case Statement.Subscribe subscribe -> subscribe(subscribe);
+        };
+    }
+
+    static Bound.Select select(Selection query, Context context) {
+        Selection selection = query.settle(context);
+        if (context.subqueries.occurIn(selection.offset()) || context.subqueries.occurIn(selection.limit())) {
+            selection = selection.cutKeepingOrder(context);
+        }
+        List<Expr> outputs = new ArrayList<>(selection.values());
+        List<SortKey> order = new ArrayList<>();
+        for (Sort sort : selection.order()) {
+            if (!outputs.contains(sort.value())) {
+                outputs.add(sort.value());
+            }
+            order.add(sort.at(outputs.indexOf(sort.value())));
+        }
+        Plan plan =
+                selection.rel().project(outputs, context.ids.freshFor(outputs)).toPlan();
+        List<ColumnDef> columns = Lists.map(
+                selection.fields(),
+                field -> ColumnDef.of(field.name(), field.value().type()));
+        return new Bound.Select(columns, plan, order, selection.offset(), selection.limit());
+    }
+
+    private Bound.Subscribe subscribe(Statement.Subscribe subscribe) {
+        Relations relations = new Relations(context);
+        ViewDef view = relations.view(subscribe.view());
+        Input input = relations.scan(view);
+        Scope scope = Scope.root(Clause.WHERE);
+        Expr filter =
+                new ExpressionBinder(context, scope.seeing(input.names())).condition(subscribe.where(), Clause.WHERE);
+        Expr after = subscribe.after() == null
+                ? null
+                : context.resolver.assign(
+                        new ExpressionBinder(context, scope).bind(subscribe.after()), SqlType.TEXT, "AFTER");
+        if (context.subqueries.occurIn(filter)
+                || Exprs.usesNow(filter)
+                || (after != null && context.subqueries.occurIn(after))) {
+            throw SqlException.unsupported("a subquery or now() in SUBSCRIBE");
+        }
+        List<Expr.Column> row = input.rel().columns();
+        return new Bound.Subscribe(
+                view, Exprs.replaceColumns(filter, c -> new Expr.Column(row.indexOf(c), c.type())), after);
+    }
+
+    private Bound truncate(List<Name> names) {
+        List<TableDef> tables =
+                names.stream().map(new Relations(context)::table).distinct().toList();
+        if (tables.stream().map(TableDef::source).distinct().count() > 1) {
+            throw SqlException.unsupported("a transaction that writes to more than one source");
+        }
+        return new Bound.Modify(Lists.map(tables, Write.Truncate::new));
     }
 }

@@ -20,7 +20,7 @@ final class StreamParser {
 
     Statement copy() {
         if (in.sees("(")) {
-            Statement.Unbound rows = in.parenthesized(this::rows);
+            Statement.Source rows = in.parenthesized(this::rows);
             in.expect("to");
             return new Statement.CopyOut(rows, options());
         }
@@ -33,7 +33,7 @@ final class StreamParser {
         return new Statement.CopyOut(new Statement.Select(QueryParser.selectFrom(table, columns)), options());
     }
 
-    Statement.Unbound subscribe() {
+    Statement.Source subscribe() {
         in.accept("to");
         Name view = in.qualifiedName();
         return new Statement.Subscribe(
@@ -58,7 +58,7 @@ final class StreamParser {
         return new Statement.DeclareCursor(name, binary, withHold, rows());
     }
 
-    private Statement.Unbound rows() {
+    private Statement.Source rows() {
         return in.accept("subscribe") ? subscribe() : new Statement.Select(queries.query());
     }
 

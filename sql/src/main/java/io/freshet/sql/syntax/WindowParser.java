@@ -35,7 +35,7 @@ final class WindowParser {
         for (boolean more = in.accept("window"); more; more = in.accept(",")) {
             String name = in.name();
             in.expect("as");
-            if (windows.put(name, definition()) != null) {
+            if (windows.put(name, definition().extending(windows)) != null) {
                 throw new SqlException(SqlState.WINDOWING_ERROR, "window \"" + name + "\" is already defined");
             }
         }

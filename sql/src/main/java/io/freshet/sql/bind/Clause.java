@@ -1,0 +1,40 @@
+package io.freshet.sql.bind;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+
+/** The part of a statement that is being bound, which decides whether aggregates and window functions may appear. */
+enum Clause {
+    FROM("FROM"),
+    JOIN("JOIN conditions"),
+    WHERE("WHERE"),
+    GROUP_BY("GROUP BY"),
+    HAVING("HAVING"),
+    /** The select list, ORDER BY and DISTINCT ON. */
+    OUTPUT("the select list"),
+    WINDOW("window definitions"),
+    FILTER("FILTER"),
+    LIMIT("LIMIT"),
+    VALUES("VALUES"),
+    UPDATE("UPDATE"),
+    RETURNING("RETURNING"),
+    DEFAULT("DEFAULT expressions");
+
+    private final String description;
+
+    Clause(String description) {
+        this.description = description;
+    }
+
+    void checkAggregate() {
+        if (this != OUTPUT && this != HAVING && this != WINDOW) {
+            throw new SqlException(SqlState.GROUPING_ERROR, "aggregate functions are not allowed in " + description);
+        }
+    }
+
+    void checkWindowFunction() {
+        if (this != OUTPUT) {
+            throw new SqlException(SqlState.WINDOWING_ERROR, "window functions are not allowed in " + description);
+        }
+    }
+}

@@ -1,0 +1,157 @@
+package io.freshet.sql.bind;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.expr.Expr;
+import io.freshet.expr.SqlType;
+import io.freshet.plan.Plan;
+import io.freshet.sql.ast.Query;
+import io.freshet.sql.rel.Lists;
+import io.freshet.sql.rel.Recursion;
+import io.freshet.sql.rel.Rel;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One query of a WITH list. It is bound once, and each reference shares its tree. Under RECURSIVE it may be referred to
+ * before its turn, or by its own second half.
+ */
+final class CommonTable {
+    /** References to later tables nest the binder without nesting the text. */
+    private static final int MAX_OPEN_TABLES = 8;
+
+    private final Context context;
+    private final Query.CommonTable definition;
+    private final Scope scope;
+    private boolean binding;
+    private @Nullable Selection rows;
+
+    /** While the recursive half is bound: what the table's own name stands for. */
+    private @Nullable Selection self;
+
+    private int selfReferences;
+
+    private CommonTable(Context context, Query.CommonTable definition, Scope scope) {
+        this.context = context;
+        this.definition = definition;
+        this.scope = scope;
+    }
+
+    /** Binds a WITH list, and returns the scope of the statement that it belongs to. */
+    static Scope define(Query.With with, Scope outer, Context context) {
+        if (with.tables().isEmpty()) {
+            return outer;
+        }
+        Map<String, CommonTable> tables = new LinkedHashMap<>();
+        Scope scope = outer.withTables(tables);
+        for (Query.CommonTable definition : with.tables()) {
+            CommonTable table = new CommonTable(context, definition, scope);
+            if (!with.recursive()) {
+                table.bind(false);
+            }
+            if (tables.put(definition.name(), table) != null) {
+                throw new SqlException(
+                        SqlState.DUPLICATE_ALIAS,
+                        "WITH query name \"" + definition.name() + "\" specified more than once");
+            }
+        }
+        tables.values().forEach(CommonTable::rows);
+        return scope;
+    }
+
+    /** The table's rows, under fresh columns. */
+    Input reference() {
+        Selection selection = rows();
+        Rel rel = selection.toRel(context);
+        List<Field> fields = Field.zip(Field.names(selection.fields()), rel.columns());
+        return new Input(rel, Namespace.of(new Namespace.Range(null, definition.name(), fields, List.of())));
+    }
+
+    private Selection rows() {
+        if (rows != null) {
+            return rows;
+        }
+        if (!binding) {
+            return bindRecursively();
+        }
+        if (self == null) {
+            throw invalid("does not have the form non-recursive-term UNION [ALL] recursive-term");
+        }
+        if (++selfReferences > 1) {
+            throw invalid("must not refer to itself more than once");
+        }
+        if (!equals(context.openTables.peek())) {
+            throw SqlException.unsupported("mutual or nested recursion between WITH queries");
+        }
+        return self;
+    }
+
+    private Selection bindRecursively() {
+        if (context.openTables.size() >= MAX_OPEN_TABLES) {
+            throw new SqlException(
+                    SqlState.STATEMENT_TOO_COMPLEX,
+                    "WITH RECURSIVE queries are nested more than " + MAX_OPEN_TABLES + " deep");
+        }
+        context.openTables.push(this);
+        Selection bound = bind(true);
+        context.openTables.pop();
+        return bound;
+    }
+
+    private Selection bind(boolean mayRecurse) {
+        binding = true;
+        Query query = definition.query();
+        Selection bound = mayRecurse
+                        && query.body() instanceof Query.SetOperation union
+                        && union.operator() == Query.SetOperator.UNION
+                        && query.isBare()
+                ? union(union)
+                : named(new QueryBinder(context).bind(query, scope));
+        rows = bound;
+        return bound;
+    }
+
+    private Selection union(Query.SetOperation union) {
+        QueryBinder queries = new QueryBinder(context);
+        List<Query> firsts = union.operands().subList(0, union.operands().size() - 1);
+        Query first = firsts.size() == 1
+                ? firsts.getFirst()
+                : Query.of(new Query.SetOperation(union.operator(), union.all(), firsts));
+        Selection unsettled = queries.bind(first, scope);
+        Selection base = named(unsettled);
+        List<SqlType> types = Lists.map(base.values(), Expr::type);
+        Rel scan = Rel.scan(new Plan.RecursiveScan(types), List.of(), context.ids);
+        self = Selection.of(scan, Field.zip(Field.names(base.fields()), scan.columns()));
+        Selection step = queries.bind(union.operands().getLast(), scope);
+        if (selfReferences == 0) {
+            return named(queries.combine(
+                    union,
+                    List.of(unsettled, step),
+                    QueryBinder.widen(union, Lists.map(unsettled.values(), Expr::type), step)));
+        }
+        if (!QueryBinder.widen(union, types, step).equals(types)) {
+            throw new SqlException(
+                    SqlState.DATATYPE_MISMATCH,
+                    "recursive query \"" + definition.name()
+                            + "\" has other types in its non-recursive term than overall");
+        }
+        Rel next = step.withValues(queries.cast(step.values(), types)).toRel(context);
+        Rel rel = Recursion.of(base.toRel(context), next, !union.all(), context.ids);
+        if (!union.all()) {
+            rel.columns().forEach(context::comparable);
+        }
+        return Selection.of(rel, Field.zip(Field.names(base.fields()), rel.columns()));
+    }
+
+    private Selection named(Selection selection) {
+        Selection cut = selection.settle(context).cut(context);
+        String owner = "WITH query \"" + definition.name() + "\"";
+        return Selection.of(cut.rel(), Field.rename(cut.fields(), definition.columns(), owner));
+    }
+
+    private SqlException invalid(String problem) {
+        return new SqlException(SqlState.INVALID_RECURSION, "recursive query \"" + definition.name() + "\" " + problem);
+    }
+}

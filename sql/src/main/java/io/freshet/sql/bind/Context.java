@@ -1,0 +1,93 @@
+package io.freshet.sql.bind;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.resolve.Resolver;
+import io.freshet.plan.Catalog;
+import io.freshet.sql.bound.Bound;
+import io.freshet.sql.bound.Environment;
+import io.freshet.sql.bound.Prepared;
+import io.freshet.sql.bound.SessionCall;
+import io.freshet.sql.rel.ColumnIds;
+import io.freshet.sql.rel.Subqueries;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What all the binders of one statement share. */
+final class Context {
+    /** Forms such as BETWEEN repeat an operand, so nesting them could grow an expression without bound. */
+    private static final long MAX_REPEATED_NODES = 2_000_000;
+
+    final Environment environment;
+    final Resolver resolver;
+    final ColumnIds ids = new ColumnIds();
+    final Subqueries subqueries = new Subqueries(ids);
+    final ColumnNames names = new ColumnNames();
+
+    /** The tables of WITH RECURSIVE lists that are being bound, innermost first. */
+    final Deque<CommonTable> openTables = new ArrayDeque<>();
+
+    private final int parameters;
+    private final List<SessionCall> sessionCalls = new ArrayList<>();
+    private @Nullable String storedIn;
+    private long repeatedNodes;
+
+    Context(Environment environment, List<SqlType> declared, int highestParameter) {
+        this.environment = environment;
+        this.resolver = new Resolver(declared);
+        this.parameters = Math.max(declared.size(), highestParameter);
+    }
+
+    Catalog catalog() {
+        return environment.catalog();
+    }
+
+    /** From here on, what is bound outlives the session, as part of "a view" or "a default". */
+    void storeIn(String definition) {
+        storedIn = definition;
+    }
+
+    /** Refuses something that only a session can supply, if a stored definition is being bound. */
+    void requireSession(String construct) {
+        if (storedIn != null) {
+            throw SqlException.unsupported(construct + " in " + storedIn);
+        }
+    }
+
+    Expr sessionCall(SessionCall call) {
+        requireSession(call.name() + "()");
+        sessionCalls.add(call);
+        return new Expr.Param(parameters + sessionCalls.size() - 1, call.type());
+    }
+
+    /** Accounts for an operand that is about to be written out several times. */
+    Expr repeated(Expr operand, int times) {
+        if (!operand.children().isEmpty()) {
+            Exprs.forEach(operand, _ -> repeatedNodes += times);
+            if (repeatedNodes > MAX_REPEATED_NODES) {
+                throw new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "expression is too complex");
+            }
+        }
+        return operand;
+    }
+
+    /** A value that will be grouped or sorted by. */
+    Expr comparable(Expr value) {
+        Expr settled = resolver.settle(value);
+        if (!settled.type().isComparable()) {
+            throw new SqlException(
+                    SqlState.UNDEFINED_FUNCTION, "could not identify an equality operator for type " + settled.type());
+        }
+        return settled;
+    }
+
+    Prepared prepared(Bound statement) {
+        return new Prepared(statement, resolver.parameterTypes(), List.copyOf(sessionCalls));
+    }
+}

@@ -1,0 +1,194 @@
+package io.freshet.sql.bind;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeKind;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.CatalogChange;
+import io.freshet.plan.ColumnDef;
+import io.freshet.plan.Plan;
+import io.freshet.plan.TableDef;
+import io.freshet.plan.ViewDef;
+import io.freshet.sql.ast.Name;
+import io.freshet.sql.ast.Statement;
+import io.freshet.sql.bound.Bound;
+import io.freshet.sql.rel.Lists;
+import io.freshet.sql.rel.Rel;
+import io.freshet.sql.syntax.Parser;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+
+/** Binds CREATE and DROP to changes of the catalog. */
+final class DefinitionBinder {
+    private final Context context;
+    private final Catalog catalog;
+    private final Relations relations;
+
+    DefinitionBinder(Context context) {
+        this.context = context;
+        this.catalog = context.catalog();
+        this.relations = new Relations(context);
+    }
+
+    Bound createTable(Statement.CreateTable create) {
+        String tag = "CREATE TABLE";
+        Name name = create.name();
+        String source = name.schema();
+        if (source == null || Relations.isInViewSchema(name)) {
+            throw new SqlException(
+                    SqlState.INVALID_SCHEMA_NAME,
+                    "a table must be created in the schema of a source: " + String.join(", ", catalog.sources()));
+        }
+        if (create.ifNotExists() && relations.findTable(name).isPresent()) {
+            return skip(tag, "relation \"" + name.name() + "\" already exists");
+        }
+        if (create.columns().size() > Parser.MAX_COLUMNS) {
+            throw Parser.tooManyColumns("a table");
+        }
+        List<String> names = Lists.map(create.columns(), Statement.Column::name);
+        Relations.requireDistinct(names);
+        List<String> key = primaryKey(create, names);
+        context.storeIn("a default");
+        List<ColumnDef> columns = Lists.map(create.columns(), column -> column(column, key.contains(column.name())));
+        TableDef table = new TableDef(newId(), source, name.name(), columns, Lists.map(key, names::indexOf));
+        return define(tag, List.of(new CatalogChange.CreateTable(table)), List.of());
+    }
+
+    private static List<String> primaryKey(Statement.CreateTable create, List<String> columns) {
+        if (create.primaryKeys().isEmpty()) {
+            throw SqlException.unsupported("a table without a primary key");
+        }
+        if (create.primaryKeys().size() > 1) {
+            throw new SqlException(
+                    SqlState.INVALID_TABLE_DEFINITION,
+                    "multiple primary keys for table \"" + create.name().name() + "\" are not allowed");
+        }
+        List<String> key = create.primaryKeys().getFirst();
+        Relations.requireDistinct(key);
+        for (String name : key) {
+            if (!columns.contains(name)) {
+                throw new SqlException(
+                        SqlState.UNDEFINED_COLUMN, "column \"" + name + "\" named in key does not exist");
+            }
+        }
+        return key;
+    }
+
+    private ColumnDef column(Statement.Column column, boolean inKey) {
+        SqlType type = column.type().resolve();
+        if (type.kind() == TypeKind.UNKNOWN) {
+            throw new SqlException(
+                    SqlState.INVALID_TABLE_DEFINITION, "column \"" + column.name() + "\" has pseudo-type unknown");
+        }
+        if (inKey && !type.isComparable()) {
+            throw new SqlException(SqlState.UNDEFINED_OBJECT, "data type " + type + " cannot be part of a primary key");
+        }
+        Expr defaultValue = null;
+        if (column.defaultValue() != null) {
+            Expr value = new ExpressionBinder(context, Scope.root(Clause.DEFAULT)).bind(column.defaultValue());
+            defaultValue = context.resolver.assign(value, type, column.name());
+        }
+        return new ColumnDef(column.name(), type, inKey || column.notNull(), defaultValue);
+    }
+
+    Bound createView(Statement.CreateView create) {
+        String tag = "CREATE MATERIALIZED VIEW";
+        Name name = create.name();
+        if (!Relations.isInViewSchema(name)) {
+            throw catalog.sources().contains(name.schema())
+                    ? SqlException.unsupported("a view outside the schema public")
+                    : new SqlException(SqlState.INVALID_SCHEMA_NAME, "schema \"" + name.schema() + "\" does not exist");
+        }
+        context.storeIn("a view");
+        Selection query = new QueryBinder(context).bind(create.query(), Scope.root(Clause.FROM));
+        if (create.ifNotExists() && relations.findView(name).isPresent()) {
+            return skip(tag, "relation \"" + name.name() + "\" already exists");
+        }
+        if (create.columns().size() > query.fields().size()) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "too many column names were specified");
+        }
+        Rel rel = query.toRel(context);
+        List<Field> fields =
+                Field.rename(Field.zip(Field.names(query.fields()), rel.columns()), create.columns(), name.name());
+        Relations.requireDistinct(Field.names(fields));
+        List<ColumnDef> columns = Lists.map(
+                fields,
+                field -> new ColumnDef(field.name(), field.value().type(), !rel.mayBeNull(field.value()), null));
+        Plan plan = rel.toPlan().mapExpressions(DefinitionBinder::timeless);
+        ViewDef view = new ViewDef(newId(), name.name(), create.text(), columns, plan, catalog.sourcesOf(plan));
+        return define(tag, List.of(new CatalogChange.CreateView(view)), List.of());
+    }
+
+    private static Expr timeless(Expr expression) {
+        if (Exprs.usesNow(expression)) {
+            throw SqlException.unsupported("now() in a view");
+        }
+        return expression;
+    }
+
+    /** Each source is a schema already, and there are no others. */
+    Bound createSchema(Statement.CreateSchema create) {
+        if (!catalog.sources().contains(create.name()) && !create.name().equals(Catalog.VIEW_SCHEMA)) {
+            throw SqlException.unsupported("CREATE SCHEMA (each source is a schema)");
+        }
+        String message = "schema \"" + create.name() + "\" already exists";
+        if (!create.ifNotExists()) {
+            throw new SqlException(SqlState.DUPLICATE_SCHEMA, message);
+        }
+        return skip("CREATE SCHEMA", message);
+    }
+
+    Bound drop(Statement.Drop drop) {
+        String kind = drop.views() ? "materialized view" : "table";
+        List<String> notices = new ArrayList<>();
+        Set<Long> dropped = new LinkedHashSet<>();
+        for (Name name : drop.names()) {
+            if (drop.ifExists()
+                    && relations.findView(name).isEmpty()
+                    && relations.findTable(name).isEmpty()) {
+                notices.add(kind + " \"" + name.name() + "\" does not exist, skipping");
+            } else {
+                dropped.add(
+                        drop.views()
+                                ? relations.view(name).id()
+                                : relations.table(name).id());
+            }
+        }
+        List<CatalogChange> changes = new ArrayList<>();
+        if (!drop.views()) {
+            dropped.forEach(id -> changes.add(new CatalogChange.DropTable(id)));
+        }
+        for (ViewDef view : catalog.views()) {
+            if (drop.cascade()
+                    && !dropped.contains(view.id())
+                    && dropped.stream().anyMatch(view.plan()::reads)) {
+                dropped.add(view.id());
+                notices.add("drop cascades to materialized view " + view.name());
+            }
+            if (dropped.contains(view.id())) {
+                changes.add(new CatalogChange.DropView(view.id()));
+            }
+        }
+        // Views come after what they read, so the reverse order drops dependents first.
+        return define("DROP " + kind.toUpperCase(Locale.ROOT), List.copyOf(changes.reversed()), notices);
+    }
+
+    private Bound define(String tag, List<CatalogChange> changes, List<String> notices) {
+        catalog.apply(changes);
+        return new Bound.Define(tag, changes, notices);
+    }
+
+    private static Bound skip(String tag, String reason) {
+        return new Bound.Define(tag, List.of(), List.of(reason + ", skipping"));
+    }
+
+    private long newId() {
+        return context.environment.newIds().getAsLong();
+    }
+}

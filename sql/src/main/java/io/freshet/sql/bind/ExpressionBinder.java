@@ -1,0 +1,194 @@
+package io.freshet.sql.bind;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.resolve.CastContext;
+import io.freshet.expr.resolve.Resolver;
+import io.freshet.sql.ast.Expression;
+import io.freshet.sql.ast.OrderItem;
+import io.freshet.sql.ast.Query;
+import io.freshet.sql.ast.TypeName;
+import io.freshet.sql.rel.Lists;
+import io.freshet.sql.rel.Sort;
+import io.freshet.sql.syntax.Parser;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Binds value expressions in one scope. Comparisons, subqueries and calls have binders of their own. */
+final class ExpressionBinder {
+    static final Expr NULL = Exprs.nullOf(SqlType.UNKNOWN);
+
+    private final Context context;
+    private final Resolver resolver;
+    private final Scope scope;
+    private final Comparisons comparisons;
+
+    ExpressionBinder(Context context, Scope scope) {
+        this.context = context;
+        this.resolver = context.resolver;
+        this.scope = scope;
+        this.comparisons = new Comparisons(context);
+    }
+
+    /** NOT, AND and OR keep the shape that they were written in, so that their parts can match a GROUP BY. */
+    Expr bind(Expression expression) {
+        return switch (expression) {
+            case Expression.ColumnName(List<String> qualifier, String name) -> scope.column(qualifier, name);
+            case Expression.Numeral(String digits) -> Resolver.number(digits);
+            case Expression.Text(String value) -> Exprs.unknown(value);
+            case Expression.Truth(boolean value) -> value ? Exprs.TRUE : Exprs.FALSE;
+            case Expression.Null _ -> NULL;
+            case Expression.Parameter(int number) -> parameter(number);
+            case Expression.Operator operator -> operator(operator);
+            case Expression.And(List<Expression> terms) -> new Expr.And(Lists.map(terms, t -> condition(t, "AND")));
+            case Expression.Or(List<Expression> terms) -> new Expr.Or(Lists.map(terms, t -> condition(t, "OR")));
+            case Expression.Not(Expression operand) -> new Expr.Not(condition(operand, "NOT"));
+            case Expression.IsNull(Expression operand, boolean negated) -> comparisons.isNull(row(operand), negated);
+            case Expression.IsTruth test -> isTruth(test);
+            case Expression.IsDistinct(Expression left, Expression right) ->
+                comparisons.isDistinct(row(left), row(right));
+            case Expression.Between between -> between(between);
+            case Expression.InList in -> comparisons.in(row(in.operand()), Lists.map(in.items(), this::row));
+            case Expression.QuantifiedArray q ->
+                resolver.quantified(q.symbol(), q.all(), bind(q.left()), bind(q.array()));
+            case Expression.QuantifiedQuery q -> subqueries().quantified(row(q.left()), q.symbol(), q.all(), q.query());
+            case Expression.Exists(Query query) -> subqueries().exists(query);
+            case Expression.Subquery(Query query) -> subqueries().scalar(query);
+            case Expression.ArrayOf(Query query) -> subqueries().array(query);
+            case Expression.Case choice -> caseWhen(choice);
+            case Expression.Cast(Expression operand, TypeName type) -> cast(operand, type.resolve());
+            case Expression.Array(List<Expression> elements) -> resolver.array(bindAll(elements));
+            case Expression.Subscript(Expression array, Expression index) ->
+                resolver.subscript(bind(array), bind(index));
+            case Expression.Call call -> new CallBinder(context, scope, this).bind(call);
+            case Expression.Star _ -> throw SqlException.unsupported("a whole-row reference");
+            case Expression.Row _ -> throw SqlException.unsupported("a row as a value");
+            case Expression.Default _ ->
+                throw new SqlException(SqlState.SYNTAX_ERROR, "DEFAULT is not allowed in this context");
+        };
+    }
+
+    List<Expr> bindAll(List<Expression> expressions) {
+        return Lists.map(expressions, this::bind);
+    }
+
+    Expr condition(Expression expression, String construct) {
+        return resolver.condition(bind(expression), construct);
+    }
+
+    /** The condition of a WHERE, HAVING or FILTER that may be absent. */
+    Expr condition(@Nullable Expression expression, Clause clause) {
+        return expression == null
+                ? Exprs.TRUE
+                : scope.level().within(clause, () -> condition(expression, clause.name()));
+    }
+
+    Sort sort(OrderItem item) {
+        return new Sort(context.comparable(bind(item.value())), item.descending(), item.nullsFirst());
+    }
+
+    /** A select list or RETURNING list, with its stars written out. */
+    List<Field> fields(List<Query.Item> items) {
+        List<Field> fields = new ArrayList<>();
+        for (Query.Item item : items) {
+            if (item.value() instanceof Expression.Star(List<String> qualifier)) {
+                fields.addAll(
+                        qualifier.isEmpty()
+                                ? scope.names().fields()
+                                : scope.range(qualifier).fields());
+            } else {
+                Expr value = bind(item.value());
+                fields.add(new Field(item.alias() != null ? item.alias() : context.names.of(item.value()), value));
+            }
+            if (fields.size() > Parser.MAX_COLUMNS) {
+                throw Parser.tooManyColumns("a select list");
+            }
+        }
+        return fields;
+    }
+
+    /** The fields of a row constructor, or any other value as a row of one. */
+    private List<Expr> row(Expression expression) {
+        if (expression instanceof Expression.Row(List<Expression> fields) && !fields.isEmpty()) {
+            return bindAll(fields);
+        }
+        return List.of(bind(expression));
+    }
+
+    private SubqueryBinder subqueries() {
+        if (scope.level().clause() == Clause.DEFAULT) {
+            throw SqlException.unsupported("a subquery in a DEFAULT expression");
+        }
+        return new SubqueryBinder(context, scope);
+    }
+
+    private Expr parameter(int number) {
+        context.requireSession("a parameter");
+        return resolver.parameter(number - 1);
+    }
+
+    private Expr operator(Expression.Operator operator) {
+        Expression first = operator.operands().getFirst();
+        if (operator.operands().size() == 1) {
+            return resolver.operator(operator.symbol(), bind(first));
+        }
+        Expression second = operator.operands().getLast();
+        if (first instanceof Expression.Row(List<Expression> fields)
+                && fields.size() > 1
+                && second instanceof Expression.Subquery(Query query)) {
+            return comparisons.compare(
+                    row(first), operator.symbol(), subqueries().row(query));
+        }
+        return comparisons.compare(row(first), operator.symbol(), row(second));
+    }
+
+    private Expr isTruth(Expression.IsTruth test) {
+        Boolean value = test.value();
+        if (value == null) {
+            return new Expr.IsNull(condition(test.operand(), "IS UNKNOWN"));
+        }
+        return value
+                ? Exprs.isTrue(condition(test.operand(), "IS TRUE"))
+                : Exprs.isFalse(condition(test.operand(), "IS FALSE"));
+    }
+
+    private Expr between(Expression.Between between) {
+        List<Expr> operand = comparisons.repeated(row(between.operand()), 4);
+        List<Expr> low = comparisons.repeated(row(between.low()), 2);
+        List<Expr> high = comparisons.repeated(row(between.high()), 2);
+        Expr inOrder = comparisons.between(operand, low, high);
+        return between.symmetric() ? new Expr.Or(List.of(inOrder, comparisons.between(operand, high, low))) : inOrder;
+    }
+
+    private Expr caseWhen(Expression.Case choice) {
+        Expr operand = choice.operand() == null
+                ? null
+                : context.repeated(
+                        resolver.settle(bind(choice.operand())),
+                        choice.branches().size());
+        List<Expr.When> branches = new ArrayList<>();
+        for (Expression.When branch : choice.branches()) {
+            Expr tested = bind(branch.condition());
+            Expr condition = operand == null ? tested : resolver.operator("=", operand, tested);
+            branches.add(new Expr.When(resolver.condition(condition, "CASE/WHEN"), bind(branch.result())));
+        }
+        return resolver.caseWhen(branches, choice.otherwise() == null ? NULL : bind(choice.otherwise()));
+    }
+
+    /** A cast of {@code ARRAY[...]} applies to each element, which is how an empty array gets its type. */
+    private Expr cast(Expression operand, SqlType type) {
+        Expr value;
+        if (type.isArray() && operand instanceof Expression.Array(List<Expression> elements)) {
+            value = elements.isEmpty()
+                    ? Exprs.unknown("{}")
+                    : resolver.array(Lists.map(elements, element -> cast(element, type.elementType())));
+        } else {
+            value = bind(operand);
+        }
+        return resolver.cast(value, type, CastContext.EXPLICIT);
+    }
+}

@@ -1,0 +1,202 @@
+package io.freshet.sql.bind;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.expr.Comparison;
+import io.freshet.expr.Datum;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Expr.Column;
+import io.freshet.expr.Exprs;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.resolve.CastContext;
+import io.freshet.expr.resolve.Resolver;
+import io.freshet.plan.JoinKind;
+import io.freshet.plan.Plan;
+import io.freshet.sql.ast.Expression;
+import io.freshet.sql.ast.Query;
+import io.freshet.sql.rel.ColumnIds;
+import io.freshet.sql.rel.Conditions;
+import io.freshet.sql.rel.Lists;
+import io.freshet.sql.rel.Rel;
+import io.freshet.sql.rel.SetOperations;
+import io.freshet.sql.rel.Sort;
+import io.freshet.sql.syntax.Parser;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Binds whole queries: WITH, VALUES, set operations and LIMIT. A SELECT goes to {@link SelectBinder}. */
+final class QueryBinder {
+    private final Context context;
+    private final Resolver resolver;
+
+    QueryBinder(Context context) {
+        this.context = context;
+        this.resolver = context.resolver;
+    }
+
+    Selection bind(Query query, Scope outer) {
+        Scope scope = CommonTable.define(query.with(), outer, context);
+        Selection body = switch (query.body()) {
+            case Query.Select select -> SelectBinder.bind(context, select, query.order(), scope);
+            case Query.Values values -> sorted(values(values, scope), query, scope);
+            case Query.SetOperation operation -> sorted(setOperation(operation, scope), query, scope);
+        };
+        if (query.limit() == null && query.offset() == null) {
+            return body;
+        }
+        if (query.withTies() && query.order().isEmpty()) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "WITH TIES cannot be specified without ORDER BY clause");
+        }
+        Expr offset = count(query.offset(), "OFFSET", SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE, scope);
+        Expr limit = count(query.limit(), "LIMIT", SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE, scope);
+        Selection cut = new Selection(body.rel(), body.fields(), body.order(), offset, limit);
+        return query.withTies() ? cut.withTies(context) : cut;
+    }
+
+    private Expr count(@Nullable Expression written, String clause, SqlState ifNegative, Scope scope) {
+        if (written == null) {
+            return Selection.NO_COUNT;
+        }
+        Expr value = new ExpressionBinder(context, scope.nested(Clause.LIMIT)).bind(written);
+        if (!Resolver.canCast(value.type(), SqlType.INT8, CastContext.ASSIGNMENT)) {
+            throw new SqlException(
+                    SqlState.DATATYPE_MISMATCH,
+                    "argument of " + clause + " must be type bigint, not type " + value.type());
+        }
+        Expr count = resolver.cast(value, SqlType.INT8, CastContext.ASSIGNMENT);
+        String message = clause + " must not be negative";
+        if (count instanceof Expr.Literal(Datum known, SqlType _)) {
+            if (!known.isNull() && known.word() < 0) {
+                throw new SqlException(ifNegative, message);
+            }
+            return count;
+        }
+        Expr negative = new Expr.Compare(Comparison.LESS, count, Exprs.int8(0));
+        return Conditions.choose(negative, Resolver.raise(ifNegative, message, SqlType.INT8), count, SqlType.INT8);
+    }
+
+    /** The ORDER BY of VALUES or a set operation, which sees only the results. */
+    private Selection sorted(Selection rows, Query query, Scope outer) {
+        Scope scope = outer.nested(Clause.VALUES).seeing(new Namespace(List.of(), rows.fields()));
+        scope.level().addInputs(rows.rel());
+        List<Sort> order = new OutputList(context, scope, rows.fields()).order(query.order());
+        List<Expr> keys = Lists.map(order, Sort::value);
+        if (query.body() instanceof Query.SetOperation && !rows.values().containsAll(keys)) {
+            throw SqlException.unsupported("an expression in the ORDER BY of UNION, INTERSECT or EXCEPT");
+        }
+        return new Selection(
+                context.subqueries.attach(rows.rel(), keys), rows.fields(), order, rows.offset(), rows.limit());
+    }
+
+    private Selection values(Query.Values values, Scope scope) {
+        ExpressionBinder expressions = new ExpressionBinder(context, scope.nested(Clause.VALUES));
+        List<List<Expr>> written = Lists.map(values.rows(), expressions::bindAll);
+        int width = written.getFirst().size();
+        if (written.stream().anyMatch(row -> row.size() != width)) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "VALUES lists must all be the same length");
+        }
+        if (width > Parser.MAX_COLUMNS) {
+            throw Parser.tooManyColumns("VALUES");
+        }
+        List<SqlType> types = commonTypes("VALUES", written);
+        Rel rel = rows(Lists.map(written, row -> cast(row, types)), types);
+        List<String> names =
+                IntStream.rangeClosed(1, width).mapToObj(i -> "column" + i).toList();
+        return Selection.of(rel, Field.zip(names, rel.columns()));
+    }
+
+    /** A relation of these rows. One that uses a subquery or an outer column needs a branch of its own. */
+    Rel rows(List<List<Expr>> rows, List<SqlType> types) {
+        Map<Boolean, List<List<Expr>>> constant = rows.stream()
+                .collect(Collectors.partitioningBy(row -> ColumnIds.usedBy(row).isEmpty()));
+        List<Rel> branches = new ArrayList<>();
+        for (List<Expr> row : constant.getOrDefault(false, List.of())) {
+            branches.add(context.subqueries.attach(Rel.UNIT, row).project(row, context.ids.freshFor(row)));
+        }
+        if (branches.size() < rows.size()) {
+            branches.add(
+                    Rel.scan(new Plan.Values(types, constant.getOrDefault(true, List.of())), List.of(), context.ids));
+        }
+        return Rel.union(branches, context.ids.fresh(types));
+    }
+
+    private Selection setOperation(Query.SetOperation operation, Scope scope) {
+        List<Selection> run = new ArrayList<>();
+        List<SqlType> types = List.of();
+        for (Query written : operation.operands()) {
+            Selection operand = bind(written, scope);
+            if (run.isEmpty()) {
+                types = Lists.map(operand.values(), Expr::type);
+            } else {
+                List<SqlType> wider = widen(operation, types, operand);
+                // Types are settled pair by pair, so operands before a change of type are combined in the old one.
+                if (run.size() > 1 && !withoutModifiers(wider).equals(withoutModifiers(types))) {
+                    run = new ArrayList<>(List.of(combine(operation, run, types)));
+                }
+                types = wider;
+            }
+            run.add(operand);
+        }
+        return combine(operation, run, types);
+    }
+
+    static List<SqlType> widen(Query.SetOperation operation, List<SqlType> types, Selection operand) {
+        String name = operation.operator().name();
+        if (operand.fields().size() != types.size()) {
+            throw new SqlException(
+                    SqlState.SYNTAX_ERROR, "each " + name + " query must have the same number of columns");
+        }
+        return IntStream.range(0, types.size())
+                .mapToObj(i -> Resolver.commonType(
+                        name,
+                        List.of(types.get(i), operand.fields().get(i).value().type())))
+                .toList();
+    }
+
+    Selection combine(Query.SetOperation operation, List<Selection> operands, List<SqlType> types) {
+        List<Rel> branches = Lists.map(
+                operands,
+                operand -> operand.withValues(cast(operand.values(), types)).toRel(context));
+        Rel rel;
+        if (operation.operator() == Query.SetOperator.UNION) {
+            rel = Rel.union(branches, context.ids.fresh(types));
+            rel = operation.all() ? rel : rel.distinct();
+        } else {
+            JoinKind kind = operation.operator() == Query.SetOperator.INTERSECT ? JoinKind.SEMI : JoinKind.ANTI;
+            rel = branches.getFirst();
+            for (Rel next : branches.subList(1, branches.size())) {
+                rel = SetOperations.match(kind, operation.all(), rel, next, context.ids);
+            }
+        }
+        if (operation.operator() != Query.SetOperator.UNION || !operation.all()) {
+            rel.columns().forEach(context::comparable);
+        }
+        List<Column> columns = rel.columns();
+        return Selection.of(rel, Field.zip(Field.names(operands.getFirst().fields()), columns));
+    }
+
+    private static List<SqlType> commonTypes(String construct, List<List<Expr>> rows) {
+        return IntStream.range(0, rows.getFirst().size())
+                .mapToObj(i -> Resolver.commonType(
+                        construct, Lists.map(rows, row -> row.get(i).type())))
+                .toList();
+    }
+
+    private static List<SqlType> withoutModifiers(List<SqlType> types) {
+        return Lists.map(types, SqlType::withoutModifier);
+    }
+
+    /** Each value with exactly its column's type, so that a modifier is dropped where the others lack it. */
+    List<Expr> cast(List<Expr> row, List<SqlType> types) {
+        return IntStream.range(0, row.size())
+                .mapToObj(i -> {
+                    Expr value = resolver.cast(row.get(i), types.get(i), CastContext.IMPLICIT);
+                    return value.type().equals(types.get(i)) ? value : new Expr.Cast(value, types.get(i), false);
+                })
+                .toList();
+    }
+}

@@ -1,0 +1,122 @@
+package io.freshet.sql.bind;
+
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.ColumnDef;
+import io.freshet.plan.Plan;
+import io.freshet.plan.TableDef;
+import io.freshet.plan.ViewDef;
+import io.freshet.sql.ast.Name;
+import io.freshet.sql.rel.Lists;
+import io.freshet.sql.rel.Rel;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Looks up tables, views and system relations. A name without a schema is a system relation's or a view's. */
+final class Relations {
+    static final String SYSTEM_SCHEMA = "pg_catalog";
+
+    private final Context context;
+    private final Catalog catalog;
+
+    Relations(Context context) {
+        this.context = context;
+        this.catalog = context.catalog();
+    }
+
+    Input scan(Name name) {
+        String schema = Objects.requireNonNullElse(name.schema(), SYSTEM_SCHEMA);
+        Optional<List<ColumnDef>> system = context.environment.system().relation(schema, name.name());
+        if (system.isPresent()) {
+            context.requireSession(name.toString());
+            Plan scan = new Plan.SystemScan(schema, name.name(), List.of(), ColumnDef.types(system.get()));
+            return input(schema, name.name(), scan, system.get(), List.of());
+        }
+        return findView(name).map(this::scan).orElseGet(() -> scan(table(name)));
+    }
+
+    Input scan(ViewDef view) {
+        Plan scan = new Plan.ViewScan(view.id(), view.name(), view.types());
+        return input(Catalog.VIEW_SCHEMA, view.name(), scan, view.columns(), List.of());
+    }
+
+    Input scan(TableDef table) {
+        return input(table.source(), table.name(), new Plan.TableScan(table), table.columns(), table.primaryKey());
+    }
+
+    Input input(@Nullable String schema, String name, Plan scan, List<ColumnDef> columns, List<Integer> key) {
+        Rel rel = Rel.scan(scan, columns, context.ids);
+        List<Field> fields = Field.zip(Lists.map(columns, ColumnDef::name), rel.columns());
+        return new Input(
+                rel, Namespace.of(new Namespace.Range(schema, name, fields, Lists.map(key, rel.columns()::get))));
+    }
+
+    Optional<ViewDef> findView(Name name) {
+        return isInViewSchema(name) ? catalog.view(name.name()) : Optional.empty();
+    }
+
+    Optional<TableDef> findTable(Name name) {
+        return name.schema() == null ? Optional.empty() : catalog.table(name.schema(), name.name());
+    }
+
+    TableDef table(Name name) {
+        return findTable(name).orElseThrow(() -> findView(name).isPresent() ? wrongKind(name, "table") : missing(name));
+    }
+
+    ViewDef view(Name name) {
+        return findView(name)
+                .orElseThrow(() -> findTable(name).isPresent() ? wrongKind(name, "materialized view") : missing(name));
+    }
+
+    static boolean isInViewSchema(Name name) {
+        return name.schema() == null || name.schema().equals(Catalog.VIEW_SCHEMA);
+    }
+
+    /** The places of the named columns, or with no names of all the table's. */
+    static List<Integer> columns(TableDef table, List<String> names) {
+        if (names.isEmpty()) {
+            return IntStream.range(0, table.columns().size()).boxed().toList();
+        }
+        requireDistinct(names);
+        return Lists.map(names, name -> column(table, name));
+    }
+
+    static int column(TableDef table, String name) {
+        int place = ColumnDef.indexOf(table.columns(), name);
+        if (place < 0) {
+            throw new SqlException(
+                    SqlState.UNDEFINED_COLUMN,
+                    "column \"" + name + "\" of relation \"" + table.name() + "\" does not exist");
+        }
+        return place;
+    }
+
+    static void requireDistinct(List<String> columns) {
+        Set<String> seen = new HashSet<>();
+        for (String name : columns) {
+            if (!seen.add(name)) {
+                throw new SqlException(SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" specified more than once");
+            }
+        }
+    }
+
+    private static SqlException wrongKind(Name name, String wanted) {
+        return new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name.name() + "\" is not a " + wanted);
+    }
+
+    private SqlException missing(Name name) {
+        String hint = catalog.sources().stream()
+                .flatMap(source -> catalog.table(source, name.name()).stream())
+                .map(table -> "There is a table " + table.qualifiedName() + ".")
+                .findFirst()
+                .orElse(null);
+        return new SqlError(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist", hint).toException();
+    }
+}

@@ -1,0 +1,142 @@
+package io.freshet.sql.bind;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Expr.Column;
+import io.freshet.plan.SortKey;
+import io.freshet.sql.ast.Expression;
+import io.freshet.sql.ast.OrderItem;
+import io.freshet.sql.ast.Query;
+import io.freshet.sql.rel.ColumnIds;
+import io.freshet.sql.rel.Extension;
+import io.freshet.sql.rel.Lists;
+import io.freshet.sql.rel.Rel;
+import io.freshet.sql.rel.Sort;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Binds one SELECT with its ORDER BY: first all its expressions over the FROM items, then the operators in turn. */
+final class SelectBinder {
+    private final Context context;
+    private final Query.Select select;
+    private final Scope scope;
+    private final Level level;
+    private Rel rel;
+
+    private SelectBinder(Context context, Query.Select select, Scope scope, Rel from) {
+        this.context = context;
+        this.select = select;
+        this.scope = scope;
+        this.level = scope.level();
+        this.rel = from;
+    }
+
+    static Selection bind(Context context, Query.Select select, List<OrderItem> order, Scope outer) {
+        Scope scope = outer.nested(Clause.OUTPUT);
+        Input from = new FromBinder(context, scope).bind(select.from());
+        return new SelectBinder(context, select, scope.seeing(from.names()), from.rel()).bind(order);
+    }
+
+    private Selection bind(List<OrderItem> orderBy) {
+        if (select.from().isEmpty()
+                && select.items().stream().anyMatch(item -> item.value().equals(new Expression.Star(List.of())))) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
+        }
+        level.windows.define(select.windows());
+        ExpressionBinder expressions = new ExpressionBinder(context, scope);
+        OutputList outputs = new OutputList(context, scope, expressions.fields(select.items()));
+        rel = context.subqueries.filter(rel, expressions.condition(select.where(), Clause.WHERE));
+        Expr having = expressions.condition(select.having(), Clause.HAVING);
+        List<Sort> order = outputs.order(orderBy);
+        List<Expr> distinctOn = Lists.map(select.distinctOn(), item -> outputs.resolve(item, "DISTINCT ON"));
+        Grouping grouping = grouping(outputs);
+        List<Field> fields = outputs.fields();
+        if (select.distinct()) {
+            fields = Lists.map(fields, field -> field.with(context.comparable(field.value())));
+        }
+
+        UnaryOperator<Expr> regroup = grouping == null ? UnaryOperator.identity() : grouping::rewrite;
+        fields = Lists.map(fields, field -> field.with(regroup.apply(field.value())));
+        order = Lists.map(order, sort -> sort.map(regroup));
+        distinctOn = Lists.map(distinctOn, regroup);
+        having = regroup.apply(having);
+        Windows.Computation windows = level.windows.rewrite(regroup);
+
+        if (grouping != null) {
+            rel = context.subqueries.filter(grouping.over(rel), having);
+        }
+        List<Expr> results =
+                Lists.concat(Lists.concat(Field.values(fields), distinctOn), Lists.map(order, Sort::value));
+        rel = context.subqueries.attach(windows.over(rel, results, context), results);
+        return select.distinct() ? distinct(fields, order) : firstOfEach(distinctOn, fields, order);
+    }
+
+    private @Nullable Grouping grouping(OutputList outputs) {
+        Query.GroupBy groupBy = select.groupBy();
+        if (groupBy == null) {
+            boolean aggregated = select.having() != null || !level.aggregates.isEmpty() || !level.groupings.isEmpty();
+            return aggregated ? new Grouping(context, scope, List.of(List.of()), false) : null;
+        }
+        Map<Expression, Expr> keys = new HashMap<>();
+        List<List<Expr>> sets = level.within(
+                Clause.GROUP_BY,
+                () -> Lists.map(
+                        groupBy.sets(), set -> Lists.map(set, key -> keys.computeIfAbsent(key, outputs::groupKey))));
+        BitSet used = context.subqueries.needs(keys.values(), Rel.UNIT);
+        if (level.hasAggregateIn(used)) {
+            Clause.GROUP_BY.checkAggregate();
+        }
+        if (level.windows.occurIn(used)) {
+            Clause.GROUP_BY.checkWindowFunction();
+        }
+        return new Grouping(context, scope, sets, groupBy.distinct());
+    }
+
+    private Selection distinct(List<Field> fields, List<Sort> order) {
+        List<Expr> keys = Field.values(fields).stream().distinct().toList();
+        List<Column> columns = context.ids.freshFor(keys);
+        UnaryOperator<Expr> toColumn = value -> {
+            if (!keys.contains(value)) {
+                throw new SqlException(
+                        SqlState.INVALID_COLUMN_REFERENCE,
+                        "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+            }
+            return columns.get(keys.indexOf(value));
+        };
+        return ordered(
+                rel.aggregate(keys, List.of(), columns),
+                Lists.map(fields, field -> field.with(toColumn.apply(field.value()))),
+                Lists.map(order, sort -> sort.map(toColumn)));
+    }
+
+    private Selection firstOfEach(List<Expr> distinctOn, List<Field> fields, List<Sort> order) {
+        if (distinctOn.isEmpty()) {
+            return ordered(rel, fields, order);
+        }
+        List<Expr> sorted = order.stream().map(Sort::value).distinct().toList();
+        List<Expr> leading = sorted.stream().takeWhile(distinctOn::contains).toList();
+        if (leading.size() < sorted.size() && !leading.containsAll(distinctOn)) {
+            throw new SqlException(
+                    SqlState.INVALID_COLUMN_REFERENCE,
+                    "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+        }
+        Extension input = new Extension(rel, context.ids);
+        List<Column> partition = input.columns(distinctOn);
+        List<Sort> columnOrder = Lists.map(order, sort -> sort.map(input::column));
+        BitSet needed = ColumnIds.usedBy(
+                Lists.concat(Lists.concat(Field.values(fields), partition), Lists.map(columnOrder, Sort::value)));
+        List<SortKey> within = input.keys(columnOrder.stream()
+                .filter(sort -> !partition.contains(sort.value()))
+                .toList());
+        return ordered(input.rel().keep(needed).topK(partition, within, 0, 1, null), fields, columnOrder);
+    }
+
+    private static Selection ordered(Rel rel, List<Field> fields, List<Sort> order) {
+        return new Selection(rel, fields, order, Selection.NO_COUNT, Selection.NO_COUNT);
+    }
+}

@@ -1,0 +1,113 @@
+package io.freshet.sql.bind;
+
+import io.freshet.expr.Comparison;
+import io.freshet.expr.Datum;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Expr.Column;
+import io.freshet.expr.Exprs;
+import io.freshet.expr.SqlType;
+import io.freshet.plan.JoinKind;
+import io.freshet.plan.Plan;
+import io.freshet.plan.SortKey;
+import io.freshet.sql.rel.ColumnIds;
+import io.freshet.sql.rel.Conditions;
+import io.freshet.sql.rel.Extension;
+import io.freshet.sql.rel.Lists;
+import io.freshet.sql.rel.Rel;
+import io.freshet.sql.rel.Sort;
+import java.util.BitSet;
+import java.util.List;
+import java.util.OptionalLong;
+
+/**
+ * A bound query whose last steps are still open: its results are expressions over {@code rel}, and its order and limit
+ * are not applied yet. Whoever uses the query decides the types of bare literals, and whether the order matters.
+ *
+ * @param offset a bigint, NULL for none
+ * @param limit likewise
+ */
+record Selection(Rel rel, List<Field> fields, List<Sort> order, Expr offset, Expr limit) {
+    static final Expr NO_COUNT = Exprs.nullOf(SqlType.INT8);
+
+    static Selection of(Rel rel, List<Field> fields) {
+        return new Selection(rel, fields, List.of(), NO_COUNT, NO_COUNT);
+    }
+
+    Selection withValues(List<Expr> values) {
+        return new Selection(rel, Field.zip(Field.names(fields), values), order, offset, limit);
+    }
+
+    List<Expr> values() {
+        return Field.values(fields);
+    }
+
+    /** With text for the results whose type is still unknown. */
+    Selection settle(Context context) {
+        return withValues(Lists.map(values(), context.resolver::settle));
+    }
+
+    /** The query's rows, under fresh columns. */
+    Rel toRel(Context context) {
+        Selection cut = settle(context).cut(context);
+        return cut.rel.project(cut.values(), context.ids.freshFor(cut.values()));
+    }
+
+    /** A relation that has a row exactly when the query has one. */
+    Rel forExistence(Context context) {
+        boolean keepsFirstRow =
+                offset.equals(NO_COUNT) && count(limit, Plan.TopK.NO_LIMIT).orElse(0) > 0;
+        return keepsFirstRow ? rel : cut(context).rel;
+    }
+
+    /** The same rows, with the offset and limit applied and the order forgotten. */
+    Selection cut(Context context) {
+        return of(cutKeepingOrder(context).rel, fields);
+    }
+
+    Selection cutKeepingOrder(Context context) {
+        if (offset.equals(NO_COUNT) && limit.equals(NO_COUNT)) {
+            return this;
+        }
+        Extension input = new Extension(rel, context.ids);
+        List<SortKey> keys = input.keys(order);
+        BitSet needed = ColumnIds.usedBy(values());
+        keys.forEach(key -> needed.set(key.column()));
+        Rel rows = input.rel().keep(needed);
+        OptionalLong skipped = count(offset, 0);
+        OptionalLong most = count(limit, Plan.TopK.NO_LIMIT);
+        Rel top = skipped.isPresent() && most.isPresent()
+                ? rows.topK(List.of(), keys, skipped.getAsLong(), most.getAsLong(), null)
+                : byNumber(rows, keys, context);
+        return new Selection(top, fields, Lists.map(order, sort -> sort.map(input::column)), NO_COUNT, NO_COUNT);
+    }
+
+    /** Counts that are known only later, such as parameters, filter the numbered rows. */
+    private Rel byNumber(Rel rows, List<SortKey> keys, Context context) {
+        Column number = context.ids.fresh(SqlType.INT8);
+        Expr place =
+                context.resolver.operator("-", number, new Expr.Coalesce(List.of(offset, Exprs.int8(0)), SqlType.INT8));
+        Expr most = new Expr.Coalesce(List.of(limit, Exprs.int8(Plan.TopK.NO_LIMIT)), SqlType.INT8);
+        Expr wanted = Exprs.and(
+                new Expr.Compare(Comparison.GREATER, place, Exprs.int8(0)),
+                new Expr.Compare(Comparison.LESS_OR_EQUAL, place, most));
+        return context.subqueries.filter(rows.topK(List.of(), keys, 0, Plan.TopK.NO_LIMIT, number), wanted);
+    }
+
+    /** FETCH ... WITH TIES: every row past the offset that sorts the same as one within the limit. */
+    Selection withTies(Context context) {
+        Selection rest = new Selection(rel, fields, order, offset, NO_COUNT).cutKeepingOrder(context);
+        Selection top = new Selection(rel, List.of(), order, offset, limit).cutKeepingOrder(context);
+        List<Expr> topKeys = Lists.map(top.order, Sort::value);
+        List<Column> copies = context.ids.freshFor(topKeys);
+        Expr ties = Exprs.and(Conditions.same(Lists.map(rest.order, Sort::value), copies));
+        Rel rows = rest.rel.join(JoinKind.SEMI, top.rel.project(topKeys, copies), ties);
+        return new Selection(rows, fields, rest.order, NO_COUNT, NO_COUNT);
+    }
+
+    private static OptionalLong count(Expr count, long absent) {
+        if (count instanceof Expr.Literal(Datum value, SqlType _)) {
+            return OptionalLong.of(value.isNull() ? absent : value.word());
+        }
+        return OptionalLong.empty();
+    }
+}

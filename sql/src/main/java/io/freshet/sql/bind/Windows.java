@@ -1,0 +1,118 @@
+package io.freshet.sql.bind;
+
+import io.freshet.expr.Expr;
+import io.freshet.expr.Expr.Column;
+import io.freshet.expr.Exprs;
+import io.freshet.plan.AggregateCall;
+import io.freshet.plan.JoinKind;
+import io.freshet.plan.Plan;
+import io.freshet.plan.SortKey;
+import io.freshet.plan.WindowCall;
+import io.freshet.sql.ast.WindowSpec;
+import io.freshet.sql.rel.ColumnIds;
+import io.freshet.sql.rel.Conditions;
+import io.freshet.sql.rel.Extension;
+import io.freshet.sql.rel.Lists;
+import io.freshet.sql.rel.Rel;
+import io.freshet.sql.rel.Sort;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** A query level's window functions, by the window that they share, and the operators that compute them. */
+final class Windows {
+    /** A partitioning and an order. Without an order, every frame that isn't counted in rows is the whole partition. */
+    record Window(List<Expr> partition, List<Sort> order) {}
+
+    private record Use(Window window, WindowCall call) {}
+
+    private static final WindowCall ROW_NUMBER = new WindowCall.Rank(WindowCall.Ranking.ROW_NUMBER);
+
+    private Map<String, WindowSpec> named = Map.of();
+    private final Map<Use, Column> columns = new LinkedHashMap<>();
+
+    void define(Map<String, WindowSpec> definitions) {
+        named = definitions;
+    }
+
+    Map<String, WindowSpec> named() {
+        return named;
+    }
+
+    Column add(Window window, WindowCall call, ColumnIds ids) {
+        return columns.computeIfAbsent(new Use(window, call), _ -> ids.fresh(call.type()));
+    }
+
+    boolean occurIn(BitSet used) {
+        return columns.values().stream().anyMatch(column -> used.get(column.index()));
+    }
+
+    /** The calls, with each expression in them and their windows rewritten. */
+    Computation rewrite(UnaryOperator<Expr> rewrite) {
+        Map<Window, List<Result>> byWindow = new LinkedHashMap<>();
+        List<Expr> inputs = new ArrayList<>();
+        UnaryOperator<Expr> noting = expression -> {
+            inputs.add(rewrite.apply(expression));
+            return inputs.getLast();
+        };
+        columns.forEach((use, column) -> {
+            Window window = new Window(
+                    Lists.map(use.window.partition, noting), Lists.map(use.window.order, sort -> sort.map(noting)));
+            byWindow.computeIfAbsent(window, _ -> new ArrayList<>())
+                    .add(new Result(use.call.mapExpressions(noting), column));
+        });
+        return new Computation(byWindow, inputs);
+    }
+
+    record Result(WindowCall call, Column column) {}
+
+    /** The windows to compute, and every expression that they evaluate. */
+    record Computation(Map<Window, List<Result>> windows, List<Expr> inputs) {
+        /** The input with each call's column, but of its own only those that the calls or later expressions need. */
+        Rel over(Rel input, List<Expr> later, Context context) {
+            if (windows.isEmpty()) {
+                return input;
+            }
+            Rel rel = context.subqueries.attach(input, inputs);
+            rel = rel.keep(context.subqueries.needs(Lists.concat(inputs, later), rel));
+            for (Map.Entry<Window, List<Result>> entry : windows.entrySet()) {
+                rel = compute(rel, entry.getKey(), entry.getValue(), context.ids);
+            }
+            return rel;
+        }
+
+        private static Rel compute(Rel input, Window window, List<Result> results, ColumnIds ids) {
+            Extension extension = new Extension(input, ids);
+            List<Column> partition = extension.columns(window.partition);
+            List<SortKey> order = extension.keys(window.order);
+            List<WindowCall> calls = Lists.map(results, Result::call);
+            List<Column> columns = Lists.map(results, Result::column);
+            Rel rel = extension.rel();
+            if (calls.equals(List.of(ROW_NUMBER))) {
+                return rel.topK(partition, order, 0, Plan.TopK.NO_LIMIT, columns.getFirst());
+            }
+            List<AggregateCall> totals =
+                    calls.stream().flatMap(Computation::total).toList();
+            if (totals.size() < calls.size()) {
+                return rel.window(partition, order, calls, columns);
+            }
+            // An aggregate of a whole partition needs no order: it is a GROUP BY, joined back.
+            List<Column> keys = ids.freshFor(partition);
+            Rel groups = rel.aggregate(partition, totals, Lists.concat(keys, columns));
+            return rel.join(JoinKind.INNER, groups, Exprs.and(Conditions.same(partition, keys)))
+                    .keep(Lists.concat(rel.columns(), columns));
+        }
+
+        private static Stream<AggregateCall> total(WindowCall call) {
+            return call instanceof WindowCall.Aggregated(AggregateCall aggregate, WindowCall.Frame frame)
+                            && frame.equals(WindowBinder.WHOLE_PARTITION)
+                            && !CallBinder.dependsOnOrder(aggregate.kind())
+                    ? Stream.of(aggregate)
+                    : Stream.empty();
+        }
+    }
+}

@@ -1,0 +1,148 @@
+package io.freshet.sql.rel;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.expr.Comparison;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Expr.Column;
+import io.freshet.expr.Exprs;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.aggregate.AggregateKind;
+import io.freshet.expr.resolve.Resolver;
+import io.freshet.plan.AggregateCall;
+import io.freshet.plan.JoinKind;
+import io.freshet.plan.Plan;
+import io.freshet.plan.TableDef;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Joins an outer query with relations that may read its columns, using plain joins only. */
+final class DependentJoins {
+    private final Rel outer;
+    private final Rel base;
+    private final ColumnIds ids;
+
+    /**
+     * Prepares to join.
+     *
+     * @param base the outer query before other subqueries were joined to it. Taking domains from it keeps the plan from
+     *     doubling with each subquery.
+     */
+    DependentJoins(Rel outer, Rel base, ColumnIds ids) {
+        this.outer = outer;
+        this.base = base;
+        this.ids = ids;
+    }
+
+    Rel join(JoinKind kind, Rel inner, Expr condition) {
+        Unnested unnested = unnest(inner);
+        return outer.join(kind, unnested.rel(), Exprs.and(Lists.append(unnested.conditions(), condition)));
+    }
+
+    /** A semi or anti join with the rows for which the condition holds. */
+    Rel test(JoinKind kind, Rel rows, Expr condition) {
+        Unnested unnested = unnest(rows);
+        Rel inner = unnested.rel();
+        BitSet own = inner.columnSet();
+        List<Expr> conditions = new ArrayList<>(unnested.conditions());
+        for (Expr conjunct : Exprs.conjuncts(Conditions.forFilter(condition, rows))) {
+            if (Exprs.columns(conjunct).stream().allMatch(own::get)) {
+                inner = inner.filter(conjunct);
+            } else {
+                conditions.add(conjunct);
+            }
+        }
+        return outer.join(kind, inner, Exprs.and(conditions));
+    }
+
+    /** The outer query with one more column, which holds the subquery's result. */
+    Rel compute(Subquery subquery, Column result) {
+        Rel rows = subquery.rows();
+        if (subquery.kind() == Subquery.Kind.EXISTS) {
+            Column found = ids.fresh(SqlType.BOOLEAN);
+            Rel any = rows.filter(Conditions.forFilter(subquery.value(), rows))
+                    .aggregate(List.of(Exprs.TRUE), List.of(), List.of(found));
+            return finish(leftJoin(any), Conditions.isNotNull(found), result);
+        }
+        if (rows.equals(Rel.UNIT)) {
+            return finish(outer, subquery.value(), result);
+        }
+        if (rows.step() instanceof Step.Aggregate aggregate && aggregate.keys().isEmpty()) {
+            Total total = Total.of(rows, aggregate, ids);
+            return finish(leftJoin(total.nonEmpty()).extend(total.results(), rows.columns()), subquery.value(), result);
+        }
+        return onlyRow(rows, subquery.value(), result);
+    }
+
+    /** The value is computed above the join, so that it can't fail for a row that no outer row asks for. */
+    private Rel onlyRow(Rel rows, Expr value, Column result) {
+        List<Column> needed = rows.keep(Exprs.columns(value)).columns();
+        Column count = ids.fresh(SqlType.INT8);
+        List<Column> columns = Lists.append(needed, count);
+        Expr.When none = new Expr.When(new Expr.IsNull(count), Exprs.nullOf(result.type()));
+        if (hasAtMostOneRow(rows)) {
+            Rel row = rows.project(Lists.<Expr>append(needed, Exprs.int8(1)), columns);
+            return finish(leftJoin(row), new Expr.Case(List.of(none), value, result.type()), result);
+        }
+        if (!needed.stream().allMatch(column -> column.type().isComparable())) {
+            throw SqlException.unsupported("a scalar subquery over a json column");
+        }
+        List<AggregateCall> calls = Lists.append(
+                Lists.map(needed, column -> AggregateCall.of(AggregateKind.MIN, List.of(column), column.type())),
+                AggregateCall.of(AggregateKind.COUNT, List.of(), SqlType.INT8));
+        Rel row =
+                rows.aggregate(List.of(Exprs.TRUE), calls, Lists.concat(List.of(ids.fresh(SqlType.BOOLEAN)), columns));
+        Expr.When several = new Expr.When(
+                new Expr.Compare(Comparison.GREATER, count, Exprs.int8(1)),
+                Resolver.raise(
+                        SqlState.CARDINALITY_VIOLATION,
+                        "more than one row returned by a subquery used as an expression",
+                        result.type()));
+        return finish(leftJoin(row), new Expr.Case(List.of(none, several), value, result.type()), result);
+    }
+
+    private static boolean hasAtMostOneRow(Rel rel) {
+        return switch (rel.step()) {
+            case Step.TopK top -> top.partition().isEmpty() && top.limit() <= 1;
+            case Step.Aggregate aggregate -> aggregate.keys().isEmpty();
+            case Step.Project project -> hasAtMostOneRow(project.input());
+            case Step.Filter(Rel input, Expr predicate) -> hasAtMostOneRow(input) || fixesKey(predicate, input);
+            default -> false;
+        };
+    }
+
+    private static boolean fixesKey(Expr predicate, Rel input) {
+        if (!(input.step() instanceof Step.Leaf(Plan.TableScan(TableDef table)))) {
+            return false;
+        }
+        BitSet own = input.columnSet();
+        Set<Expr> fixed = new HashSet<>();
+        for (Expr conjunct : Exprs.conjuncts(predicate)) {
+            if (conjunct instanceof Expr.Compare(Comparison operator, Expr left, Expr right)
+                    && operator == Comparison.EQUAL
+                    && ColumnIds.uses(left, own) != ColumnIds.uses(right, own)) {
+                fixed.addAll(conjunct.children());
+            }
+        }
+        return table.primaryKey().stream().map(input.columns()::get).allMatch(fixed::contains);
+    }
+
+    private Rel leftJoin(Rel inner) {
+        return join(JoinKind.LEFT, inner, Exprs.TRUE);
+    }
+
+    private Rel finish(Rel joined, Expr value, Column result) {
+        return joined.project(Lists.append(outer.columns(), value), Lists.append(outer.columns(), result));
+    }
+
+    private Unnested unnest(Rel inner) {
+        BitSet bound = outer.columnSet();
+        return new Lifter(bound, ids).lift(inner).orElseGet(() -> {
+            bound.andNot(base.columnSet());
+            return Domain.unnest(inner.dependsOn(bound) ? outer : base, inner, ids);
+        });
+    }
+}

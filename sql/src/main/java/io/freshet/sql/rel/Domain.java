@@ -1,0 +1,106 @@
+package io.freshet.sql.rel;
+
+import io.freshet.core.SqlException;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Expr.Column;
+import io.freshet.expr.Exprs;
+import io.freshet.expr.SqlType;
+import io.freshet.plan.JoinKind;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * The general way to unnest, after Neumann and Kemper's "Unnesting Arbitrary Queries": take the distinct values that the
+ * outer query has for the subquery's free columns, and compute the subquery for all of them at once by pushing that
+ * relation down to where they are used.
+ */
+final class Domain {
+    private final Rel values;
+    private final List<Column> columns;
+    private final BitSet bound;
+    private final ColumnIds ids;
+
+    private Domain(Rel values, ColumnIds ids) {
+        this.values = values;
+        this.columns = values.columns();
+        this.bound = values.columnSet();
+        this.ids = ids;
+    }
+
+    static Unnested unnest(Rel outer, Rel subquery, ColumnIds ids) {
+        List<Column> used = outer.keep(subquery.free()).columns();
+        // 1.0 and 1.00 are equal, yet the subquery can tell them apart. So such values also count by their text.
+        List<Expr> spellings = used.stream()
+                .filter(column -> !column.type().hasUniqueEncoding())
+                .<Expr>map(column -> new Expr.Cast(column, SqlType.TEXT, true))
+                .toList();
+        List<Expr> keys = Lists.concat(used, spellings);
+        Domain domain = new Domain(outer.aggregate(keys, List.of(), Lists.concat(used, ids.freshFor(spellings))), ids);
+        List<Column> copies = ids.freshFor(keys);
+        return new Unnested(domain.pushAs(copies, subquery), Conditions.same(keys, copies));
+    }
+
+    /** The rows of {@code rel} for each of the domain's rows, and that row after them. */
+    private Rel push(Rel rel) {
+        Rel pushed = new Lifter(bound, ids)
+                .lift(rel)
+                .map(lifted -> values.join(JoinKind.INNER, lifted.rel(), Exprs.and(lifted.conditions())))
+                .orElseGet(() -> pushBelow(rel));
+        return pushed.keep(Lists.concat(rel.columns(), columns));
+    }
+
+    private Rel pushAs(List<Column> copies, Rel rel) {
+        Rel pushed = push(rel);
+        return pushed.project(pushed.columns(), Lists.concat(rel.columns(), copies));
+    }
+
+    private Rel pushBelow(Rel rel) {
+        return switch (rel.step()) {
+            case Step.Filter(Rel input, Expr predicate) -> push(input).filter(predicate);
+            case Step.Project(Rel input, List<Expr> outputs) ->
+                push(input).project(Lists.concat(outputs, columns), Lists.concat(rel.columns(), columns));
+            case Step.Join join -> join(join);
+            case Step.Aggregate aggregate when aggregate.keys().isEmpty() -> total(rel, aggregate);
+            case Step.Aggregate _, Step.TopK _, Step.Window _ ->
+                Partitioning.within(columns, rel, push(rel.step().inputs().getFirst()));
+            case Step.Union(List<Rel> branches) ->
+                Rel.union(Lists.map(branches, this::push), Lists.concat(rel.columns(), columns));
+            case Step.Recursive _ -> throw SqlException.unsupported("WITH RECURSIVE that refers to an outer query");
+            case Step.Leaf _ -> throw new IllegalStateException("a leaf has no free column");
+        };
+    }
+
+    private Rel join(Step.Join join) {
+        if (join.kind() == JoinKind.INNER && !join.left().dependsOn(bound)) {
+            return join.left().join(join.kind(), push(join.right()), join.condition());
+        }
+        if (join.kind() != JoinKind.FULL && !join.right().dependsOn(bound)) {
+            return push(join.left()).join(join.kind(), join.right(), join.condition());
+        }
+        List<Column> copies = ids.freshFor(columns);
+        Expr condition = Exprs.and(Lists.append(Conditions.same(columns, copies), join.condition()));
+        Rel joined = push(join.left()).join(join.kind(), pushAs(copies, join.right()), condition);
+        if (join.kind() != JoinKind.FULL) {
+            return joined;
+        }
+        List<Column> own = Lists.concat(join.left().columns(), join.right().columns());
+        List<Expr> outputs = new ArrayList<>(own);
+        for (int i = 0; i < columns.size(); i++) {
+            outputs.add(new Expr.Coalesce(
+                    List.of(columns.get(i), copies.get(i)), columns.get(i).type()));
+        }
+        return joined.project(outputs, Lists.concat(own, columns));
+    }
+
+    /** An aggregate without keys has a row even for those of the domain's rows that have no input. */
+    private Rel total(Rel rel, Step.Aggregate aggregate) {
+        Total total = Total.of(rel, aggregate, ids);
+        Unnested groups = new Lifter(bound, ids).lift(total.nonEmpty()).orElseGet(() -> {
+            List<Column> copies = ids.freshFor(columns);
+            return new Unnested(pushAs(copies, total.nonEmpty()), Conditions.same(columns, copies));
+        });
+        return values.join(JoinKind.LEFT, groups.rel(), Exprs.and(groups.conditions()))
+                .extend(total.results(), rel.columns());
+    }
+}

@@ -1,0 +1,76 @@
+package io.freshet.sql.rel;
+
+import io.freshet.expr.Expr;
+import io.freshet.expr.Expr.Column;
+import io.freshet.plan.AggregateCall;
+import io.freshet.plan.JoinKind;
+import io.freshet.plan.Plan;
+import io.freshet.plan.SortKey;
+import io.freshet.plan.WindowCall;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** The operator at the top of a {@link Rel}. Each means what the {@code Plan} of the same name does. */
+sealed interface Step {
+    /** A plan that reads no free column. */
+    record Leaf(Plan plan) implements Step {}
+
+    record Filter(Rel input, Expr predicate) implements Step {}
+
+    record Project(Rel input, List<Expr> values) implements Step {}
+
+    record Join(JoinKind kind, Rel left, Rel right, Expr condition) implements Step {}
+
+    record Aggregate(Rel input, List<Expr> keys, List<AggregateCall> calls) implements Step {}
+
+    record Union(List<Rel> branches) implements Step {}
+
+    record TopK(
+            Rel input,
+            List<Column> partition,
+            List<SortKey> order,
+            long offset,
+            long limit,
+            @Nullable Column number) implements Step {}
+
+    record Window(Rel input, List<Column> partition, List<SortKey> order, List<WindowCall> calls) implements Step {}
+
+    record Recursive(Rel base, Rel step, boolean distinct) implements Step {}
+
+    default List<Rel> inputs() {
+        return switch (this) {
+            case Leaf _ -> List.of();
+            case Filter filter -> List.of(filter.input);
+            case Project project -> List.of(project.input);
+            case Join join -> List.of(join.left, join.right);
+            case Aggregate aggregate -> List.of(aggregate.input);
+            case Union union -> union.branches;
+            case TopK top -> List.of(top.input);
+            case Window window -> List.of(window.input);
+            case Recursive recursive -> List.of(recursive.base, recursive.step);
+        };
+    }
+
+    /** The expressions that this operator itself evaluates. */
+    default List<Expr> expressions() {
+        List<Expr> found = new ArrayList<>();
+        UnaryOperator<Expr> collect = expression -> {
+            found.add(expression);
+            return expression;
+        };
+        switch (this) {
+            case Leaf _, Union _, TopK _, Recursive _ -> {}
+            case Filter filter -> found.add(filter.predicate);
+            case Project project -> found.addAll(project.values);
+            case Join join -> found.add(join.condition);
+            case Aggregate aggregate -> {
+                found.addAll(aggregate.keys);
+                aggregate.calls.forEach(call -> call.mapExpressions(collect));
+            }
+            case Window window -> window.calls.forEach(call -> call.mapExpressions(collect));
+        }
+        return found;
+    }
+}

@@ -1,0 +1,157 @@
+package io.freshet.sql.rel;
+
+import io.freshet.core.Check;
+import io.freshet.core.SqlException;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Expr.Column;
+import io.freshet.expr.Exprs;
+import io.freshet.plan.JoinKind;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One statement's subqueries. Until the binder has the rows that an expression is computed over, each subquery in it is
+ * a placeholder column. This class then joins in the relations that give those columns their values.
+ */
+public final class Subqueries {
+    private final ColumnIds ids;
+    private final Map<Integer, Subquery> pending = new HashMap<>();
+    private final BitSet placeholders = new BitSet();
+
+    public Subqueries(ColumnIds ids) {
+        this.ids = ids;
+    }
+
+    public Column placeholder(Subquery subquery) {
+        Column column = ids.fresh(subquery.type());
+        pending.put(column.index(), subquery);
+        placeholders.set(column.index());
+        return column;
+    }
+
+    /** The subquery that this column stands for, if it is a placeholder. */
+    public @Nullable Subquery find(Expr expression) {
+        return expression instanceof Column column ? pending.get(column.index()) : null;
+    }
+
+    public boolean occurIn(Expr expression) {
+        return !pending.isEmpty() && ColumnIds.uses(expression, placeholders);
+    }
+
+    /** The columns that these expressions need from their input and outer queries, their subqueries' needs included. */
+    public BitSet needs(Collection<? extends Expr> expressions, Rel input) {
+        BitSet needed = ColumnIds.usedBy(expressions);
+        for (Column column : missing(expressions, input)) {
+            Subquery subquery = subquery(column);
+            needed.clear(column.index());
+            needed.or(needs(subquery));
+        }
+        return needed;
+    }
+
+    private BitSet needs(Subquery subquery) {
+        BitSet needed = needs(List.of(subquery.value()), subquery.rows());
+        needed.andNot(subquery.rows().columnSet());
+        needed.or(subquery.rows().free());
+        return needed;
+    }
+
+    /** The input, with a column for each placeholder in the expressions. */
+    public Rel attach(Rel input, Collection<? extends Expr> expressions) {
+        return pending.isEmpty() ? input : attach(input, input, expressions);
+    }
+
+    /** The rows of the input that meet a condition. A conjunct that is [NOT] EXISTS becomes a semi or anti join. */
+    public Rel filter(Rel input, Expr condition) {
+        Map<Boolean, List<Expr>> nested = Exprs.conjuncts(Conditions.forFilter(condition, input)).stream()
+                .collect(Collectors.partitioningBy(this::occurIn));
+        Rel base = RankLimits.filter(input, nested.getOrDefault(false, List.of()));
+        Rel rel = base;
+        for (Expr conjunct : nested.getOrDefault(true, List.of())) {
+            Expr tested = conjunct instanceof Expr.Not(Expr operand) ? operand : conjunct;
+            Subquery subquery = find(tested);
+            if (subquery != null && subquery.kind() == Subquery.Kind.EXISTS) {
+                JoinKind kind = tested.equals(conjunct) ? JoinKind.SEMI : JoinKind.ANTI;
+                rel = attachOperands(rel, base, subquery);
+                rel = joins(rel, base).test(kind, subquery.rows(), subquery.value());
+            } else {
+                rel = attach(rel, base, List.of(conjunct)).filter(conjunct);
+            }
+        }
+        return rel;
+    }
+
+    /** A join whose right side may depend on its left, unless it is FULL, and whose condition may hold subqueries. */
+    public Rel join(JoinKind kind, Rel left, Rel right, Expr on) {
+        Expr condition = Conditions.forFilter(on, Rel.UNIT);
+        if (!occurIn(condition)) {
+            Rel limited = kind == JoinKind.FULL ? right : RankLimits.restrict(right, condition);
+            return joins(left, left).join(kind, limited, condition);
+        }
+        if (kind == JoinKind.INNER) {
+            return filter(joins(left, left).join(kind, right, Exprs.TRUE), condition);
+        }
+        List<Column> columns = Lists.concat(left.columns(), right.columns());
+        Rel wideLeft = attach(left, independentOf(right, condition));
+        Rel wideRight = attach(
+                right,
+                independentOf(left, condition).stream()
+                        .filter(column -> !wideLeft.columns().contains(column))
+                        .toList());
+        if (missing(missing(List.of(condition), wideLeft), wideRight).isEmpty()) {
+            return joins(wideLeft, left).join(kind, wideRight, condition).keep(columns);
+        }
+        if (kind == JoinKind.FULL) {
+            throw SqlException.unsupported("a subquery that uses both sides of a FULL JOIN in its condition");
+        }
+        return joins(left, left)
+                .join(kind, filter(right, condition), Exprs.TRUE)
+                .keep(columns);
+    }
+
+    private List<Column> independentOf(Rel side, Expr condition) {
+        return missing(List.of(condition), Rel.UNIT).stream()
+                .filter(column -> !needs(subquery(column)).intersects(side.columnSet()))
+                .toList();
+    }
+
+    private Rel attach(Rel input, Rel base, Collection<? extends Expr> expressions) {
+        Rel rel = input;
+        for (Column column : missing(expressions, input)) {
+            Subquery subquery = subquery(column);
+            rel = attachOperands(rel, base, subquery);
+            if (!rel.columns().contains(column)) {
+                rel = joins(rel, base).compute(subquery, column);
+            }
+        }
+        return rel;
+    }
+
+    /** The left side of IN, which is part of the subquery's value, may itself be a subquery. */
+    private Rel attachOperands(Rel input, Rel base, Subquery subquery) {
+        return attach(input, base, missing(List.of(subquery.value()), subquery.rows()));
+    }
+
+    private List<Column> missing(Collection<? extends Expr> expressions, Rel input) {
+        BitSet missing = ColumnIds.usedBy(expressions);
+        missing.and(placeholders);
+        missing.andNot(input.columnSet());
+        return missing.stream()
+                .mapToObj(id -> new Column(
+                        id, Check.notNull(pending.get(id), "subquery").type()))
+                .toList();
+    }
+
+    private Subquery subquery(Column placeholder) {
+        return Check.notNull(find(placeholder), "subquery");
+    }
+
+    private DependentJoins joins(Rel outer, Rel base) {
+        return new DependentJoins(outer, base, ids);
+    }
+}
