@@ -74,6 +74,8 @@ public final class Lowering {
                         new Op.Union(),
                         union.branches().stream().map(this::lower).toList());
             case Plan.TopK top -> topK(top, lower(top.input()));
+            case Plan.Window _ -> throw SqlException.unsupported("this window function");
+            case Plan.Recursive _, Plan.RecursiveScan _ -> throw SqlException.unsupported("WITH RECURSIVE");
         };
     }
 
