@@ -111,7 +111,10 @@ final class SimulatedGroup implements ListNode.Observer {
 
     List<SimNode> followers() {
         SimNode leader = leader();
-        return names.stream().map(sim::node).filter(node -> !node.equals(leader)).toList();
+        return names.stream()
+                .map(sim::node)
+                .filter(node -> !node.equals(leader))
+                .toList();
     }
 
     /** Waits until every member is ready and holds every command. */

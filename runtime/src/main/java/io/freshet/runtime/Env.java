@@ -41,7 +41,7 @@ public interface Env extends Executor {
     /** Whether the caller is running on this loop. */
     boolean inLoop();
 
-    /** Runs the task once, after the delay. */
+    /** Runs the task once, after the delay. Even with no delay, messages that have arrived are handled first. */
     Timer schedule(Duration delay, Runnable task);
 
     /** Runs the task again and again, each time one period after the last. Runs missed in a pause are not made up. */

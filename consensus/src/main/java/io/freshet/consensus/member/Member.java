@@ -85,7 +85,8 @@ public final class Member<R> implements ReplicatedGroup<R> {
         if (leading != null) {
             leading.proposals.add(command, callback);
         } else {
-            env.execute(() -> callback.accept(new Outcome.NotExecuted<>(env.self().name() + " is not the leader")));
+            env.execute(
+                    () -> callback.accept(new Outcome.NotExecuted<>(env.self().name() + " is not the leader")));
         }
     }
 
@@ -116,18 +117,17 @@ public final class Member<R> implements ReplicatedGroup<R> {
 
     @Override
     public NodeStatus status(long position) {
-        String waitingFor =
-                switch (phase) {
-                    case RECOVERING -> "recovering from its disk";
-                    case REJOINING -> "waiting to hear from " + String.join(" and ", rejoin.awaited());
-                    case CATCHING_UP -> "catching up";
-                    case RUNNING -> {
-                        if (engine == null || engine.leader() == null) {
-                            yield "waiting for a leader to be elected";
-                        }
-                        yield rejoin.isCaughtUp() && ledger.committed().term() == ledger.term() ? "" : "catching up";
-                    }
-                };
+        String waitingFor = switch (phase) {
+            case RECOVERING -> "recovering from its disk";
+            case REJOINING -> "waiting to hear from " + String.join(" and ", rejoin.awaited());
+            case CATCHING_UP -> "catching up";
+            case RUNNING -> {
+                if (engine == null || engine.leader() == null) {
+                    yield "waiting for a leader to be elected";
+                }
+                yield rejoin.isCaughtUp() && ledger.committed().term() == ledger.term() ? "" : "catching up";
+            }
+        };
         return new NodeStatus(waitingFor.isEmpty(), isLeader(), position, waitingFor);
     }
 
@@ -263,7 +263,10 @@ public final class Member<R> implements ReplicatedGroup<R> {
 
         @Override
         public void onFallenBehind(String leader) {
-            LOG.info("Catching up from {} after entry {}", leader, ledger.committed().index());
+            LOG.info(
+                    "Catching up from {} after entry {}",
+                    leader,
+                    ledger.committed().index());
             Check.notNull(engine, "the engine").stop();
             engine = null;
             phase = Phase.CATCHING_UP;

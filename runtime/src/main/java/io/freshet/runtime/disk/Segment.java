@@ -59,7 +59,7 @@ final class Segment {
             int start = out.position();
             out.putInt(0).put(FORMAT).putInt(entry.payload().length);
             out.putLong(previous).putLong(entry.key()).put(entry.payload());
-            out.putInt(start, checksum(out.array(), start, out.position()));
+            out.putInt(start, checksum(out, start, out.position()));
             remember(entry.key(), Math.toIntExact(size + out.position()));
             previous = entry.key();
         }
@@ -146,7 +146,7 @@ final class Segment {
             return -1;
         }
         int end = start + HEADER_BYTES + length;
-        if (in.getInt(start) != checksum(in.array(), start, end)) {
+        if (in.getInt(start) != checksum(in, start, end)) {
             return -1;
         }
         byte format = in.get(start + Integer.BYTES);
@@ -156,9 +156,9 @@ final class Segment {
         return in.getLong(start + PREVIOUS_KEY_AT) == previousKey ? end : -1;
     }
 
-    private static int checksum(byte[] bytes, int start, int end) {
+    private static int checksum(ByteBuffer bytes, int start, int end) {
         CRC32C crc = new CRC32C();
-        crc.update(bytes, start + Integer.BYTES, end - start - Integer.BYTES);
+        crc.update(bytes.slice(start + Integer.BYTES, end - start - Integer.BYTES));
         return (int) crc.getValue();
     }
 }

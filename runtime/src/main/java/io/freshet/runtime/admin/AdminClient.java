@@ -1,0 +1,92 @@
+package io.freshet.runtime.admin;
+
+import io.freshet.runtime.Env;
+import io.freshet.runtime.NodeStatus;
+import io.freshet.runtime.admin.AdminMessages.Reply;
+import io.freshet.runtime.admin.AdminMessages.Request;
+import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.net.CallClient;
+import io.freshet.runtime.net.Outcome;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** A command's side of the admin protocol. Its methods block, so call them from any thread but the Env's own. */
+public final class AdminClient {
+    private static final Duration FAULT_TIMEOUT = Duration.ofMillis(1500);
+
+    /** A node that has answered. */
+    public record Report(long pid, NodeStatus status) {}
+
+    private final Env env;
+    private final Map<String, CallClient<Request, Reply>> clients = new HashMap<>();
+
+    /** A client on a tool's loop, such as {@code NettyEnv.tool}. Closing that closes the client's links. */
+    public AdminClient(Env env) {
+        this.env = env;
+    }
+
+    /** Asks every node at once, and leaves out those that do not answer in time. A busy node takes 0.7 s to say so. */
+    public Map<String, Report> status(Duration timeout) {
+        Map<String, Report> reports = new LinkedHashMap<>();
+        ask(allNodes(), new AdminMessages.GetStatus(), timeout).forEach((name, outcome) -> {
+            if (outcome instanceof Outcome.Done(AdminMessages.Status(long pid, NodeStatus status))) {
+                reports.put(name, new Report(pid, status));
+            }
+        });
+        return reports;
+    }
+
+    /** From now on the named nodes reach each other and no other node, on top of any earlier cut. */
+    public void isolate(List<String> nodes) throws IOException {
+        nodes.forEach(env.config()::node);
+        spread(new Cuts(0, List.of(new Cuts.Island(env.wallMicros(), nodes))));
+    }
+
+    /** Ends every cut. */
+    public void heal() throws IOException {
+        spread(new Cuts(env.wallMicros(), List.of()));
+    }
+
+    /** Makes a replica replay this much late. Zero ends the fault. */
+    public void lag(String replica, Duration lag) throws IOException {
+        env.config().node(replica);
+        requireObeyed(ask(List.of(replica), new AdminMessages.SetReplayLag(lag.toMillis()), FAULT_TIMEOUT), replica);
+    }
+
+    private void spread(Cuts cuts) throws IOException {
+        requireObeyed(ask(allNodes(), new AdminMessages.MergeCuts(cuts), FAULT_TIMEOUT), "the cluster");
+    }
+
+    private static void requireObeyed(Map<String, Outcome<Reply>> outcomes, String whom) throws IOException {
+        for (Outcome<Reply> outcome : outcomes.values()) {
+            if (outcome instanceof Outcome.NotExecuted(String reason)) {
+                throw new IOException(reason);
+            }
+        }
+        if (outcomes.values().stream().noneMatch(outcome -> outcome instanceof Outcome.Done)) {
+            throw new IOException(whom + " is not answering");
+        }
+    }
+
+    private List<String> allNodes() {
+        return env.config().nodes().stream().map(NodeSpec::name).toList();
+    }
+
+    private Map<String, Outcome<Reply>> ask(List<String> nodes, Request request, Duration timeout) {
+        Map<String, CompletableFuture<Outcome<Reply>>> answers = new LinkedHashMap<>();
+        for (String node : nodes) {
+            CompletableFuture<Outcome<Reply>> answer = new CompletableFuture<>();
+            answers.put(node, answer);
+            env.execute(() -> clients.computeIfAbsent(node, _ -> new CallClient<>(env, node, AdminMessages.PROTOCOL))
+                    .call(request, timeout, answer::complete));
+        }
+        Map<String, Outcome<Reply>> outcomes = new LinkedHashMap<>();
+        answers.forEach((node, answer) -> outcomes.put(node, answer.join()));
+        return outcomes;
+    }
+}

@@ -1,0 +1,28 @@
+package io.freshet.runtime.admin;
+
+import io.freshet.runtime.NodeStatus;
+import io.freshet.runtime.net.Protocol;
+
+/** The admin protocol. Injected cuts do not apply to it. */
+final class AdminMessages {
+    static final Protocol<Request, Reply> PROTOCOL =
+            Protocol.of(AdminService.PROTOCOL_NAME, 1, Request.class, Reply.class);
+
+    private AdminMessages() {}
+
+    sealed interface Request {}
+
+    record GetStatus() implements Request {}
+
+    record MergeCuts(Cuts cuts) implements Request {}
+
+    record SetReplayLag(long millis) implements Request {}
+
+    sealed interface Reply {}
+
+    record Status(long pid, NodeStatus status) implements Reply {}
+
+    record KnownCuts(Cuts cuts) implements Reply {}
+
+    record Obeyed() implements Reply {}
+}

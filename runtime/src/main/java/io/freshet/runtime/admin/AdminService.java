@@ -1,0 +1,128 @@
+package io.freshet.runtime.admin;
+
+import io.freshet.runtime.Env;
+import io.freshet.runtime.Node;
+import io.freshet.runtime.NodeStatus;
+import io.freshet.runtime.Timer;
+import io.freshet.runtime.admin.AdminMessages.Reply;
+import io.freshet.runtime.admin.AdminMessages.Request;
+import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.net.CallClient;
+import io.freshet.runtime.net.Calls;
+import io.freshet.runtime.net.Calls.Responder;
+import io.freshet.runtime.net.Outcome;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's side of the admin protocol. It has a loop to itself, so that a busy node is not taken for a dead one. */
+public final class AdminService {
+    /** How the names of admin links begin. */
+    public static final String PROTOCOL_NAME = "admin";
+
+    private static final Logger LOG = LoggerFactory.getLogger(AdminService.class);
+    private static final Duration BUSY_AFTER = Duration.ofMillis(700);
+    private static final Duration GOSSIP_PERIOD = Duration.ofMillis(100);
+    private static final Duration GOSSIP_TIMEOUT = Duration.ofSeconds(1);
+
+    private final Env env;
+    private final Env nodeLoop;
+    private final Consumer<Cuts> enforce;
+    private @Nullable Node node;
+    private NodeStatus lastStatus = new NodeStatus(false, false, 0, "starting");
+    private Cuts cuts = Cuts.NONE;
+
+    /** Serves on {@code env} for the node that will run on {@code nodeLoop}. */
+    public AdminService(Env env, Env nodeLoop, Consumer<Cuts> enforce) {
+        this.env = env;
+        this.nodeLoop = nodeLoop;
+        this.enforce = enforce;
+        env.execute(() -> Calls.serve(env.network(), AdminMessages.PROTOCOL, this::handle));
+    }
+
+    /** Called on the node's loop once it has started. */
+    public void setNode(Node started) {
+        node = started;
+    }
+
+    private void handle(Request request, Responder<Reply> responder) {
+        if (!(request instanceof AdminMessages.GetStatus) && !env.config().allowFaults()) {
+            responder.refuse("the cluster was not started with --allow-faults");
+            return;
+        }
+        switch (request) {
+            case AdminMessages.GetStatus _ -> reportStatus(responder);
+            case AdminMessages.SetReplayLag lag -> setReplayLag(Duration.ofMillis(lag.millis()), responder);
+            case AdminMessages.MergeCuts merge -> {
+                learn(merge.cuts());
+                responder.accept(new AdminMessages.KnownCuts(cuts));
+            }
+        }
+    }
+
+    // If the node is late, both answers are sent, and the caller takes the first.
+    private void reportStatus(Responder<Reply> responder) {
+        long pid = ProcessHandle.current().pid();
+        Timer busy = env.schedule(BUSY_AFTER, () -> {
+            NodeStatus stale = new NodeStatus(false, lastStatus.leader(), lastStatus.position(), "busy");
+            responder.accept(new AdminMessages.Status(pid, stale));
+        });
+        nodeLoop.execute(() -> {
+            if (node != null) {
+                NodeStatus status = node.status();
+                env.execute(() -> {
+                    busy.cancel();
+                    lastStatus = status;
+                    responder.accept(new AdminMessages.Status(pid, status));
+                });
+            }
+        });
+    }
+
+    private void setReplayLag(Duration lag, Responder<Reply> responder) {
+        nodeLoop.execute(() -> {
+            boolean obeyed = node != null && node.injectReplayLag(lag);
+            env.execute(() -> {
+                if (obeyed) {
+                    responder.accept(new AdminMessages.Obeyed());
+                } else {
+                    responder.refuse(env.self().name() + " is not a replica");
+                }
+            });
+        });
+    }
+
+    private void learn(Cuts news) {
+        Cuts before = cuts;
+        cuts = cuts.merge(news);
+        if (!cuts.islands().equals(before.islands())) {
+            LOG.info(
+                    "Injected partitions: {}",
+                    cuts.islands().stream().map(Cuts.Island::nodes).toList());
+            enforce.accept(cuts);
+            if (before.islands().isEmpty()) {
+                gossip(cuts.islands().getFirst());
+            }
+        }
+    }
+
+    // While there is a cut, nodes compare notes, so that one which slept through the healing does not stay cut off.
+    private void gossip(Cuts.Island reason) {
+        if (!cuts.islands().contains(reason)) {
+            return;
+        }
+        List<NodeSpec> nodes = env.config().nodes();
+        String other = nodes.get(env.random().nextInt(nodes.size())).name();
+        CallClient<Request, Reply> client = new CallClient<>(env, other, AdminMessages.PROTOCOL);
+        client.call(new AdminMessages.MergeCuts(cuts), GOSSIP_TIMEOUT, outcome -> {
+            client.close();
+            if (outcome instanceof Outcome.Done(AdminMessages.KnownCuts known)) {
+                learn(known.cuts());
+            }
+        });
+        env.schedule(GOSSIP_PERIOD, () -> gossip(reason));
+    }
+}

@@ -1,0 +1,183 @@
+package io.freshet.runtime.real;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.freshet.core.Check;
+import io.freshet.runtime.disk.Disk;
+import io.freshet.runtime.disk.DiskException;
+import io.freshet.runtime.disk.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A folder of the machine's file system. */
+final class FolderDisk implements Disk {
+    // The JDK copies each transfer through a direct buffer of its size, and each thread keeps its largest.
+    private static final int TRANSFER_BYTES = 256 << 10;
+
+    private interface Query<T> {
+        T run() throws IOException;
+    }
+
+    private interface Action {
+        void run() throws IOException;
+    }
+
+    private final Path root;
+
+    FolderDisk(Path root) {
+        this.root = root.toAbsolutePath();
+    }
+
+    @Override
+    public DiskFile open(String path) {
+        Path file = root.resolve(path);
+        return query("open", file, () -> {
+            boolean isNew = !Files.exists(file);
+            if (isNew) {
+                createFolder(parentOf(file));
+            }
+            FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE);
+            if (isNew) {
+                syncFolderOf(file);
+            }
+            return new OpenFile(file, channel);
+        });
+    }
+
+    @Override
+    public boolean exists(String path) {
+        return Files.isRegularFile(root.resolve(path));
+    }
+
+    @Override
+    public List<String> list(String folder) {
+        Path path = root.resolve(folder);
+        if (!Files.isDirectory(path)) {
+            return List.of();
+        }
+        return query("list", path, () -> {
+            try (Stream<Path> files = Files.list(path)) {
+                return files.filter(Files::isRegularFile)
+                        .map(file -> path.relativize(file).toString())
+                        .sorted()
+                        .toList();
+            }
+        });
+    }
+
+    @Override
+    public void rename(String from, String to) {
+        perform("rename", root.resolve(from), () -> {
+            Files.move(root.resolve(from), root.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+            syncFolderOf(root.resolve(to));
+        });
+    }
+
+    @Override
+    public void delete(String path) {
+        Path file = root.resolve(path);
+        perform("delete", file, () -> {
+            if (Files.deleteIfExists(file)) {
+                syncFolderOf(file);
+            }
+        });
+    }
+
+    @Override
+    public long freeBytes() {
+        return root.toFile().getUsableSpace();
+    }
+
+    private static void createFolder(Path folder) throws IOException {
+        if (!Files.isDirectory(folder)) {
+            createFolder(parentOf(folder));
+            Files.createDirectories(folder);
+            syncFolderOf(folder);
+        }
+    }
+
+    private static void syncFolderOf(Path file) throws IOException {
+        try (FileChannel folder = FileChannel.open(parentOf(file), READ)) {
+            folder.force(true);
+        }
+    }
+
+    private static Path parentOf(Path path) {
+        return Check.notNull(path.getParent(), "the folder of " + path);
+    }
+
+    private static <T> T query(String verb, Path path, Query<T> query) {
+        try {
+            return query.run();
+        } catch (IOException e) {
+            String problem = e.getClass() == IOException.class ? e.getMessage() : e.toString();
+            throw new DiskException("cannot " + verb + " " + path + ": " + problem, e);
+        }
+    }
+
+    private static void perform(String verb, Path path, Action action) {
+        query(verb, path, () -> {
+            action.run();
+            return path;
+        });
+    }
+
+    private record OpenFile(Path path, FileChannel channel) implements DiskFile {
+        @Override
+        public long size() {
+            return query("measure", path, channel::size);
+        }
+
+        @Override
+        public byte[] read(long position, int length) {
+            return query("read", path, () -> {
+                byte[] bytes = new byte[Math.clamp(channel.size() - position, 0, length)];
+                for (int done = 0; done < bytes.length; ) {
+                    ByteBuffer part = ByteBuffer.wrap(bytes, done, Math.min(bytes.length - done, TRANSFER_BYTES));
+                    int count = channel.read(part, position + done);
+                    if (count < 0) {
+                        return Arrays.copyOf(bytes, done);
+                    }
+                    done += count;
+                }
+                return bytes;
+            });
+        }
+
+        @Override
+        public void write(long position, ByteBuffer bytes) {
+            perform("write", path, () -> {
+                for (long at = position; bytes.hasRemaining(); ) {
+                    int count = channel.write(
+                            bytes.slice(bytes.position(), Math.min(bytes.remaining(), TRANSFER_BYTES)), at);
+                    bytes.position(bytes.position() + count);
+                    at += count;
+                }
+            });
+        }
+
+        @Override
+        public void truncate(long size) {
+            perform("truncate", path, () -> channel.truncate(size));
+        }
+
+        @Override
+        public void sync() {
+            perform("sync", path, () -> channel.force(false));
+        }
+
+        @Override
+        public void close() {
+            perform("close", path, channel::close);
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package io.freshet.runtime.real;
+
+import io.freshet.runtime.admin.Cuts;
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.disk.Disk;
+import io.freshet.runtime.net.Network;
+import io.freshet.runtime.net.Protocol;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+
+/** What the loops of one node share. Any thread may use it. */
+final class Host {
+    private static final long WARNING_GAP_NANOS = 10_000_000_000L;
+
+    /** A protocol, and the loop that serves it. */
+    record Server<Q, R>(NettyEnv env, Protocol<Q, R> protocol, Network.Acceptor<Q, R> acceptor) {}
+
+    final ClusterConfig config;
+    final NodeSpec self;
+    final Disk disk;
+    final CompositeMeterRegistry metrics = new CompositeMeterRegistry();
+    final Map<String, Server<?, ?>> servers = new ConcurrentHashMap<>();
+    final List<NettyEnv> loops = new CopyOnWriteArrayList<>();
+    final ExecutorService offloaded;
+
+    private final Consumer<Throwable> onFailure;
+    private volatile Cuts cuts = Cuts.NONE;
+    private long nextWarningNanos = System.nanoTime();
+
+    Host(ClusterConfig config, NodeSpec self, Disk disk, Consumer<Throwable> onFailure) {
+        this.config = config;
+        this.self = self;
+        this.disk = disk;
+        this.onFailure = onFailure;
+        this.offloaded = Executors.newCachedThreadPool(
+                Thread.ofPlatform().daemon().name(self.name() + "/offload-", 1).factory());
+    }
+
+    /** Runs the node's own code, of which any failure is the end of the node. */
+    void guard(Runnable code) {
+        try {
+            code.run();
+        } catch (Throwable failure) {
+            onFailure.accept(failure);
+        }
+    }
+
+    /** Whether an injected fault separates this node from that one. Tools reach every node regardless. */
+    boolean isCutFrom(String peer) {
+        return cuts.separate(self.name(), peer) && config.find(peer).isPresent();
+    }
+
+    /** Peers retry many times a second, so refusals are logged only now and then. */
+    synchronized boolean mayWarn() {
+        long now = System.nanoTime();
+        boolean due = now - nextWarningNanos >= 0;
+        if (due) {
+            nextWarningNanos = now + WARNING_GAP_NANOS;
+        }
+        return due;
+    }
+
+    void setCuts(Cuts newCuts) {
+        cuts = newCuts;
+        loops.forEach(loop -> loop.execute(() -> loop.links().applyCuts()));
+    }
+}

@@ -1,0 +1,190 @@
+package io.freshet.runtime.real;
+
+import io.freshet.runtime.Env;
+import io.freshet.runtime.Timer;
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.disk.Disk;
+import io.freshet.runtime.net.Network;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.netty.channel.EventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A real loop: one Netty event loop. Sockets of other protocols can share it through {@link #eventLoop}. */
+@SuppressWarnings("FutureReturnValueIgnored") // Tasks report their own failures.
+public final class NettyEnv implements Env {
+    // Netty would run queued tasks for a whole second before it looked at sockets or timers again.
+    private static final long TURN_NANOS = 1_000_000;
+
+    private final Host host;
+    private final EventLoop loop;
+    private final NettyNetwork network;
+    private final RandomGenerator random = new SplittableRandom(Handshake.randomLong());
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean draining = new AtomicBoolean();
+    private volatile boolean closed;
+
+    NettyEnv(Host host, String name) {
+        this.host = host;
+        DefaultThreadFactory threads = new DefaultThreadFactory(host.self.name() + "/" + name, true);
+        this.loop = new MultiThreadIoEventLoopGroup(1, threads, Sockets.ioHandler()).next();
+        this.network = new NettyNetwork(this, host);
+        host.loops.add(this);
+    }
+
+    /**
+     * Starts a loop for a command or a test that only opens links. Its disk is the working directory.
+     *
+     * @param onFailure gets any exception that escapes a callback
+     */
+    public static NettyEnv tool(ClusterConfig config, String name, Consumer<Throwable> onFailure) {
+        return new NettyEnv(new Host(config, NodeSpec.tool(name), new FolderDisk(Path.of("")), onFailure), "main");
+    }
+
+    /** The Netty loop. Its channels must be of the classes that {@link Sockets} names. */
+    public EventLoop eventLoop() {
+        return loop;
+    }
+
+    @Override
+    public ClusterConfig config() {
+        return host.config;
+    }
+
+    @Override
+    public NodeSpec self() {
+        return host.self;
+    }
+
+    @Override
+    public long nanoTime() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public long wallMicros() {
+        Instant now = Instant.now();
+        return now.getEpochSecond() * 1_000_000 + now.getNano() / 1000;
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        if (!closed) {
+            tasks.add(task);
+            if (!draining.get() && draining.compareAndSet(false, true)) {
+                atEndOfTurn(this::drain);
+            }
+        }
+    }
+
+    @Override
+    public boolean inLoop() {
+        return loop.inEventLoop();
+    }
+
+    @Override
+    public Timer schedule(Duration delay, Runnable task) {
+        if (closed) {
+            return () -> {};
+        }
+        Future<?> scheduled = loop.schedule(() -> run(task), TimeUnit.NANOSECONDS.convert(delay), TimeUnit.NANOSECONDS);
+        return () -> scheduled.cancel(false);
+    }
+
+    @Override
+    public <T extends @Nullable Object> void offload(Supplier<T> work, Consumer<T> done) {
+        host.offloaded.execute(() -> host.guard(() -> {
+            T result = work.get();
+            execute(() -> done.accept(result));
+        }));
+    }
+
+    @Override
+    public NettyEnv fork(String name) {
+        return new NettyEnv(host, name);
+    }
+
+    /** Unlike most methods, this may be called from any thread. */
+    @Override
+    public void close() {
+        closed = true;
+        host.loops.remove(this);
+        host.servers.values().removeIf(server -> equals(server.env()));
+        atEndOfTurn(() -> {
+            network.closeLinks();
+            loop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        });
+    }
+
+    @Override
+    public Network network() {
+        return network;
+    }
+
+    @Override
+    public Disk disk() {
+        return host.disk;
+    }
+
+    /** Records nothing until a registry that publishes is added to it. */
+    @Override
+    public CompositeMeterRegistry metrics() {
+        return host.metrics;
+    }
+
+    NettyNetwork links() {
+        return network;
+    }
+
+    /** Runs the node's own code now, on this loop. */
+    void run(Runnable code) {
+        if (!closed) {
+            host.guard(code);
+        }
+    }
+
+    /** Runs a step once the sockets that are ready, or the tasks of this turn, have been dealt with. */
+    void atEndOfTurn(Runnable step) {
+        try {
+            loop.execute(step);
+        } catch (RejectedExecutionException e) {
+            if (!closed) {
+                throw e;
+            }
+        }
+    }
+
+    private void drain() {
+        long deadline = System.nanoTime() + TURN_NANOS;
+        do {
+            for (Runnable task; (task = tasks.poll()) != null; ) {
+                run(task);
+                if (!tasks.isEmpty() && System.nanoTime() - deadline > 0) {
+                    schedule(Duration.ZERO, this::drain);
+                    return;
+                }
+            }
+            draining.set(false);
+        } while (!tasks.isEmpty() && draining.compareAndSet(false, true));
+    }
+}

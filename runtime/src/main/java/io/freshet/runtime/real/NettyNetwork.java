@@ -1,0 +1,86 @@
+package io.freshet.runtime.real;
+
+import io.freshet.core.Check;
+import io.freshet.runtime.admin.AdminService;
+import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.net.Link;
+import io.freshet.runtime.net.Network;
+import io.freshet.runtime.net.Protocol;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelInitializer;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The links of one {@link NettyEnv}. */
+final class NettyNetwork implements Network {
+    private final NettyEnv env;
+    private final Host host;
+    private final Set<NettyLink<?, ?>> links = new LinkedHashSet<>();
+
+    NettyNetwork(NettyEnv env, Host host) {
+        this.env = env;
+        this.host = host;
+    }
+
+    @Override
+    public <Q, R> Service serve(Protocol<Q, R> protocol, Acceptor<Q, R> acceptor) {
+        Host.Server<Q, R> server = new Host.Server<>(env, protocol, acceptor);
+        Check.that(host.servers.putIfAbsent(protocol.id(), server) == null, "%s is already served", protocol.id());
+        return () -> host.servers.remove(protocol.id(), server);
+    }
+
+    @Override
+    public <Q, R> Link<Q> connect(String node, Protocol<Q, R> protocol, Link.Listener<R> listener) {
+        Check.that(env.inLoop(), "a link to %s was opened off its loop", node);
+        NodeSpec target = host.config.node(node);
+        NettyLink<Q, R> link = new NettyLink<>(env, node, protocol.requests(), protocol.replies(), isAdmin(protocol));
+        link.listen(listener);
+        Channel channel = new Bootstrap()
+                .group(env.eventLoop())
+                .channel(Sockets.clientChannel())
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel opened) {
+                        Sockets.configureLink(opened);
+                        opened.pipeline().addLast(new Frames(), new Caller(host, link, protocol.id()));
+                    }
+                })
+                .connect(target.host(), target.port())
+                .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
+                .channel();
+        adopt(link, channel);
+        return link;
+    }
+
+    <Q, R> void accept(Channel channel, Host.Server<Q, R> server, String peer) {
+        Protocol<Q, R> protocol = server.protocol();
+        NettyLink<R, Q> link = new NettyLink<>(env, peer, protocol.replies(), protocol.requests(), isAdmin(protocol));
+        link.deliver(() -> link.listen(server.acceptor().accept(link)));
+        adopt(link, channel);
+        link.establish();
+    }
+
+    void forget(NettyLink<?, ?> link) {
+        links.remove(link);
+    }
+
+    void applyCuts() {
+        List.copyOf(links).forEach(link -> link.setCut(host.isCutFrom(link.peer())));
+    }
+
+    void closeLinks() {
+        List.copyOf(links).forEach(NettyLink::close);
+    }
+
+    private void adopt(NettyLink<?, ?> link, Channel channel) {
+        links.add(link);
+        link.attach(channel, host.isCutFrom(link.peer()));
+    }
+
+    private static boolean isAdmin(Protocol<?, ?> protocol) {
+        return protocol.name().startsWith(AdminService.PROTOCOL_NAME);
+    }
+}

@@ -1,0 +1,257 @@
+package io.freshet.runtime.real;
+
+import static java.time.Duration.ofSeconds;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.freshet.runtime.Env;
+import io.freshet.runtime.NodeStatus;
+import io.freshet.runtime.admin.AdminClient;
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.net.Link;
+import io.freshet.runtime.net.Protocol;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class NodeProcessTest {
+    record Note(int number, byte[] padding) {}
+
+    private static final Protocol<Note, Note> ECHO = Protocol.of("echo", 1, Note.class, Note.class);
+    private static final int CLOSED = -1;
+    private static final int WRITABLE = -2;
+    private static final int HANG_UP = -3;
+
+    @TempDir
+    Path folder;
+
+    private final BlockingQueue<Throwable> failures = new LinkedBlockingQueue<>();
+    private final List<AutoCloseable> started = new ArrayList<>();
+    private ClusterConfig config = ClusterConfig.of(
+                    List.of(NodeSpec.worker(1, "127.0.0.1", freePort()), NodeSpec.worker(2, "127.0.0.1", freePort())))
+            .withAllowFaults(true);
+
+    /** A link to worker-1, and what it has heard. */
+    private static final class Client implements Link.Listener<Note> {
+        final BlockingQueue<Integer> heard = new LinkedBlockingQueue<>();
+        final Env env;
+        final Link<Note> link;
+
+        Client(Env env, Protocol<Note, Note> protocol) {
+            this.env = env;
+            this.link = on(env, () -> env.network().connect("worker-1", protocol, this));
+        }
+
+        void send(int number, int size) {
+            env.execute(() -> link.send(new Note(number, new byte[size])));
+        }
+
+        int next() throws InterruptedException {
+            int event = heard.take();
+            return event == WRITABLE ? next() : event;
+        }
+
+        @Override
+        public void onMessage(Note note) {
+            heard.add(note.number());
+        }
+
+        @Override
+        public void onWritable() {
+            heard.add(WRITABLE);
+        }
+
+        @Override
+        public void onClosed() {
+            heard.add(CLOSED);
+        }
+    }
+
+    @AfterEach
+    void stop() throws Exception {
+        for (AutoCloseable each : started) {
+            each.close();
+        }
+        assertThat(failures).isEmpty();
+    }
+
+    @Test
+    void messagesOfAnySizeArriveInOrderAndBeforeTheClose() throws Exception {
+        start("worker-1");
+        Client client = new Client(tool(config), ECHO);
+        for (int i = 0; i < 2000; i++) {
+            client.send(i, i % 500 == 0 ? 6 << 20 : i);
+        }
+        client.send(HANG_UP, 0);
+        client.send(0, 1 << 20);
+        for (int i = 0; i < 2000; i++) {
+            assertThat(client.next()).isEqualTo(i);
+        }
+        assertThat(client.next()).isEqualTo(CLOSED);
+    }
+
+    @Test
+    void aListenerThatStopsReadingHearsNothingUntilItResumes() throws Exception {
+        start("worker-1");
+        Client client = new Client(tool(config), ECHO);
+        client.env.execute(() -> client.link.setReading(false));
+        client.send(1, 0);
+        client.send(HANG_UP, 0);
+        assertThat(client.heard.poll(300, MILLISECONDS)).isNull();
+        client.env.execute(() -> client.link.setReading(true));
+        assertThat(List.of(client.next(), client.next())).containsExactly(1, CLOSED);
+    }
+
+    @Test
+    void linksCloseWithoutTheSecretTheVersionOrTheNode() throws Exception {
+        assertThat(new Client(tool(config), ECHO).next()).isEqualTo(CLOSED);
+        start("worker-1");
+        Client stranger =
+                new Client(tool(new ClusterConfig(1, "guess", true, config.settings(), config.nodes())), ECHO);
+        stranger.send(1, 0);
+        assertThat(stranger.next()).isEqualTo(CLOSED);
+        assertThat(new Client(tool(config), Protocol.of("echo", 2, Note.class, Note.class)).next())
+                .isEqualTo(CLOSED);
+    }
+
+    @Test
+    void aClientOfAnotherProtocolIsDroppedAndHarmsNobody() throws Exception {
+        start("worker-1");
+        try (Socket socket = new Socket(
+                InetAddress.getLoopbackAddress(), config.node("worker-1").port())) {
+            socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+            assertThat(socket.getInputStream().readAllBytes()).hasSizeLessThan(100);
+        }
+        Client client = new Client(tool(config), ECHO);
+        client.send(7, 0);
+        assertThat(client.next()).isEqualTo(7);
+    }
+
+    @Test
+    void aCutStallsLinksWithBackPressureAndHealingLosesNothing() throws Exception {
+        start("worker-1");
+        Env other = start("worker-2");
+        AdminClient admin = new AdminClient(tool(config));
+        admin.isolate(List.of("worker-1"));
+        Client client = new Client(other, ECHO);
+        client.send(1, 5 << 20);
+        assertThat(client.heard.poll(300, MILLISECONDS)).isNull();
+        assertThat(on(other, client.link::isWritable)).isFalse();
+        assertThat(admin.status(ofSeconds(20))).containsOnlyKeys("worker-1", "worker-2");
+
+        admin.heal();
+        assertThat(client.heard.take()).isEqualTo(WRITABLE);
+        assertThat(client.next()).isOne();
+    }
+
+    @Test
+    void aNodeThatMissedTheHealingLearnsOfItFromAnother() throws Exception {
+        start("worker-1");
+        Env other = start("worker-2");
+        new AdminClient(tool(config)).isolate(List.of("worker-1"));
+        new AdminClient(tool(config.withNodes(List.of(config.node("worker-2"))))).heal();
+        Client client = new Client(other, ECHO);
+        client.send(1, 0);
+        assertThat(client.next()).isOne();
+    }
+
+    @Test
+    void statusSkipsDeadNodesAndFaultsNeedPermission() throws Exception {
+        config = config.withAllowFaults(false);
+        start("worker-1");
+        AdminClient admin = new AdminClient(tool(config));
+        NodeStatus status = new NodeStatus(true, false, 42, "");
+        assertThat(admin.status(ofSeconds(20)))
+                .isEqualTo(Map.of(
+                        "worker-1",
+                        new AdminClient.Report(ProcessHandle.current().pid(), status)));
+        assertThatThrownBy(admin::heal).hasMessageContaining("--allow-faults");
+        assertThatThrownBy(() -> admin.lag("worker-2", Duration.ZERO)).hasMessage("worker-2 is not answering");
+    }
+
+    @Test
+    void anExceptionOnALoopOrInOffloadedWorkIsFatal() throws Exception {
+        Env env = start("worker-1");
+        env.execute(() -> env.offload(() -> env.disk().rename("missing", "other"), () -> {}));
+        assertThat(failures.take()).hasMessageContaining("cannot rename");
+        env.execute(() -> env.schedule(Duration.ZERO, () -> env.config().node("nobody")));
+        assertThat(failures.take()).hasMessageContaining("nobody");
+    }
+
+    @Test
+    void aTaskThatKeepsQueueingItselfStarvesNeitherSocketsNorTimers() throws Exception {
+        start("worker-1");
+        Client client = new Client(tool(config), ECHO);
+        spin(client.env);
+        client.env.execute(() -> client.env.schedule(Duration.ofMillis(1), () -> client.send(3, 0)));
+        assertThat(client.heard.poll(30, SECONDS)).isEqualTo(3);
+    }
+
+    private static void spin(Env env) {
+        env.execute(() -> spin(env));
+    }
+
+    /** Starts a node that echoes on a second loop, and returns its first. */
+    private Env start(String name) throws IOException {
+        CompletableFuture<Env> serving = new CompletableFuture<>();
+        started.add(NodeProcess.start(
+                config,
+                name,
+                folder.resolve(name),
+                env -> {
+                    Env fork = env.fork("echo");
+                    fork.execute(() -> {
+                        fork.network().serve(ECHO, link -> note -> echo(fork, link, note));
+                        serving.complete(env);
+                    });
+                    return () -> new NodeStatus(true, false, 42, "");
+                },
+                failures::add));
+        return serving.join();
+    }
+
+    private static void echo(Env loop, Link<Note> link, Note note) {
+        assertThat(loop.inLoop()).isTrue();
+        if (note.number() == HANG_UP) {
+            link.close();
+        }
+        link.send(note);
+    }
+
+    private Env tool(ClusterConfig toolConfig) {
+        NettyEnv env = NettyEnv.tool(toolConfig, "test", failures::add);
+        started.add(env::close);
+        return env;
+    }
+
+    private static <T> T on(Env env, Supplier<T> query) {
+        return CompletableFuture.supplyAsync(query, env).join();
+    }
+
+    private static int freePort() {
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            return socket.getLocalPort();
+        } catch (IOException e) {
+            throw new AssertionError(e);
+        }
+    }
+}
