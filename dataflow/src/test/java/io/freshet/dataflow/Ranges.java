@@ -1,0 +1,101 @@
+package io.freshet.dataflow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.core.Hashing;
+import io.freshet.core.KeyRange;
+import io.freshet.core.row.RowBatch;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.core.row.RowReader;
+import io.freshet.dataflow.operator.Columns;
+import io.freshet.plan.TableDef;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** All the ranges of one group, driven in lockstep on one thread as workers would drive them. */
+final class Ranges {
+    private static final int PIECE_BYTES = 1 << 20;
+
+    private final List<TableInput> inputs;
+    private final List<RangeDataflow> ranges;
+
+    Ranges(Dataflow dataflow, int count, Limits limits) {
+        this.inputs = dataflow.inputs();
+        this.ranges = IntStream.range(0, count)
+                .mapToObj(range -> dataflow.open(range, limits))
+                .toList();
+    }
+
+    List<TableInput> inputs() {
+        return inputs;
+    }
+
+    /** What each range is fed of these whole rows. There is nothing if the group doesn't read the table. */
+    List<Runnable> slice(TableDef table, RowBatch changes) {
+        int input = inputs.stream().map(TableInput::table).toList().indexOf(table);
+        if (input < 0 || changes.isEmpty()) {
+            return List.of();
+        }
+        int[] key = Columns.toArray(table.primaryKey());
+        int[] columns = Columns.toArray(inputs.get(input).columns());
+        List<RowBatch.Builder> slices =
+                Stream.generate(RowBatch::builder).limit(ranges.size()).toList();
+        RowReader reader = new RowReader();
+        RowBuilder row = new RowBuilder();
+        for (RowBatch.Cursor cursor = changes.cursor(); cursor.next(); ) {
+            reader.wrap(cursor).project(key, row.clear());
+            int range = KeyRange.indexOf(Hashing.hash(row.data(), 0, row.length()), ranges.size());
+            slices.get(range).add(cursor.diff(), reader.project(columns, row.clear()));
+        }
+        List<Runnable> feeds = new ArrayList<>();
+        for (int i = 0; i < ranges.size(); i++) {
+            RangeDataflow range = ranges.get(i);
+            RowBatch slice = slices.get(i).build();
+            feeds.add(() -> range.feed(input, slice));
+        }
+        return feeds;
+    }
+
+    void feed(TableDef table, RowBatch changes) {
+        slice(table, changes).forEach(Runnable::run);
+    }
+
+    void setTime(long micros) {
+        ranges.forEach(range -> range.setTime(micros));
+    }
+
+    /** Runs one pass, and says whether it completed the step. */
+    boolean pass(boolean moreInput) {
+        List<List<byte[]>> sent =
+                ranges.stream().map(range -> range.beginPass(moreInput)).toList();
+        while (!sent.getFirst().isEmpty()) {
+            List<List<byte[]>> before = sent;
+            sent = IntStream.range(0, ranges.size())
+                    .mapToObj(to -> ranges.get(to)
+                            .nextStage(before.stream().map(from -> from.get(to)).toList()))
+                    .toList();
+        }
+        boolean complete = ranges.getFirst().stepComplete();
+        assertThat(ranges).allMatch(range -> range.stepComplete() == complete, "agree on the end of a step");
+        return complete;
+    }
+
+    void completeStep(Consumer<ViewDelta> output) {
+        boolean complete = false;
+        while (!complete) {
+            complete = pass(false);
+        }
+        for (RangeDataflow range : ranges) {
+            while (range.hasOutput()) {
+                range.takeOutput(PIECE_BYTES).forEach(output);
+            }
+        }
+    }
+
+    long stateBytes() {
+        return ranges.stream().mapToLong(RangeDataflow::stateBytes).sum();
+    }
+}

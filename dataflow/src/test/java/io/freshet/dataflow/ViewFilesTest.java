@@ -1,0 +1,125 @@
+package io.freshet.dataflow;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.dataflow.optimize.Technique;
+import io.freshet.plan.ViewDef;
+import java.io.IOException;
+import java.io.InputStream;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Keeps the views of each file in {@code views/} up to date under random changes, in several builds that differ in
+ * grouping, ranges, hints and passes. After each step all builds must be identical, errors included, and agree with
+ * PostgreSQL.
+ *
+ * <p>A line is {@code name: query}. One with {@code {x}} stands for a view for each of several constants. A name that
+ * starts with an underscore has an answer that PostgreSQL leaves open, so only the builds are compared. For a longer or
+ * different run, set {@code freshet.steps} and {@code freshet.seed}.
+ */
+class ViewFilesTest {
+    private static final int STEPS = Integer.getInteger("freshet.steps", 60);
+    private static final long SEED = Long.getLong("freshet.seed", 1);
+    private static final List<String> CONSTANTS = List.of("1", "2", "3");
+
+    private record Build(List<ViewDef> views, Ranges ranges, Contents contents) {}
+
+    private final Schema schema = new Schema("s").define(RandomTables.DEFINITIONS);
+    private final Random random = new Random(SEED);
+    private final List<ViewDef> views = new ArrayList<>();
+
+    @ParameterizedTest
+    @ValueSource(strings = {"joins", "aggregates", "top", "families", "errors"})
+    void everyBuildAgreesWithPostgres(String file) throws IOException, SQLException {
+        try (Oracle oracle = new Oracle()) {
+            oracle.execute("CREATE SCHEMA s; CREATE TABLE clock AS SELECT timestamptz 'epoch' AS now;");
+            oracle.execute(RandomTables.DEFINITIONS);
+            defineViews(file, oracle);
+            Build plain = build(views, 1, Set.of());
+            List<Build> builds = builds();
+            builds.add(plain);
+            RandomTables tables = new RandomTables(schema.tables(), random);
+            for (int step = 0; step < STEPS; step++) {
+                step(step == 0 ? 0 : 1 + random.nextInt(4), tables, builds, oracle);
+                check(plain.contents, builds, oracle, "in step " + step + " of seed " + SEED);
+            }
+        }
+    }
+
+    private void defineViews(String file, Oracle oracle) throws IOException, SQLException {
+        try (InputStream in = getClass().getResourceAsStream("/views/" + file + ".txt")) {
+            for (String line : new String(in.readAllBytes(), UTF_8).lines().toList()) {
+                if (line.isBlank() || line.startsWith("#")) {
+                    continue;
+                }
+                for (String constant : line.contains("{x}") ? CONSTANTS : List.of("")) {
+                    String[] parts = line.replace("{x}", constant).split(": ", 2);
+                    views.add(schema.view(parts[0], parts[1]));
+                    oracle.execute("CREATE VIEW %s AS %s"
+                            .formatted(parts[0], parts[1].replace("now()", "(SELECT now FROM clock)")));
+                }
+            }
+        }
+    }
+
+    private List<Build> builds() {
+        List<Build> builds = new ArrayList<>();
+        for (int ranges : new int[] {1, 2, 3, 3, 5}) {
+            builds.add(build(views, ranges, EnumSet.allOf(Technique.class)));
+        }
+        builds.add(build(views.stream().filter(_ -> random.nextBoolean()).toList(), 2, EnumSet.allOf(Technique.class)));
+        views.forEach(view -> builds.add(build(List.of(view), 1 + random.nextInt(3), EnumSet.allOf(Technique.class))));
+        return builds;
+    }
+
+    private Build build(List<ViewDef> group, int ranges, Set<Technique> techniques) {
+        Map<Long, Long> hints = new HashMap<>();
+        schema.tables()
+                .forEach(table ->
+                        hints.put(table.id(), List.of(0L, 10L, 10_000_000L).get(random.nextInt(3))));
+        Dataflow dataflow = Dataflow.compile(group, views, ranges, hints, techniques);
+        return new Build(group, new Ranges(dataflow, ranges, Limits.NONE), new Contents());
+    }
+
+    private void step(int batches, RandomTables tables, List<Build> builds, Oracle oracle) throws SQLException {
+        long seconds = random.nextInt(25);
+        oracle.execute("UPDATE clock SET now = to_timestamp(" + seconds + ")");
+        builds.forEach(build -> build.ranges.setTime(seconds * 1_000_000));
+        for (int i = 0; i < batches; i++) {
+            RandomTables.Changes changes = tables.next();
+            oracle.execute(changes.sql());
+            for (Build build : builds) {
+                build.ranges.feed(changes.table(), changes.rows());
+                if (random.nextBoolean()) {
+                    build.ranges.pass(true);
+                }
+            }
+        }
+        builds.forEach(build -> build.ranges.completeStep(build.contents));
+    }
+
+    private void check(Contents expected, List<Build> builds, Oracle oracle, String when) {
+        for (ViewDef view : views) {
+            if (!view.name().startsWith("_")) {
+                assertThat(expected.lines(view)).as("%s %s", view.name(), when).isEqualTo(oracle.lines(view.name()));
+            }
+        }
+        for (Build build : builds) {
+            for (ViewDef view : build.views) {
+                String what = "%s among %d views %s".formatted(view.name(), build.views.size(), when);
+                assertThat(build.contents.counts(view)).as(what).isEqualTo(expected.counts(view));
+                assertThat(build.contents.errorCounts(view)).as(what).isEqualTo(expected.errorCounts(view));
+            }
+        }
+    }
+}

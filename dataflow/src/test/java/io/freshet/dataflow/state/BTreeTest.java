@@ -1,0 +1,72 @@
+package io.freshet.dataflow.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class BTreeTest {
+    private final StateStore store = StateStore.inMemory();
+    private final SortedBag bag = store.sortedBag();
+    private final SortedBag.Cursor cursor = bag.cursor();
+    private final TreeMap<byte[], Long> model = new TreeMap<>(Arrays::compareUnsigned);
+
+    @Property(tries = 5)
+    void behavesAsASortedMapWhileItGrowsAndEmpties(@ForAll long seed) {
+        Random random = new Random(seed);
+        for (int i = 0; i < 20_000; i++) {
+            add(key(random), random.nextInt(5) - 2);
+            checkSeeks(key(random));
+        }
+        checkScan();
+        long grown = store.bytes();
+        while (!model.isEmpty()) {
+            Map.Entry<byte[], Long> near = model.ceilingEntry(key(random));
+            Map.Entry<byte[], Long> entry = near == null ? model.firstEntry() : near;
+            add(entry.getKey(), -entry.getValue());
+            checkSeeks(key(random));
+        }
+        assertThat(store.bytes()).isLessThan(grown / 2);
+    }
+
+    private void add(byte[] key, long diff) {
+        long sum = model.getOrDefault(key, 0L) + diff;
+        model.compute(key, (_, _) -> sum == 0 ? null : sum);
+        assertThat(bag.add(new ByteArrayList(key), diff)).isEqualTo(sum);
+    }
+
+    private void checkSeeks(byte[] key) {
+        assertThat(cursor.seek(new ByteArrayList(key)) ? current() : null).isEqualTo(model.ceilingKey(key));
+        assertThat(cursor.seekBefore(new ByteArrayList(key)) ? current() : null).isEqualTo(model.lowerKey(key));
+    }
+
+    private void checkScan() {
+        boolean more = cursor.seek(new ByteArrayList());
+        for (Map.Entry<byte[], Long> entry : model.entrySet()) {
+            assertThat(current()).isEqualTo(entry.getKey());
+            assertThat(cursor.count()).isEqualTo(entry.getValue());
+            more = cursor.next();
+        }
+        assertThat(more).isFalse();
+    }
+
+    private byte[] current() {
+        ByteArrayList key = new ByteArrayList();
+        cursor.copyKey(key);
+        return key.toByteArray();
+    }
+
+    /** Mostly zeros, so that keys share long beginnings and differ from each other's padding. */
+    private static byte[] key(Random random) {
+        byte[] key = new byte[random.nextInt(28)];
+        for (int i = 0; i < key.length; i++) {
+            key[i] = (byte) (random.nextInt(8) == 0 ? random.nextInt(3) - 1 : 0);
+        }
+        return key;
+    }
+}

@@ -1,0 +1,55 @@
+package io.freshet.dataflow.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.core.Hashing;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.core.row.RowReader;
+import io.freshet.dataflow.state.RowIndex.KeyChange;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class PagedIndexTest {
+    private final RowIndex index = StateStore.inMemory().index();
+    private final Map<Integer, Map<String, Long>> model = new HashMap<>();
+
+    @Property(tries = 5)
+    void behavesAsAMapOfBagsWhileItGrowsAndEmpties(@ForAll long seed) {
+        Random random = new Random(seed);
+        for (int i = 0; i < 60_000; i++) {
+            int key = random.nextBoolean() ? random.nextInt(3) : random.nextInt(20_000);
+            int length = random.nextInt(5000) == 0 ? 300_000 : random.nextInt(key < 3 ? 700 : 2);
+            add(key, "v".repeat(length), random.nextBoolean() ? 1 : -1);
+        }
+        model.forEach((key, rows) -> assertThat(rowsOf(key)).isEqualTo(rows));
+        for (int key : model.keySet()) {
+            rowsOf(key).forEach((value, count) -> add(key, value, -count));
+            assertThat(rowsOf(key)).isEmpty();
+        }
+    }
+
+    private void add(int key, String value, long diff) {
+        Map<String, Long> rows = model.computeIfAbsent(key, _ -> new HashMap<>());
+        boolean wasEmpty = rows.isEmpty();
+        rows.merge(value, diff, (a, b) -> a + b == 0 ? null : a + b);
+        byte[] keyBytes = new RowBuilder().addWord(key).toBytes();
+        byte[] row = new RowBuilder().addWord(key).addText(value).toBytes();
+        assertThat(index.add(row, 0, keyBytes.length, row.length, (int) Hashing.hash(keyBytes), diff))
+                .isEqualTo(wasEmpty ? KeyChange.APPEARED : rows.isEmpty() ? KeyChange.VANISHED : KeyChange.NEITHER);
+    }
+
+    private Map<String, Long> rowsOf(int key) {
+        byte[] bytes = new RowBuilder().addWord(key).toBytes();
+        Map<String, Long> rows = new HashMap<>();
+        int entry = index.first(bytes, 0, bytes.length, (int) Hashing.hash(bytes));
+        for (; entry != StateStore.NONE; entry = index.next(entry)) {
+            RowBuilder row = new RowBuilder();
+            index.appendRow(entry, row);
+            rows.put(new RowReader().wrap(row.toBytes()).text(1), index.count(entry));
+        }
+        return rows;
+    }
+}
