@@ -31,6 +31,13 @@ public final class Builtins {
         TimeFunctions.define(library);
         Extraction.define(library);
         Truncation.define(library);
+        NumericMath.define(library);
+        BinaryFunctions.define(library);
+        ArrayFunctions.define(library);
+        JsonAccess.define(library);
+        JsonFunctions.define(library);
+        RegexFunctions.define(library);
+        FormatFunctions.define(library);
         return library.overloads;
     }
 

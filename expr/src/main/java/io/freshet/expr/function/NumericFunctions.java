@@ -51,7 +51,7 @@ final class NumericFunctions {
     }
 
     /** With NaN or an infinity, the result is what IEEE arithmetic makes of the operands' classes. */
-    private static Datum combine(Arguments a, BinaryOperator<BigDecimal> finite, DoubleBinaryOperator classes) {
+    static Datum combine(Arguments a, BinaryOperator<BigDecimal> finite, DoubleBinaryOperator classes) {
         Datum left = a.get(0);
         Datum right = a.get(1);
         if (Numerics.isFinite(left) && Numerics.isFinite(right)) {

@@ -6,6 +6,7 @@ import static io.freshet.expr.value.Times.MICROS_PER_MINUTE;
 import static io.freshet.expr.value.Times.MICROS_PER_SECOND;
 
 import io.freshet.expr.Datum;
+import io.freshet.expr.value.Ascii;
 import io.freshet.expr.value.Errors;
 import io.freshet.expr.value.Interval;
 import io.freshet.expr.value.TimeZones;
@@ -13,6 +14,7 @@ import io.freshet.expr.value.Times;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 
 /** Builds dates and times from their parts, changes their zones, and evens out intervals. */
@@ -50,7 +52,7 @@ final class TimeFunctions {
         library.strict("make_#(" + DATE_AND_TIME + ") #", TimeOperators.TIMESTAMPS, a -> Datum.of(makeTimestamp(a)));
         library.strict(
                 "make_timestamptz(" + DATE_AND_TIME + ", text) timestamptz",
-                a -> Datum.of(toInstant(makeTimestamp(a), TimeZones.named(a.text(6)))));
+                a -> Datum.of(toInstant(makeTimestamp(a), zoneOrIsoOffset(a.text(6)))));
         List<String> fields = List.of("int4", "int4", "int4", "int4", "int4", "int4", "float8");
         for (int count = 0; count <= fields.size(); count++) {
             String parameters = String.join(", ", fields.subList(0, count));
@@ -62,8 +64,12 @@ final class TimeFunctions {
     }
 
     private static void defineZones(Library library) {
-        library.strict("timezone(text, timestamptz) timestamp", a -> Datum.of(toLocal(a.word(1), zone(a, 0))));
-        library.strict("timezone(text, timestamp) timestamptz", a -> Datum.of(toInstant(a.word(1), zone(a, 0))));
+        library.strict(
+                "timezone(text, timestamptz) timestamp",
+                a -> Times.isFinite(a.word(1)) ? Datum.of(toLocal(a.word(1), zone(a, 0))) : a.get(1));
+        library.strict(
+                "timezone(text, timestamp) timestamptz",
+                a -> Times.isFinite(a.word(1)) ? Datum.of(toInstant(a.word(1), zone(a, 0))) : a.get(1));
         library.strict(
                 "timezone(interval, timestamptz) timestamp", a -> Datum.of(Times.plusMicros(a.word(1), offset(a))));
         library.strict(
@@ -72,6 +78,14 @@ final class TimeFunctions {
 
     static ZoneId zone(Arguments a, int index) {
         return a.remembered(a.text(index), TimeZones::named);
+    }
+
+    /** Here alone a bare offset counts east as positive. */
+    private static ZoneId zoneOrIsoOffset(String name) {
+        ZoneId zone = TimeZones.named(name);
+        return zone instanceof ZoneOffset posix && !Ascii.isLetter(name.charAt(0))
+                ? ZoneOffset.ofTotalSeconds(-posix.getTotalSeconds())
+                : zone;
     }
 
     static long toLocal(long instant, ZoneId zone) {
@@ -135,7 +149,7 @@ final class TimeFunctions {
         if (!Double.isFinite(seconds)) {
             throw Interval.outOfRange();
         }
-        return whole.plus(Interval.of(0, 0, MICROS_PER_SECOND).times(seconds));
+        return whole.plus(Interval.of(0, 0, 1).times(FloatFunctions.inRange(seconds * MICROS_PER_SECOND, seconds, 1)));
     }
 
     private static long ofUnixSeconds(double seconds) {

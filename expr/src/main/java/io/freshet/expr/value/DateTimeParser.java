@@ -5,7 +5,6 @@ import static io.freshet.expr.value.Times.MICROS_PER_HOUR;
 import static io.freshet.expr.value.Times.MICROS_PER_SECOND;
 
 import io.freshet.core.SqlException;
-import io.freshet.core.SqlState;
 import io.freshet.expr.TypeKind;
 import java.time.DateTimeException;
 import java.time.LocalDate;
@@ -25,7 +24,7 @@ final class DateTimeParser {
             (?<clock>\\d++:[\\d:.]*+)
             | (?<date>\\d++(?:-\\d[\\d-]*+ | /\\d[\\d/]*+ | \\.\\d++\\.[\\d.]*+
                 | -[a-z][a-z\\d-]*+ | /[a-z][a-z\\d/]*+ | \\.[a-z][a-z\\d.]*+)
-              | (?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*+[-/.][\\d/.-]*+)
+              | (?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*+[-/.][\\d/.-]++)
             | (?<number>\\d++(?:\\.\\d*+)?+)
             | (?<offset>[+-]\\s*+\\d[\\d:]*+)
             | (?<julian>j\\d++)
@@ -176,7 +175,7 @@ final class DateTimeParser {
         } else if (field.contains(".")) {
             readDate(field);
         } else {
-            require(field.length() >= 6 && date.isEmpty() ? date.addRunTogether(field) : date.addNumber(field));
+            require((field.length() >= 6 && date.isEmpty()) ? date.addRunTogether(field) : date.addNumber(field));
         }
     }
 
@@ -188,9 +187,7 @@ final class DateTimeParser {
         int minutes = number(offset.group(packed ? 3 : 5));
         int seconds = number(offset.group(6));
         if (hours > 15 || minutes > 59 || seconds > 59) {
-            throw new SqlException(
-                    SqlState.INVALID_TIME_ZONE_DISPLACEMENT_VALUE,
-                    "time zone displacement out of range: \"" + text + "\"");
+            throw Errors.zoneOutOfRange(text);
         }
         zone = ZoneOffset.ofTotalSeconds((field.startsWith("-") ? -1 : 1) * ((hours * 60 + minutes) * 60 + seconds));
     }

@@ -52,4 +52,9 @@ public final class Errors {
             throw limitExceeded("a computed value is larger than " + (MAX_VALUE_BYTES >> 20) + " MB");
         }
     }
+
+    public static SqlException zoneOutOfRange(String text) {
+        return new SqlException(
+                SqlState.INVALID_TIME_ZONE_DISPLACEMENT_VALUE, "time zone displacement out of range: \"" + text + "\"");
+    }
 }

@@ -5,15 +5,17 @@ import io.freshet.expr.TypeKind;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 
-/** The three integers, and {@code oid}, which is unsigned but also reads negative numbers modulo 2^32. */
+/** The three integers, and {@code oid}, which is unsigned, reads negative numbers modulo 2^32 and a leading 0 as octal. */
 record IntegerType(TypeKind kind) implements PlainWordType {
     @Override
     public Datum parse(String text) {
-        long plain = Integers.parsePlain(text, false);
+        long plain = kind == TypeKind.OID ? Numerics.NO_WORD : Integers.parsePlain(text, false);
         if (plain != Numerics.NO_WORD && Integers.fits(Numerics.unscaled(plain), kind)) {
             return Datum.of(Numerics.unscaled(plain));
         }
-        BigInteger number = Integers.parse(Ascii.trim(text));
+        String digits = Ascii.trim(text);
+        BigInteger number =
+                Integers.parse(kind == TypeKind.OID ? digits.replaceFirst("^([+-]?0)(?=\\d)", "$1o") : digits);
         if (number == null) {
             throw Errors.invalidSyntax(kind.sqlName(), text);
         }

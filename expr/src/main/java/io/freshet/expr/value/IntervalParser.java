@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class IntervalParser {
     private static final int MAX_LENGTH = 256;
     private static final String NUMBER = "(?:\\d++\\.?+\\d*+|\\.\\d++)";
-    private static final Pattern TOKEN =
-            Pattern.compile("(?:[+-]\\s*+)?+(?:\\d++:[\\d:.]*+|\\d++-\\d++|" + NUMBER + ")|[a-z]++|(?<skip>[\\s@,]++)");
+    private static final Pattern TOKEN = Pattern.compile(
+            "(?:[+-]\\s*+)?+(?:\\d++:[\\d:.]*+|\\d++-\\d++|" + NUMBER + ")(?![-.])|[a-z]++|(?<skip>[\\s@,]++)");
     private static final Pattern CLOCK = Pattern.compile("[+-]?+(\\d++):(\\d++)(?::(\\d++))?+(\\.\\d*+)?+");
     private static final Pattern YEARS_AND_MONTHS = Pattern.compile("([+-]?+)(\\d++)-(\\d++)");
     private static final Pattern ISO_DESIGNATORS = iso("P(?!$)(?:#Y)?(?:#M)?(?:#W)?(?:#D)?(?:T(?:#H)?(?:#M)?(?:#S)?)?");
@@ -157,8 +157,9 @@ final class IntervalParser {
         long hours = noHour ? 0 : Long.parseLong(clock.group(1));
         long seconds = below(60, clock.group(noHour ? 1 : 2)) * 60 + below(61, clock.group(noHour ? 2 : 3));
         long rest = seconds * MICROS_PER_SECOND + DateTimeParser.fractionMicros(clock.group(4));
-        long total = Math.addExact(Math.multiplyExact(hours, MICROS_PER_HOUR), rest);
-        micros = Math.addExact(micros, token.startsWith("-") ? -total : total);
+        int sign = token.startsWith("-") ? -1 : 1;
+        addMicros(sign * hours, 0, MICROS_PER_HOUR);
+        addMicros(sign * rest, 0, 1);
     }
 
     private static long below(int limit, @Nullable String digits) {

@@ -3,6 +3,7 @@ package io.freshet.expr.value;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
@@ -14,6 +15,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Datum;
+import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -62,6 +64,10 @@ public final class Jsonb {
         }
     }
 
+    public static JsonParser parser(String text) throws IOException {
+        return READER.createParser(text.toCharArray());
+    }
+
     public static Datum toDatum(JsonNode document) {
         return write(document, UnaryOperator.identity());
     }
@@ -85,7 +91,7 @@ public final class Jsonb {
         }
         String separator = "";
         switch (node.getNodeType()) {
-            case STRING -> writeString(node.textValue(), out);
+            case STRING -> JsonText.appendString(checkString(node.textValue()), out);
             case NUMBER ->
                 out.append(Numerics.decimal(Numerics.of(numbers.apply(node.decimalValue())))
                         .toPlainString());
@@ -100,7 +106,7 @@ public final class Jsonb {
             case OBJECT -> {
                 out.append('{');
                 for (Map.Entry<String, JsonNode> member : members(node)) {
-                    writeString(member.getKey(), out.append(separator));
+                    JsonText.appendString(checkString(member.getKey()), out.append(separator));
                     write(member.getValue(), numbers, depth + 1, out.append(": "));
                     separator = ", ";
                 }
@@ -111,14 +117,15 @@ public final class Jsonb {
         Errors.checkValueSize(out.length());
     }
 
-    private static void writeString(String text, StringBuilder out) {
+    /** The string, if text can hold it. JSON's escapes can spell some that it can't. */
+    public static String checkString(String text) {
         if (text.indexOf(0) >= 0) {
             throw new SqlException(SqlState.UNTRANSLATABLE_CHARACTER, "\\u0000 cannot be converted to text");
         }
         if (text.codePoints().anyMatch(c -> Character.getType(c) == Character.SURROGATE)) {
             throw invalid("a Unicode surrogate lacks its partner");
         }
-        JsonText.appendString(text, out);
+        return text;
     }
 
     private static SqlException invalid(String reason) {

@@ -107,7 +107,7 @@ record NumericType(SqlType type) implements ValueType {
         if (!Numerics.isFinite(value)) {
             // PostgreSQL's infinities carry a scale of 32, a leftover of its storage format.
             int infinity = value.equals(Numerics.INFINITY) ? INFINITY : NEGATIVE_INFINITY;
-            return (value.equals(Numerics.NAN) ? header(0, 0, NAN, 0) : header(0, 0, infinity, 32)).array();
+            return value.equals(Numerics.NAN) ? encode(0, NAN, 0, 0, "") : encode(0, infinity, 32, 0, "");
         }
         BigDecimal decimal = Numerics.decimal(value);
         int weight = Numerics.weight(decimal);
@@ -118,19 +118,20 @@ record NumericType(SqlType type) implements ValueType {
                 .movePointRight(4 * (count - weight - 1))
                 .toBigInteger()
                 .toString();
-        ByteBuffer out = header(count, weight, decimal.signum() < 0 ? NEGATIVE : POSITIVE, decimal.scale());
+        return encode(weight, decimal.signum() < 0 ? NEGATIVE : POSITIVE, decimal.scale(), count, digits);
+    }
+
+    /** Writes the decimal digits as {@code count} groups of four, of which the first may be short. */
+    private static byte[] encode(int weight, int sign, int scale, int count, String digits) {
+        ByteBuffer out = ByteBuffer.allocate(BINARY_HEADER + 2 * count);
+        out.putShort((short) count)
+                .putShort((short) weight)
+                .putShort((short) sign)
+                .putShort((short) scale);
         for (int end = digits.length() - 4 * (count - 1); out.hasRemaining(); end += 4) {
             out.putShort((short) Integer.parseInt(digits, Math.max(0, end - 4), end, 10));
         }
         return out.array();
-    }
-
-    private static ByteBuffer header(int count, int weight, int sign, int scale) {
-        return ByteBuffer.allocate(BINARY_HEADER + 2 * count)
-                .putShort((short) count)
-                .putShort((short) weight)
-                .putShort((short) sign)
-                .putShort((short) scale);
     }
 
     @Override

@@ -53,7 +53,7 @@ public final class Numerics {
         return word != NO_WORD ? Datum.of(word) : of(BigDecimal.valueOf(unscaled, scale));
     }
 
-    /** @throws SqlException if it has more digits than the type holds */
+    /** The value, at its own scale; 22003 if it has more digits than the type holds. */
     public static Datum of(BigDecimal value) {
         if (value.scale() > MAX_SCALE
                 || (value.signum() != 0 && (long) value.precision() - value.scale() > MAX_WHOLE_DIGITS)) {

@@ -2,7 +2,6 @@ package io.freshet.expr.value;
 
 import static io.freshet.expr.value.Times.MICROS_PER_SECOND;
 
-import io.freshet.core.SqlException;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -21,7 +20,7 @@ public final class TimeZones {
 
     private TimeZones() {}
 
-    /** @throws SqlException if there is no such zone */
+    /** The zone of this name, in any case; 22023 if there is none. */
     public static ZoneId named(String name) {
         ZoneId zone = find(Ascii.lower(name));
         if (zone == null) {

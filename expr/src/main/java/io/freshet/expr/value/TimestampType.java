@@ -11,7 +11,9 @@ record TimestampType(boolean zoned, int precision) implements PlainWordType {
 
     @Override
     public Datum fit(Datum value, boolean explicit) {
-        return precision < 6 && Times.isFinite(value.word()) ? Datum.of(Times.round(value.word(), precision)) : value;
+        return precision < 6 && Times.isFinite(value.word())
+                ? Datum.of(Times.plusMicros(Times.round(value.word(), precision), 0))
+                : value;
     }
 
     @Override

@@ -11,7 +11,7 @@ import java.nio.charset.CharacterCodingException;
 public final class Utf8 {
     private Utf8() {}
 
-    /** @throws SqlException 22021 if the bytes are not UTF-8, or hold a zero */
+    /** The text; 22021 if the bytes are not UTF-8, or hold a zero. */
     public static String decode(byte[] bytes, int offset, int length) {
         validate(bytes, offset, length);
         return new String(bytes, offset, length, UTF_8);

@@ -54,7 +54,7 @@ public final class ValueOrder {
                     right.offset(rightRow),
                     right.length(rightRow));
         }
-        return direction * type.compare(Datum.of(left, leftRow), Datum.of(right, rightRow));
+        return directed(type.compare(Datum.of(left, leftRow), Datum.of(right, rightRow)));
     }
 
     /** Compares the values whose encodings start at these offsets. */
@@ -76,7 +76,7 @@ public final class ValueOrder {
                     RowFormat.payloadOffset(right, rightAt),
                     RowFormat.payloadLength(right, rightAt));
         }
-        return direction * type.compare(Datum.decode(left, leftAt), Datum.decode(right, rightAt));
+        return directed(type.compare(Datum.decode(left, leftAt), Datum.decode(right, rightAt)));
     }
 
     /**
@@ -104,17 +104,24 @@ public final class ValueOrder {
 
     private int compareWords(long left, long right) {
         if (kind == TypeKind.NUMERIC) {
-            return direction * Numerics.compareWords(left, right);
+            return directed(Numerics.compareWords(left, right));
         }
-        return direction * (kind.isFloat() ? FloatType.compareWords(left, right) : Long.compare(left, right));
+        return directed(kind.isFloat() ? FloatType.compareWords(left, right) : Long.compare(left, right));
     }
 
     private int compareNulls(byte leftTag, byte rightTag) {
-        return nullRank * Boolean.compare(leftTag == RowFormat.NULL, rightTag == RowFormat.NULL);
+        if (leftTag == rightTag) {
+            return 0;
+        }
+        return leftTag == RowFormat.NULL ? nullRank : -nullRank;
     }
 
     private int compareBytes(byte[] left, int leftAt, int leftLength, byte[] right, int rightAt, int rightLength) {
-        return direction
-                * Arrays.compareUnsigned(left, leftAt, leftAt + leftLength, right, rightAt, rightAt + rightLength);
+        int order = Arrays.compareUnsigned(left, leftAt, leftAt + leftLength, right, rightAt, rightAt + rightLength);
+        return directed(order);
+    }
+
+    private int directed(int order) {
+        return direction * Integer.signum(order);
     }
 }

@@ -1,0 +1,128 @@
+package io.freshet.expr.function;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.freshet.expr.Datum;
+import io.freshet.expr.TypeKind;
+import io.freshet.expr.value.Ascii;
+import io.freshet.expr.value.Errors;
+import io.freshet.expr.value.Jsonb;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Picks parts out of {@code json} and {@code jsonb}. Both are kept as text, and a part of normalised text is
+ * normalised, so either is served by one scan that builds no tree.
+ */
+final class JsonAccess {
+    private JsonAccess() {}
+
+    static void define(Library library) {
+        for (String type : List.of("json", "jsonb")) {
+            define(library, "->", "->>", type, "text", a -> member(a.text(0), a.text(1)));
+            define(library, "->", "->>", type, "int4", a -> element(asArray(a), a.integer(1)));
+            define(library, "#>", "#>>", type, "text[]", a -> follow(a.text(0), a.elements(1)));
+            define(
+                    library,
+                    type + "_extract_path",
+                    type + "_extract_path_text",
+                    type,
+                    "text...",
+                    a -> follow(
+                            a.text(0),
+                            IntStream.range(1, a.count()).mapToObj(a::get).toList()));
+            library.strict(
+                    type + "_typeof(" + type + ") text",
+                    a -> Datum.of(Ascii.lower(a.json(0).getNodeType().name())));
+            library.strict(type + "_array_length(" + type + ") int4", a -> {
+                JsonNode array = a.json(0);
+                if (!array.isArray()) {
+                    throw Errors.invalidParameter("cannot get array length of a non-array");
+                }
+                return Datum.of(array.size());
+            });
+        }
+    }
+
+    private interface Selector {
+        @Nullable
+        String select(Arguments arguments);
+    }
+
+    private static void define(
+            Library library, String asJson, String asText, String type, String step, Selector selector) {
+        String parameters = "(" + type + ", " + step + ") ";
+        library.strict(asJson + parameters + type, a -> {
+            String part = selector.select(a);
+            return part == null ? Datum.NULL : Datum.of(part);
+        });
+        library.strict(asText + parameters + "text", a -> {
+            String part = selector.select(a);
+            if (part == null || part.equals("null")) {
+                return Datum.NULL;
+            }
+            return Datum.of(
+                    part.startsWith("\"") ? Jsonb.checkString(Jsonb.read(part).textValue()) : part);
+        });
+    }
+
+    /** To a subscript, a {@code jsonb} scalar is an array of itself. */
+    private static String asArray(Arguments a) {
+        String json = a.text(0);
+        boolean wraps = a.type(0).kind() == TypeKind.JSONB && !json.startsWith("[") && !json.startsWith("{");
+        return wraps ? "[" + json + "]" : json;
+    }
+
+    private static @Nullable String follow(String json, List<Datum> path) {
+        String part = Ascii.trim(json);
+        for (Datum step : path) {
+            if (part == null || step.isNull()) {
+                return null;
+            }
+            Integer index = part.startsWith("[") ? index(step.text()) : null;
+            part = index != null ? element(part, index) : member(part, step.text());
+        }
+        return part;
+    }
+
+    /** The step of a path as an array's index, if it is one. */
+    static @Nullable Integer index(String step) {
+        return step.matches("\\s*[+-]?\\d{1,9}") ? Integer.valueOf(step.strip()) : null;
+    }
+
+    private static @Nullable String member(String json, String key) {
+        List<String> values = children(json, JsonToken.START_OBJECT, key);
+        return values.isEmpty() ? null : values.getLast();
+    }
+
+    private static @Nullable String element(String json, int index) {
+        List<String> elements = children(json, JsonToken.START_ARRAY, null);
+        int at = index < 0 ? elements.size() + index : index;
+        return at >= 0 && at < elements.size() ? elements.get(at) : null;
+    }
+
+    /** The text of each value directly in a container of this kind that has this key, which in an array is null. */
+    private static List<String> children(String json, JsonToken container, @Nullable String key) {
+        List<String> children = new ArrayList<>();
+        try (JsonParser parser = Jsonb.parser(json)) {
+            boolean isContainer = parser.nextToken() == container;
+            while (isContainer && !parser.nextValue().isStructEnd()) {
+                int start = (int) parser.currentTokenLocation().getCharOffset();
+                boolean wanted = Objects.equals(key, parser.currentName());
+                parser.skipChildren().finishToken();
+                if (wanted) {
+                    children.add(
+                            json.substring(start, (int) parser.currentLocation().getCharOffset()));
+                }
+            }
+        } catch (IOException e) {
+            throw Errors.limitExceeded("cannot read JSON: " + e.getMessage());
+        }
+        return children;
+    }
+}

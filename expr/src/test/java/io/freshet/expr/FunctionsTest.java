@@ -1,0 +1,177 @@
+package io.freshet.expr;
+
+import io.freshet.core.SqlState;
+import io.freshet.expr.function.Builtins;
+import io.freshet.expr.function.Signature;
+import io.freshet.expr.function.TypePattern;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Calls everything in the catalog, so a new function is compared with PostgreSQL as soon as it is declared. */
+class FunctionsTest {
+    /** Their last bits depend on the C library that PostgreSQL was built with. */
+    private static final Set<String> APPROXIMATE = Set.of(
+            "^",
+            "pow",
+            "power",
+            "exp",
+            "ln",
+            "log",
+            "log10",
+            "cbrt",
+            "||/",
+            "sin",
+            "cos",
+            "tan",
+            "cot",
+            "asin",
+            "acos",
+            "atan",
+            "atan2",
+            "sinh",
+            "cosh",
+            "tanh",
+            "date_part");
+    /** Their integers are kept small, since a result grows with them or PostgreSQL's own arithmetic wraps. */
+    private static final Set<String> GROWING = Set.of("repeat", "lpad", "rpad", "round", "trunc", "right");
+
+    /** They refuse some templates by name. */
+    private static final Set<String> PARTIAL = Set.of("to_char");
+
+    private static final List<SqlType> ELEMENTS = List.of(SqlType.INT4, SqlType.NUMERIC, SqlType.TEXT);
+
+    private final Samples samples = new Samples();
+
+    static List<String> names() {
+        return Builtins.names().stream().filter(name -> !name.startsWith("$")).toList();
+    }
+
+    @ParameterizedTest
+    @MethodSource("names")
+    void everyOverload(String name) throws SQLException {
+        try (Oracle oracle = new Oracle()) {
+            for (Signature signature : Builtins.signatures(name)) {
+                for (int i = 0; i < 60 * Samples.ROUNDS; i++) {
+                    SqlType element = samples.pick(ELEMENTS);
+                    int count = signature.parameters().size() + (signature.variadic() ? samples.random.nextInt(4) : 0);
+                    List<Term> arguments = IntStream.range(0, count)
+                            .mapToObj(place ->
+                                    argument(name, place, draw(signature.parameter(place), element), signature))
+                            .toList();
+                    oracle.check(Term.call(name, arguments), agreement(name));
+                }
+            }
+        }
+    }
+
+    /** Arguments of other types, and quoted literals, must lead to the same overload or the same refusal. */
+    @ParameterizedTest
+    @MethodSource("names")
+    void resolution(String name) throws SQLException {
+        try (Oracle oracle = new Oracle()) {
+            for (Signature signature : Builtins.signatures(name)) {
+                for (int i = 0; i < 20 * Samples.ROUNDS; i++) {
+                    SqlType element = samples.pick(ELEMENTS);
+                    List<Term> arguments = signature.parameters().stream()
+                            .map(parameter -> nullNear(draw(parameter, element)))
+                            .toList();
+                    oracle.check(
+                            Term.call(name, arguments),
+                            (ours, theirs) -> ours.equals(theirs) || isLenient(ours, theirs, signature));
+                }
+            }
+        }
+    }
+
+    /** Where PostgreSQL needs a cast to settle a polymorphic call or to rule out a type that we lack, we do without. */
+    private static boolean isLenient(Oracle.Answer ours, Oracle.Answer theirs, Signature signature) {
+        boolean polymorphic = signature.parameters().stream().anyMatch(TypePattern.Family.class::isInstance);
+        if (ours.failedWith(SqlState.UNDEFINED_FUNCTION)) {
+            return theirs.failedWith(SqlState.AMBIGUOUS_FUNCTION);
+        }
+        return !ours.failed()
+                && (theirs.failedWith(SqlState.AMBIGUOUS_FUNCTION)
+                        || (polymorphic
+                                && (theirs.failedWith(SqlState.DATATYPE_MISMATCH)
+                                        || theirs.failedWith(SqlState.UNDEFINED_FUNCTION))));
+    }
+
+    private Term nullNear(SqlType type) {
+        if (samples.random.nextInt(4) == 0) {
+            return Term.unknown(null);
+        }
+        List<SqlType> near = Samples.TYPES.stream()
+                .filter(other -> other.kind().category() == type.kind().category()
+                        && other.kind() != TypeKind.OID
+                        && other.kind() != TypeKind.TIME)
+                .toList();
+        return Term.literal(null, samples.random.nextBoolean() ? type : samples.pick(near));
+    }
+
+    private static BiPredicate<Oracle.Answer, Oracle.Answer> agreement(String name) {
+        return APPROXIMATE.contains(name)
+                ? Oracle.Answer::isCloseTo
+                : (ours, theirs) -> ours.equals(theirs)
+                        || (PARTIAL.contains(name) && ours.failedWith(SqlState.FEATURE_NOT_SUPPORTED));
+    }
+
+    private SqlType draw(TypePattern pattern, SqlType element) {
+        return switch (pattern) {
+            case TypePattern.Exact(SqlType type) -> type;
+            case TypePattern.Family.ANYELEMENT -> element;
+            case TypePattern.Family.ANYARRAY -> element.array();
+            case TypePattern.Family.ANY -> samples.pick(Samples.TYPES);
+            case TypePattern.Family.ANYNONARRAY ->
+                samples.pick(Samples.TYPES.stream().filter(t -> !t.isArray()).toList());
+        };
+    }
+
+    private Term argument(String name, int place, SqlType type, Signature signature) {
+        if (name.equals("timezone") && type.equals(SqlType.INTERVAL)) {
+            return Term.literal(samples.pick(List.of("-08:00", "5:45", "1 day")), type);
+        }
+        if (name.startsWith("convert_") && place == 1) {
+            return Term.literal("UTF8", type);
+        }
+        String vocabulary = type.equals(SqlType.TEXT) ? vocabulary(name, place, signature) : null;
+        if (vocabulary != null) {
+            return Term.literal(samples.pick(Samples.lines(vocabulary)), type).asColumn();
+        }
+        if (type.equals(SqlType.INT4) && (GROWING.contains(name) || name.startsWith("make_"))) {
+            return Term.literal(Integer.toString(samples.random.nextInt(-2, 14)), type)
+                    .asColumn();
+        }
+        return samples.term(type);
+    }
+
+    /** The file of samples for a text argument that has a language of its own. */
+    private static @Nullable String vocabulary(String name, int place, Signature signature) {
+        return switch (name) {
+            case "extract", "date_part", "date_trunc" -> place == 0 ? "units" : "zones";
+            case "timezone", "make_timestamptz" -> "zones";
+            case "encode", "decode" -> place == 0 ? "encoded" : "encodings";
+            case "format" -> place == 0 ? "format-strings" : null;
+            case "to_char" ->
+                signature.parameter(0).accepts(SqlType.TIMESTAMP)
+                                || signature.parameter(0).accepts(SqlType.TIMESTAMPTZ)
+                                || signature.parameter(0).accepts(SqlType.INTERVAL)
+                        ? "time-formats"
+                        : "number-formats";
+            case "to_date", "to_timestamp" -> place == 0 ? "formatted-times" : "time-input-formats";
+            case "~", "!~", "~*", "!~*", "substring", "regexp_substr" -> place == 1 ? "regexes" : null;
+            case "regexp_like", "regexp_match", "regexp_count", "regexp_split_to_array" ->
+                place == 0 ? null : place == 1 ? "regexes" : "regex-flags";
+            case "regexp_replace" ->
+                place == 0
+                        ? null
+                        : List.of("regexes", "replacements", "regex-flags").get(place - 1);
+            default -> null;
+        };
+    }
+}
