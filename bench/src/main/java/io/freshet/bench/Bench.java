@@ -70,11 +70,11 @@ public final class Bench {
         return new Report(options, lumen, timeline);
     }
 
-    private void lagReplicas() {
-        if (options.replayLag().isPositive()) {
-            cluster.members().stream()
-                    .filter(node -> node.role().equals("replica"))
-                    .forEach(replica -> cluster.lagReplay(replica.name(), options.replayLag()));
+    private void lagReplicas() throws IOException {
+        for (Cluster.Member node : cluster.members()) {
+            if (node.role().equals("replica")) {
+                cluster.lagReplay(node.name(), options.replayLag());
+            }
         }
     }
 

@@ -25,7 +25,6 @@ import org.postgresql.PGConnection;
 public final class Setup {
     private static final int ROWS_PER_COPY = 50_000;
     private static final Duration FILL_LIMIT = Duration.ofMinutes(15);
-    private static final long FRESH_MILLIS = 2000;
 
     private record Piece(Rows rows, int from, int to) {}
 
@@ -61,7 +60,7 @@ public final class Setup {
                 .reduce(Frontier.EMPTY, Frontier::join);
     }
 
-    /** Creates the views in one transaction, and returns when all are fresh and hold the load. */
+    /** Creates the views in one transaction, and returns when all hold the load and have their standbys. */
     public void fillViews(List<LumenSql.View> views, Frontier loaded, Progress progress) throws SQLException {
         try (Connection connection = gateways.pick(0).connect();
                 Statement sql = connection.createStatement()) {
@@ -91,13 +90,13 @@ public final class Setup {
         return Frontier.parse(Objects.requireNonNullElse(postgres.getParameterStatus("freshet.last_commit"), ""));
     }
 
-    /** The views that can't answer yet, each with what it waits for. */
+    /** The views that are still being built, each with what it waits for. */
     private static List<String> unfilled(Statement sql, Frontier loaded) throws SQLException {
         List<String> waiting = new ArrayList<>();
-        try (ResultSet view = sql.executeQuery("SELECT name, frontier, lag_ms, waiting_for FROM freshet.views")) {
+        try (ResultSet view = sql.executeQuery("SELECT name, frontier, settled, waiting_for FROM freshet.views")) {
             while (view.next()) {
                 Frontier frontier = Frontier.parse(Objects.requireNonNullElse(view.getString(2), ""));
-                if (frontier.sources().isEmpty() || !frontier.covers(loaded) || view.getLong(3) > FRESH_MILLIS) {
+                if (frontier.sources().isEmpty() || !frontier.covers(loaded) || !view.getBoolean(3)) {
                     waiting.add(view.getString(1) + " (" + view.getString(4) + ")");
                 }
             }

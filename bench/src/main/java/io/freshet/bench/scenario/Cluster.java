@@ -1,6 +1,7 @@
 package io.freshet.bench.scenario;
 
 import io.freshet.bench.wire.Endpoint;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -30,19 +31,19 @@ public interface Cluster {
     void kill(String node);
 
     /** Starts a killed node, and returns when it has caught up. */
-    void start(String node);
+    void start(String node) throws IOException;
 
     void pause(String node);
 
     void resume(String node);
 
-    void lagReplay(String replica, Duration lag);
+    void lagReplay(String replica, Duration lag) throws IOException;
 
     /** The named nodes reach each other and no other node, until {@link #heal}. */
-    void isolate(List<String> nodes);
+    void isolate(List<String> nodes) throws IOException;
 
-    void heal();
+    void heal() throws IOException;
 
     /** Stops every node. */
-    void stop();
+    void stop() throws IOException;
 }

@@ -33,10 +33,14 @@ final class Scripts {
         stage.note("the COPY is acknowledged");
         stage.waitSeconds(20);
         stage.note("every replica of shipments lags 30 s");
-        replicas.forEach(replica -> stage.cluster().lagReplay(replica, LONG_LAG));
+        for (String replica : replicas) {
+            stage.cluster().lagReplay(replica, LONG_LAG);
+        }
         stage.waitSeconds(35);
         stage.note("the lag ends");
-        replicas.forEach(replica -> stage.cluster().lagReplay(replica, stage.replayLag()));
+        for (String replica : replicas) {
+            stage.cluster().lagReplay(replica, stage.replayLag());
+        }
         stage.waitSeconds(CALM_AFTER);
     }
 
@@ -51,7 +55,7 @@ final class Scripts {
         stage.waitSeconds(CALM_AFTER);
     }
 
-    static void partition(Stage stage) {
+    static void partition(Stage stage) throws IOException {
         List<String> cutOff =
                 new ArrayList<>(stage.nodes(node -> Source.CARRIERS.sqlName().equals(node.source())));
         cutOff.add(stage.cluster().gateways().sequencedKeySet().getLast());
@@ -82,7 +86,7 @@ final class Scripts {
         stage.waitSeconds(CALM_AFTER);
     }
 
-    static void nodeLoss(Stage stage) {
+    static void nodeLoss(Stage stage) throws IOException {
         stage.waitSeconds(CALM_BEFORE);
         lose(stage, holder(stage));
         lose(stage, find(stage, "replica", node -> SHIPMENTS.equals(node.source())));
@@ -100,7 +104,7 @@ final class Scripts {
         lose(stage, find(stage, "gateway", _ -> true));
     }
 
-    private static void lose(Stage stage, Cluster.Member node) {
+    private static void lose(Stage stage, Cluster.Member node) throws IOException {
         Endpoint gateway = stage.cluster().gateways().get(node.name());
         if (gateway != null) {
             stage.gateways().aboutToFail(gateway);
