@@ -1,0 +1,12 @@
+package io.freshet.cli;
+
+import io.freshet.cli.command.RootCommand;
+
+/** The entry point of {@code ./freshet}. */
+public final class Freshet {
+    private Freshet() {}
+
+    public static void main(String[] args) {
+        System.exit(RootCommand.commandLine().execute(args));
+    }
+}

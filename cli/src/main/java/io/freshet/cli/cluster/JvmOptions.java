@@ -1,0 +1,78 @@
+package io.freshet.cli.cluster;
+
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.config.Role;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** The JVM options of nodes that share one machine. {@code journal/launcher.md} has the measurements behind them. */
+final class JvmOptions {
+    private static final long MIN_HEAP_MB = 128;
+    /** Above this, references take twice the room. */
+    private static final long MAX_HEAP_MB = 31_000;
+
+    private static final long MIN_HEAP_FOR_G1_MB = 1000;
+    private static final double ALL_WORKERS_SHARE = 50;
+
+    private JvmOptions() {}
+
+    /** The settings {@code java_options} and {@code java_options.ROLE} come last, so they override the rest. */
+    static List<String> of(NodeSpec node, ClusterConfig config, Machine machine) {
+        long heapMb = heapMb(node, config, machine);
+        List<String> options = new ArrayList<>(List.of(
+                "-Xmx" + heapMb + "m",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-XX:+PerfDisableSharedMem", // Writes to a mapped file stall the collector while the disk is busy.
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow"));
+        boolean isLight = machine.isSmall() || heapMb < MIN_HEAP_FOR_G1_MB || node.role() == Role.CONTROLLER;
+        options.addAll(isLight ? light() : heavy(node.role(), heapMb));
+        if (machine.isSmall()) {
+            options.add("-XX:TieredStopAtLevel=1");
+        }
+        for (String setting :
+                List.of("java_options", "java_options." + node.role().label())) {
+            Arrays.stream(config.setting(setting, "").split("\\s+"))
+                    .filter(option -> !option.isEmpty())
+                    .forEach(options::add);
+        }
+        return options;
+    }
+
+    /** The heaps' limits add up to the machine's memory. Each heap grows only as far as its node needs. */
+    static long heapMb(NodeSpec node, ClusterConfig config, Machine machine) {
+        int workers = config.names(Role.WORKER).size();
+        double all = config.nodes().stream()
+                .mapToDouble(each -> share(each.role(), workers))
+                .sum();
+        return Math.clamp((long) (machine.memoryMb() * share(node.role(), workers) / all), MIN_HEAP_MB, MAX_HEAP_MB);
+    }
+
+    private static double share(Role role, int workers) {
+        return switch (role) {
+            case SOURCE, REPLICA, STORE -> 3;
+            case GATEWAY -> 5;
+            case WORKER -> ALL_WORKERS_SHARE / workers;
+            case CONTROLLER, TOOL -> 1;
+        };
+    }
+
+    private static List<String> light() {
+        return List.of("-XX:+UseSerialGC", "-Xms48m", "-Xmn24m", "-XX:CICompilerCount=2");
+    }
+
+    private static List<String> heavy(Role role, long heapMb) {
+        return List.of(
+                "-XX:+UseG1GC",
+                "-Xms256m",
+                "-XX:MaxNewSize=" + Math.min(heapMb / 4, role == Role.WORKER ? 512 : 256) + "m",
+                "-XX:G1HeapRegionSize=4m",
+                "-XX:MaxGCPauseMillis=" + (role == Role.WORKER ? 30 : 10),
+                "-XX:ParallelGCThreads=4",
+                "-XX:ConcGCThreads=1",
+                "-XX:CICompilerCount=3",
+                "-XX:+UseTransparentHugePages");
+    }
+}

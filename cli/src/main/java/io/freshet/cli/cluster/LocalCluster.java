@@ -1,0 +1,177 @@
+package io.freshet.cli.cluster;
+
+import static io.freshet.cli.CommandException.require;
+
+import io.freshet.cli.CommandException;
+import io.freshet.cli.node.NodeMain;
+import io.freshet.cli.status.Logins;
+import io.freshet.cli.status.Readiness;
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.NodeSpec;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** The nodes under one folder, and the commands that start and stop them. */
+public final class LocalCluster {
+    /** Long enough to replay a big cluster's logs. A node that fails ends the wait at once. */
+    private static final Duration START_LIMIT = Duration.ofMinutes(10);
+    /** How long a node that was killed an instant ago may take to let go of its pid and ports. */
+    private static final Duration DYING_LIMIT = Duration.ofSeconds(3);
+
+    private final ClusterFolder folder;
+    private final ClusterConfig config;
+    private final NodeProcesses processes;
+    private final List<String> extraJvmOptions = new ArrayList<>();
+
+    private LocalCluster(ClusterFolder folder, ClusterConfig config) {
+        this.folder = folder;
+        this.config = config;
+        this.processes = new NodeProcesses(folder);
+    }
+
+    public static LocalCluster open(Path path) throws IOException {
+        ClusterFolder folder = ClusterFolder.open(path);
+        return new LocalCluster(folder, ClusterConfig.load(folder.configFile()));
+    }
+
+    /** Writes a new cluster's file, and starts nothing. */
+    public static LocalCluster create(Path path, ClusterConfig config) throws IOException {
+        Ports.requireFree(config.nodes());
+        ClusterFolder folder = ClusterFolder.create(path);
+        try (FileChannel _ = folder.lock()) {
+            require(!Files.exists(folder.configFile()), path + " holds a cluster already");
+            for (NodeSpec node : config.nodes()) {
+                Path data = folder.nodeFolder(node.name());
+                require(
+                        !Files.exists(data),
+                        data + " exists, but " + ClusterConfig.FILE_NAME + " is missing beside it");
+            }
+            config.save(folder.configFile());
+        }
+        return new LocalCluster(folder, config);
+    }
+
+    public ClusterFolder folder() {
+        return folder;
+    }
+
+    public ClusterConfig config() {
+        return config;
+    }
+
+    public NodeProcesses processes() {
+        return processes;
+    }
+
+    public boolean isRunning() {
+        return config.nodes().stream()
+                .anyMatch(node -> processes.find(node.name()).isPresent());
+    }
+
+    /** This cluster with a changed file. Nodes read it when they start, so none may be running. */
+    public LocalCluster reconfigure(ClusterConfig changed) throws IOException {
+        if (changed.equals(config)) {
+            return this;
+        }
+        try (FileChannel _ = folder.lock()) {
+            require(!isRunning(), "the cluster is running with other options: stop it with freshet down first");
+            changed.save(folder.configFile());
+        }
+        return new LocalCluster(folder, changed);
+    }
+
+    /** Makes the nodes that are started from here on end when this process does, even if it is killed. */
+    public void tieNodesToThisProcess() {
+        extraJvmOptions.add(
+                "-D" + NodeMain.OWNER_PROPERTY + "=" + ProcessHandle.current().pid());
+    }
+
+    /** Starts every node that isn't running, and returns when the cluster serves. */
+    public void up() throws IOException {
+        Map<String, Process> started;
+        try (FileChannel _ = folder.lock()) {
+            ClusterFolder.writePrivately(folder.urlFile(), Logins.url(config) + "\n");
+            started = spawn(config.nodes().stream()
+                    .filter(node -> processes.find(node.name()).isEmpty())
+                    .toList());
+        }
+        try (Readiness readiness = new Readiness(config)) {
+            await(started, readiness::whyNotServing);
+        }
+    }
+
+    /** Starts one node, and returns when it answers. It may still have to catch up, which can take its peers. */
+    public void start(String name) throws IOException {
+        NodeSpec node = config.node(name);
+        Map<String, Process> started;
+        try (FileChannel _ = folder.lock()) {
+            require(Poll.until(() -> processes.find(name).isEmpty(), DYING_LIMIT), name + " is running already");
+            started = spawn(List.of(node));
+        }
+        try (Readiness readiness = new Readiness(config)) {
+            await(started, () -> readiness.whyNotAnswering(name));
+        }
+    }
+
+    public void down() throws IOException {
+        try (FileChannel _ = folder.lock()) {
+            processes.kill(config.nodes().stream().map(NodeSpec::name).toList());
+        }
+    }
+
+    private Map<String, Process> spawn(List<NodeSpec> nodes) throws IOException {
+        if (!Poll.until(() -> Ports.problem(nodes).isEmpty(), DYING_LIMIT)) {
+            Ports.requireFree(nodes);
+        }
+        Machine machine = Machine.current();
+        Map<String, Process> started = new LinkedHashMap<>();
+        for (NodeSpec node : nodes) {
+            List<String> options = new ArrayList<>(JvmOptions.of(node, config, machine));
+            options.addAll(extraJvmOptions);
+            started.put(node.name(), processes.spawn(node.name(), options));
+        }
+        return started;
+    }
+
+    private void await(Map<String, Process> started, Supplier<Optional<String>> obstacle) {
+        boolean cleared = Poll.until(
+                () -> {
+                    started.forEach(this::requireAlive);
+                    return obstacle.get().isEmpty();
+                },
+                START_LIMIT);
+        if (!cleared) {
+            obstacle.get().ifPresent(reason -> {
+                throw new CommandException("after " + START_LIMIT.toMinutes() + " minutes, " + reason);
+            });
+        }
+    }
+
+    private void requireAlive(String node, Process process) {
+        if (!process.isAlive()) {
+            Path log = folder.logFile(node);
+            throw new CommandException(
+                    node + " stopped with status " + process.exitValue() + " (see " + log + "): " + lastWords(log));
+        }
+    }
+
+    /** The last line of a log that isn't a frame of a stack trace. */
+    private static String lastWords(Path log) {
+        try (Stream<String> lines = Files.lines(log)) {
+            return lines.filter(line -> !line.isBlank() && !line.startsWith("\t"))
+                    .reduce("", (_, later) -> later);
+        } catch (IOException e) {
+            return e.toString();
+        }
+    }
+}

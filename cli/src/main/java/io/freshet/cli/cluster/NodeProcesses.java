@@ -1,0 +1,113 @@
+package io.freshet.cli.cluster;
+
+import io.freshet.cli.CommandException;
+import io.freshet.cli.node.NodeMain;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Starts, finds and signals the processes of a cluster's nodes. It relies on Linux's {@code /proc}. */
+public final class NodeProcesses {
+    private static final long MAX_LOG_BYTES = 64 << 20;
+    private static final Duration EXIT_LIMIT = Duration.ofSeconds(60);
+
+    private final ClusterFolder folder;
+
+    NodeProcesses(ClusterFolder folder) {
+        this.folder = folder;
+    }
+
+    /** The node's process. A pid counts only while its command line is that node's, since pids are used again. */
+    public Optional<ProcessHandle> find(String node) {
+        try {
+            long pid = Long.parseLong(Files.readString(folder.pidFile(node)).strip());
+            Optional<ProcessHandle> process = ProcessHandle.of(pid);
+            String commandLine = new String(Files.readAllBytes(proc(pid, "cmdline")), StandardCharsets.UTF_8);
+            return process.filter(_ -> commandLine.endsWith(String.join("\0", identity(node)) + "\0"));
+        } catch (IOException | NumberFormatException e) {
+            return Optional.empty();
+        }
+    }
+
+    /** Starts a node in a session of its own, where the terminal's signals don't reach it. */
+    Process spawn(String node, List<String> jvmOptions) throws IOException {
+        Path log = folder.logFile(node);
+        Files.createDirectories(log.getParent());
+        if (Files.exists(log) && Files.size(log) > MAX_LOG_BYTES) {
+            Files.move(log, log.resolveSibling(node + ".log.old"), StandardCopyOption.REPLACE_EXISTING);
+        }
+        Files.createDirectories(
+                folder.nodeFolder(node),
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        List<String> command = new ArrayList<>(List.of("setsid", System.getProperty("java.home") + "/bin/java"));
+        command.addAll(jvmOptions);
+        command.addAll(List.of("-cp", System.getProperty("java.class.path")));
+        command.addAll(identity(node));
+        ProcessBuilder builder = new ProcessBuilder(command)
+                .directory(log.toFile().getParentFile())
+                .redirectInput(new File("/dev/null"))
+                .redirectErrorStream(true)
+                .redirectOutput(Redirect.appendTo(log.toFile()));
+        builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+        Process process = builder.start();
+        ClusterFolder.writePrivately(folder.pidFile(node), process.pid() + "\n");
+        return process;
+    }
+
+    /**
+     * Kills nodes, paused ones too, and returns when their files and ports are free. Nodes have no orderly way to stop:
+     * what they acknowledged is on disk already, and so every start exercises the recovery that a crash needs.
+     */
+    public void kill(List<String> nodes) {
+        List<ProcessHandle> processes =
+                nodes.stream().map(this::find).flatMap(Optional::stream).toList();
+        processes.forEach(ProcessHandle::destroyForcibly);
+        if (!Poll.until(() -> processes.stream().allMatch(NodeProcesses::hasEnded), EXIT_LIMIT)) {
+            throw new CommandException("some nodes are still running " + EXIT_LIMIT.toSeconds() + " s after SIGKILL");
+        }
+    }
+
+    /** Sends a signal that Java has no call for, such as {@code STOP} or {@code CONT}. */
+    public void signal(String node, String signal) {
+        ProcessHandle process = find(node).orElseThrow(() -> new CommandException(node + " is not running"));
+        try {
+            Process kill = new ProcessBuilder("sh", "-c", "kill -s \"$0\" \"$1\"", signal, Long.toString(process.pid()))
+                    .start();
+            CommandException.require(kill.onExit().join().exitValue() == 0, "SIG" + signal + " didn't reach " + node);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private List<String> identity(String node) {
+        return List.of(
+                NodeMain.class.getName(),
+                folder.configFile().toString(),
+                node,
+                folder.nodeFolder(node).toString());
+    }
+
+    /** In a container nobody may reap an orphan, so a zombie whose other threads are gone counts as ended. */
+    private static boolean hasEnded(ProcessHandle process) {
+        try {
+            String status = Files.readString(proc(process.pid(), "status"));
+            return !process.isAlive() || (status.contains("State:\tZ") && status.matches("(?s).*Threads:\t[01]\n.*"));
+        } catch (IOException e) {
+            return true;
+        }
+    }
+
+    private static Path proc(long pid, String file) {
+        return Path.of("/proc", Long.toString(pid), file);
+    }
+}

@@ -1,0 +1,53 @@
+package io.freshet.cli.command;
+
+import io.freshet.bench.Demo;
+import io.freshet.bench.Load;
+import io.freshet.bench.drive.Gateways;
+import io.freshet.cli.cluster.Layout;
+import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.cli.cluster.Machine;
+import io.freshet.cli.cluster.Ports;
+import io.freshet.cli.cluster.TemporaryCluster;
+import io.freshet.cli.status.Logins;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+
+@Command(
+        name = "demo",
+        description = {
+            "Start a cluster sized to this machine, drive the Lumen workload, and show freshness live.",
+            "Ctrl-C stops every node."
+        })
+final class DemoCommand extends LumenCommand {
+    private static final String INVITATION = """
+
+            Try it from another terminal. Ctrl-C here stops every node.
+              psql URL
+              CREATE MATERIALIZED VIEW by_status AS SELECT status, count(*) FROM shipments.shipments GROUP BY status;
+              SELECT * FROM by_status ORDER BY status \\watch 0.5
+            """;
+
+    @Override
+    void run() throws IOException, SQLException {
+        Machine machine = Machine.current();
+        Load load = load(machine.demoScale());
+        Layout layout = options.port != null || Ports.areFree(layout()) ? layout() : Ports.anywhereFree(layout());
+        try (TemporaryCluster temporary =
+                new TemporaryCluster(options.newConfig(layout).withAllowFaults(true), dir)) {
+            LocalCluster cluster = temporary.cluster();
+            out().printf(
+                            "Lumen at scale %s, for %d cores and %d GB. The cluster is in %s%n",
+                            load.scale(),
+                            machine.cores(),
+                            Math.round(machine.memoryMb() / 1024.0),
+                            cluster.folder().root());
+            start(cluster, out());
+            Gateways gateways =
+                    new Gateways(List.copyOf(Logins.gateways(cluster.config()).values()), Map.of());
+            Demo.run(gateways, load, INVITATION.replace("URL", Logins.url(cluster.config())), out());
+        }
+    }
+}

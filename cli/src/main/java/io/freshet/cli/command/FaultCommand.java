@@ -1,0 +1,73 @@
+package io.freshet.cli.command;
+
+import static io.freshet.cli.CommandException.require;
+
+import io.freshet.cli.status.Admin;
+import io.freshet.runtime.admin.AdminClient;
+import io.freshet.runtime.config.ClusterConfig;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "fault",
+        description = "Inject a fault into a cluster that was started with --allow-faults.",
+        subcommands = {FaultCommand.Lag.class, FaultCommand.Isolate.class, FaultCommand.Heal.class})
+final class FaultCommand {
+    private FaultCommand() {}
+
+    abstract static class Fault extends ClusterCommand {
+        /** Returns what to tell the user. */
+        abstract String inject(AdminClient admin) throws IOException;
+
+        @Override
+        final void run() throws IOException {
+            ClusterConfig config = cluster().config();
+            require(config.allowFaults(), "faults are off: start the cluster with --allow-faults");
+            try (Admin admin = new Admin(config)) {
+                out().println(inject(admin.client()));
+            }
+        }
+    }
+
+    @Command(name = "lag", description = "Make a replica go on receiving, but replay late.")
+    static final class Lag extends Fault {
+        private static final int MAX_SECONDS = 86_400;
+
+        @Parameters(index = "0", paramLabel = "NODE", description = "A replica.")
+        private String node;
+
+        @Parameters(index = "1", paramLabel = "SECONDS", description = "How late, such as 30 or 0.05. 0 ends it.")
+        private double seconds;
+
+        @Override
+        String inject(AdminClient admin) throws IOException {
+            require(seconds >= 0 && seconds <= MAX_SECONDS, "the lag must be from 0 to " + MAX_SECONDS + " seconds");
+            admin.lag(node, Duration.ofMillis(Math.round(seconds * 1000)));
+            return node + (seconds == 0 ? " replays at once." : " replays " + seconds + " s late.");
+        }
+    }
+
+    @Command(name = "isolate", description = "Let the named nodes reach each other and no other node.")
+    static final class Isolate extends Fault {
+        @Parameters(paramLabel = "NODE", arity = "1..*", description = "The nodes on one side of the cut.")
+        private List<String> nodes;
+
+        @Override
+        String inject(AdminClient admin) throws IOException {
+            admin.isolate(nodes);
+            return "Cut off: " + String.join(", ", nodes);
+        }
+    }
+
+    @Command(name = "heal", description = "End an isolation.")
+    static final class Heal extends Fault {
+        @Override
+        String inject(AdminClient admin) throws IOException {
+            admin.heal();
+            return "The nodes can reach each other.";
+        }
+    }
+}

@@ -1,0 +1,96 @@
+package io.freshet.cli.command;
+
+import io.freshet.bench.drive.BenchException;
+import io.freshet.bench.scenario.Scenario;
+import io.freshet.cli.CommandException;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.util.Arrays;
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.TypeConversionException;
+
+/** {@code freshet} itself. */
+@Command(
+        name = "freshet",
+        description = "SQL views that stay fresh and exact.",
+        mixinStandardHelpOptions = true,
+        scope = ScopeType.INHERIT,
+        sortOptions = false,
+        usageHelpWidth = 100,
+        versionProvider = RootCommand.Version.class,
+        subcommands = {
+            DemoCommand.class,
+            UpCommand.class,
+            StatusCommand.class,
+            StartCommand.class,
+            DownCommand.class,
+            NodeCommand.class,
+            BenchCommand.class,
+            FaultCommand.class
+        })
+public final class RootCommand {
+    private RootCommand() {}
+
+    public static CommandLine commandLine() {
+        return new CommandLine(new RootCommand())
+                .setExpandAtFiles(false)
+                .registerConverter(Scenario.class, RootCommand::scenario)
+                .setParameterExceptionHandler((e, _) -> {
+                    String command = e.getCommandLine().getCommandSpec().qualifiedName();
+                    complain(e.getCommandLine(), e.getMessage() + " (see " + command + " --help)");
+                    return ExitCode.USAGE;
+                })
+                .setExecutionExceptionHandler((e, command, _) -> {
+                    if (Boolean.getBoolean("freshet.trace")) {
+                        e.printStackTrace(command.getErr());
+                    }
+                    complain(command, describe(e));
+                    return ExitCode.SOFTWARE;
+                });
+    }
+
+    private static Scenario scenario(String name) {
+        return Arrays.stream(Scenario.values())
+                .filter(scenario -> scenario.toString().equals(name))
+                .findFirst()
+                .orElseThrow(() ->
+                        new TypeConversionException("'" + name + "' is none of " + Arrays.toString(Scenario.values())));
+    }
+
+    private static String describe(Exception e) {
+        return switch (e) {
+            case FileSystemException _ -> e.getClass().getSimpleName() + ": " + e.getMessage();
+            case CommandException _, BenchException _, IllegalArgumentException _, IOException _ ->
+                Objects.requireNonNullElse(e.getMessage(), e.toString());
+            default -> e.toString();
+        };
+    }
+
+    private static void complain(CommandLine command, String message) {
+        if (!isShuttingDown()) {
+            command.getErr().println("freshet: " + message.replaceAll("\\s*\\R\\s*", " "));
+        }
+    }
+
+    /** After Ctrl-C the nodes stop under a running command, and its failure is no news. */
+    private static boolean isShuttingDown() {
+        try {
+            Runtime.getRuntime().removeShutdownHook(new Thread());
+            return false;
+        } catch (IllegalStateException e) {
+            return true;
+        }
+    }
+
+    static final class Version implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            String version = RootCommand.class.getPackage().getImplementationVersion();
+            return new String[] {"freshet " + Objects.requireNonNullElse(version, "(not packaged)")};
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package io.freshet.cli.command;
+
+import io.freshet.cli.CommandException;
+import io.freshet.cli.cluster.Layout;
+import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.runtime.config.ClusterConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "up",
+        description = {
+            "Start a cluster on this machine, and return when it serves.",
+            "If the folder holds a cluster, that one starts again with its data. A new one's port is 6543 by default."
+        })
+final class UpCommand extends ClusterCommand {
+    @Option(
+            names = "--sources",
+            split = ",",
+            paramLabel = "NAME",
+            description = "The sources' names. The default is carriers,orders,shipments.")
+    private @Nullable List<String> sources;
+
+    @Mixin
+    private final LayoutOptions options = new LayoutOptions();
+
+    @Option(names = "--allow-faults", description = "Let freshet fault work, until the cluster is next started.")
+    private boolean allowFaults;
+
+    @Override
+    void run() throws IOException {
+        LocalCluster cluster = Files.exists(dir.resolve(ClusterConfig.FILE_NAME))
+                ? existing()
+                : LocalCluster.create(
+                        dir, options.newConfig(options.layout(sources)).withAllowFaults(allowFaults));
+        boolean wasRunning = cluster.isRunning();
+        try {
+            cluster.up();
+        } catch (IOException | RuntimeException e) {
+            if (!wasRunning) {
+                cluster.down();
+            }
+            throw e;
+        }
+        int port = Layout.of(cluster.config()).port();
+        out().printf(
+                        "%d nodes are up, with SQL on port %d and HTTP on port %d.%n",
+                        cluster.config().nodes().size(), port, port + 1);
+        out().printf(
+                        "Connect with: psql \"$(cat '%s')\"%n",
+                        cluster.folder().urlFile().toString().replace("'", "'\\''"));
+    }
+
+    private LocalCluster existing() throws IOException {
+        LocalCluster cluster = cluster();
+        Layout layout = Layout.of(cluster.config());
+        CommandException.require(
+                layout.choosing(sources, options.workers, options.port).equals(layout),
+                dir + " holds a cluster made with " + layout + ": leave those options out, or use another folder");
+        boolean faults = allowFaults || (cluster.isRunning() && cluster.config().allowFaults());
+        return cluster.reconfigure(options.withSettings(cluster.config()).withAllowFaults(faults));
+    }
+}

@@ -1,0 +1,59 @@
+package io.freshet.cli.node;
+
+import io.freshet.controller.ControllerNode;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.Node;
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.real.NodeProcess;
+import io.freshet.store.StoreNode;
+import io.freshet.worker.WorkerNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+
+/** Runs one node until its process is killed. */
+public final class NodeMain {
+    /** A system property with the pid of a process that the node must not outlive. */
+    public static final String OWNER_PROPERTY = "freshet.owner";
+
+    private NodeMain() {}
+
+    /** What {@code freshet up} runs, with the cluster file, the node's name and its folder, and no parser to load. */
+    public static void main(String[] args) throws InterruptedException {
+        try {
+            run(Path.of(args[0]), args[1], Path.of(args[2]));
+        } catch (IOException e) {
+            System.err.println(e.getMessage());
+            System.exit(1);
+        }
+    }
+
+    public static void run(Path clusterFile, String name, Path folder) throws IOException, InterruptedException {
+        System.getProperties().putIfAbsent(Logging.LEVEL_PROPERTY, "info");
+        Long owner = Long.getLong(OWNER_PROPERTY);
+        if (owner != null) {
+            endWith(owner);
+        }
+        NodeProcess.start(ClusterConfig.load(clusterFile), name, folder, NodeMain::start)
+                .awaitClose();
+    }
+
+    static Node start(Env env) {
+        return switch (env.self().role()) {
+            case CONTROLLER -> ControllerNode.start(env);
+            case STORE -> StoreNode.start(env);
+            case WORKER -> WorkerNode.start(env);
+            case SOURCE, REPLICA, GATEWAY, TOOL ->
+                throw new IllegalArgumentException(
+                        "no node has the role " + env.self().role());
+        };
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // Nothing comes after the halt.
+    private static void endWith(long owner) {
+        ProcessHandle.of(owner)
+                .map(ProcessHandle::onExit)
+                .orElseGet(() -> CompletableFuture.completedFuture(ProcessHandle.current()))
+                .thenRun(() -> Runtime.getRuntime().halt(0));
+    }
+}

@@ -1,0 +1,98 @@
+package io.freshet.cli.status;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonInclude.Include;
+import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.runtime.NodeStatus;
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.config.Role;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What {@code freshet status} shows.
+ *
+ * @param viewsKnown false if no gateway answered, and then {@code views} is empty
+ */
+public record ClusterStatus(List<Node> nodes, List<Source> sources, List<ViewStatus> views, boolean viewsKnown) {
+
+    /**
+     * One node.
+     *
+     * @param pid null if it has no process on this machine
+     * @param up whether it answered. A paused node has a pid and is not up
+     */
+    public record Node(
+            String name,
+            Role role,
+            @JsonInclude(Include.NON_NULL) @Nullable String source,
+            @JsonInclude(Include.NON_DEFAULT) int shard,
+            boolean leader,
+            @Nullable Long pid,
+            String dir,
+            boolean up,
+            boolean ready,
+            String detail,
+            @JsonInclude(Include.NON_DEFAULT) int sqlPort,
+            @JsonInclude(Include.NON_DEFAULT) int httpPort) {}
+
+    /** A source, with the highest position that any of its nodes reported, or null if none answered. */
+    public record Source(String name, @Nullable Long head, List<Replica> replicas) {}
+
+    /** A replica, with a null position if it didn't answer. */
+    public record Replica(String node, @Nullable Long replayed) {}
+
+    public static ClusterStatus of(LocalCluster cluster, Admin admin) {
+        ClusterConfig config = cluster.config();
+        CompletableFuture<Optional<List<ViewStatus>>> asking =
+                ViewStatus.ask(Logins.gateways(config).values(), Admin.PATIENCE);
+        Map<String, NodeStatus> answers = admin.statuses();
+        List<Node> nodes = config.nodes().stream()
+                .map(node -> node(cluster, node, answers.get(node.name())))
+                .toList();
+        List<Source> sources = config.sources().stream()
+                .map(name -> source(config, name, answers))
+                .toList();
+        Optional<List<ViewStatus>> views = asking.join();
+        return new ClusterStatus(nodes, sources, views.orElse(List.of()), views.isPresent());
+    }
+
+    private static Node node(LocalCluster cluster, NodeSpec node, @Nullable NodeStatus answer) {
+        NodeStatus status = Objects.requireNonNullElse(answer, new NodeStatus(false, false, 0, ""));
+        return new Node(
+                node.name(),
+                node.role(),
+                node.source(),
+                node.shard(),
+                status.leader(),
+                cluster.processes().find(node.name()).map(ProcessHandle::pid).orElse(null),
+                cluster.folder().nodeFolder(node.name()).toString(),
+                answer != null,
+                status.ready(),
+                status.detail(),
+                node.sqlPort(),
+                node.httpPort());
+    }
+
+    private static Source source(ClusterConfig config, String name, Map<String, NodeStatus> answers) {
+        Long head = config.nodes().stream()
+                .filter(node -> name.equals(node.source()))
+                .map(node -> position(answers.get(node.name())))
+                .filter(Objects::nonNull)
+                .max(Long::compare)
+                .orElse(null);
+        List<Replica> replicas = config.replicas(name).stream()
+                .map(replica -> new Replica(replica, position(answers.get(replica))))
+                .toList();
+        return new Source(name, head, replicas);
+    }
+
+    private static @Nullable Long position(@Nullable NodeStatus status) {
+        return status == null ? null : status.position();
+    }
+}

@@ -1,0 +1,50 @@
+package io.freshet.cli.status;
+
+import io.freshet.bench.wire.Endpoint;
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.Role;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+
+/** How the cluster's first user connects. */
+public final class Logins {
+    private static final String USER_AND_DATABASE = "freshet";
+    private static final String PASSWORD_SETTING = "password";
+
+    private Logins() {}
+
+    public static ClusterConfig withNewPassword(ClusterConfig config) {
+        byte[] password = new byte[16];
+        new SecureRandom().nextBytes(password);
+        return config.withSetting(PASSWORD_SETTING, HexFormat.of().formatHex(password));
+    }
+
+    /** The gateways by name, in the cluster file's order. */
+    public static SequencedMap<String, Endpoint> gateways(ClusterConfig config) {
+        SequencedMap<String, Endpoint> gateways = new LinkedHashMap<>();
+        String password = config.setting(PASSWORD_SETTING, "");
+        for (String name : config.names(Role.GATEWAY)) {
+            gateways.put(
+                    name,
+                    new Endpoint(
+                            config.node(name).host(),
+                            config.node(name).sqlPort(),
+                            USER_AND_DATABASE,
+                            USER_AND_DATABASE,
+                            password));
+        }
+        return gateways;
+    }
+
+    /** The first gateway's URL, with the password. */
+    public static String url(ClusterConfig config) {
+        Endpoint first = gateways(config).firstEntry().getValue();
+        String password =
+                URLEncoder.encode(first.password(), StandardCharsets.UTF_8).replace("+", "%20");
+        return "postgresql://" + first.user() + ":" + password + "@" + first + "/" + first.database();
+    }
+}

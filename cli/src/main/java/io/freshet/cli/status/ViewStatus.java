@@ -1,0 +1,79 @@
+package io.freshet.cli.status;
+
+import io.freshet.bench.wire.Endpoint;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** One row of {@code freshet.views}. A view that is still filling has no frontier and no lag. */
+public record ViewStatus(
+        String name,
+        @Nullable String frontier,
+        @Nullable Long lagMs,
+        List<String> workers,
+        @Nullable String waitingFor) {
+    private static final Pattern NODE_NAME = Pattern.compile("[\\w.-]+");
+
+    /**
+     * Asks all the gateways, since one may be dead, paused or cut off, and takes the answer in which the fewest views
+     * wait. The result is empty if none answers in time.
+     */
+    static CompletableFuture<Optional<List<ViewStatus>>> ask(Collection<Endpoint> gateways, Duration limit) {
+        List<CompletableFuture<Optional<List<ViewStatus>>>> answers = gateways.stream()
+                .map(gateway -> CompletableFuture.supplyAsync(
+                                () -> query(gateway), Thread.ofPlatform().daemon()::start)
+                        .completeOnTimeout(Optional.empty(), limit.toMillis(), TimeUnit.MILLISECONDS))
+                .toList();
+        return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
+                .thenApply(_ -> answers.stream()
+                        .flatMap(answer -> answer.join().stream())
+                        .min(Comparator.comparingLong(ViewStatus::countWaiting)));
+    }
+
+    private static long countWaiting(List<ViewStatus> views) {
+        return views.stream()
+                .map(ViewStatus::waitingFor)
+                .filter(Objects::nonNull)
+                .count();
+    }
+
+    private static Optional<List<ViewStatus>> query(Endpoint gateway) {
+        try (Connection connection = gateway.connect();
+                Statement sql = connection.createStatement();
+                ResultSet row =
+                        sql.executeQuery("SELECT name, frontier, lag_ms, workers, waiting_for FROM freshet.views")) {
+            List<ViewStatus> views = new ArrayList<>();
+            while (row.next()) {
+                String lag = row.getString(3);
+                List<String> workers = NODE_NAME
+                        .matcher(Objects.requireNonNullElse(row.getString(4), ""))
+                        .results()
+                        .map(MatchResult::group)
+                        .toList();
+                views.add(new ViewStatus(
+                        row.getString(1),
+                        row.getString(2),
+                        lag == null ? null : Long.valueOf(lag),
+                        workers,
+                        row.getString(5)));
+            }
+            views.sort(Comparator.comparing(ViewStatus::name));
+            return Optional.of(views);
+        } catch (SQLException e) {
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,68 @@
+# shellcheck shell=bash
+# Finds or fetches the programs that ./freshet and ./check need. The caller sets $root to the checkout.
+# Whatever comes from conda-forge goes into .tools/, which is safe to delete while nothing runs.
+
+tools=${root:?}/.tools
+
+fail() {
+  echo "freshet: $*" >&2
+  exit 1
+}
+
+# locked NAME COMMAND...: runs the command once no other process runs one under that name.
+locked() {
+  mkdir -p "$tools" || fail "can't write to $tools"
+  (flock 9 && "${@:2}" 9>&-) 9>"$tools/$1.lock"
+}
+
+# from_conda NAME SPEC [OPTION...]: makes sure that .tools/NAME holds that conda-forge package.
+from_conda() {
+  [[ -e $tools/$1/installed ]] || { command -v micromamba >/dev/null && locked "$1" conda_create "$@"; }
+}
+
+conda_create() {
+  [[ -e $tools/$1/installed ]] && return
+  echo "Fetching $2 from conda-forge into .tools/$1" >&2
+  rm -rf "${tools:?}/$1"
+  micromamba create --yes --prefix "$tools/$1" --override-channels --channel conda-forge "${@:2}" \
+    >"$tools/$1.log" 2>&1 && touch "$tools/$1/installed"
+}
+
+# from_debian PACKAGE: installs it, if this user may do so without a password.
+from_debian() {
+  local apt=(env DEBIAN_FRONTEND=noninteractive apt-get --yes --no-install-recommends)
+  command -v apt-get >/dev/null || return
+  if ((EUID != 0)); then
+    sudo -n true 2>/dev/null || return
+    apt=(sudo -n "${apt[@]}")
+  fi
+  echo "Installing $1 with apt-get" >&2
+  mkdir -p "$tools"
+  { "${apt[@]}" update && "${apt[@]}" install "$1"; } >"$tools/apt.log" 2>&1
+}
+
+# Sets JAVA_HOME to a Java 25 that has the named program: javac to build, or java only to run.
+find_java() {
+  local home on_path
+  on_path=$(readlink -f "$(command -v "$1")" || true)
+  for home in "${JAVA_HOME:-}" "${on_path%/bin/*}" "$tools/jdk/lib/jvm" /usr/lib/jvm/* ~/.sdkman/candidates/java/*; do
+    if [[ -x $home/bin/$1 ]] && grep -qs '^JAVA_VERSION="25[."]' "$home/release"; then
+      export JAVA_HOME=$home
+      return
+    fi
+  done
+  return 1
+}
+
+need_jdk() {
+  find_java javac ||
+    { from_conda jdk openjdk=25 && find_java javac; } ||
+    { from_debian openjdk-25-jdk-headless && find_java javac; } ||
+    fail "JDK 25 is missing: set JAVA_HOME to one, or install micromamba so that it can be fetched"
+}
+
+need_maven() {
+  PATH=$PATH:$tools/maven/bin
+  command -v mvn >/dev/null || from_conda maven maven --no-deps || from_debian maven ||
+    fail "Maven is missing: install it, or install micromamba so that it can be fetched"
+}
