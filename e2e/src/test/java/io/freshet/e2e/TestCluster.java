@@ -1,0 +1,176 @@
+package io.freshet.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.freshet.bench.wire.Endpoint;
+import io.freshet.cli.cluster.Layout;
+import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.cli.cluster.Poll;
+import io.freshet.cli.cluster.Ports;
+import io.freshet.cli.cluster.TemporaryCluster;
+import io.freshet.cli.status.Logins;
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.testkit.PostgresPrograms;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/** A cluster of real processes on free ports, run through {@code ./freshet}, with two workers and faults allowed. */
+public final class TestCluster implements AutoCloseable {
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    private final Path dir;
+    private final Thread cleanUp = new Thread(this::stopAndDelete);
+    private final LocalCluster local;
+
+    private TestCluster(List<String> sources, String... moreOptions) {
+        try {
+            dir = Files.createTempDirectory("freshet-test");
+            Runtime.getRuntime().addShutdownHook(cleanUp);
+            int port = Ports.anywhereFree(new Layout(sources, 2, 2, Layout.USUAL_GATEWAYS, Layout.DEFAULT_PORT))
+                    .port();
+            List<?> options = List.of(
+                    "up", "--sources", String.join(",", sources), "--workers", 2, "--port", port, "--allow-faults");
+            freshet(Stream.concat(options.stream(), Stream.of(moreOptions)).toArray())
+                    .succeeded();
+            local = LocalCluster.open(dir);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** A cluster of the caller's own. Each source costs five processes, so name few. */
+    public static TestCluster start(List<String> sources, String... moreOptions) {
+        return new TestCluster(sources, moreOptions);
+    }
+
+    /**
+     * One cluster for all the tests of this JVM that inject no faults, with the sources {@code orders} and
+     * {@code shipments}. Don't close it, and give tables and views names that no other test uses.
+     */
+    public static TestCluster shared() {
+        return Shared.CLUSTER;
+    }
+
+    /** Waits, generously, for something that must come about. */
+    public static void await(String what, BooleanSupplier condition) {
+        assertThat(Poll.until(condition, PATIENCE)).as(what).isTrue();
+    }
+
+    public Path dir() {
+        return dir;
+    }
+
+    public ClusterConfig config() {
+        return local.config();
+    }
+
+    /** Runs {@code ./freshet} with these arguments and this cluster's {@code --dir}. */
+    public Program.Result freshet(Object... arguments) {
+        return Program.freshet(
+                Stream.concat(Stream.of(arguments), Stream.of("--dir", dir)).toArray());
+    }
+
+    /** The contents of {@code D/url}. */
+    public String url() {
+        return Logins.url(config());
+    }
+
+    /** Where gateway 1 or 2 serves SQL, and the password. Its HTTP port is the next one. */
+    public Endpoint gateway(int number) {
+        return Logins.gateways(config()).get("gateway-" + number);
+    }
+
+    /** A JDBC connection to gateway 1 or 2, with the driver's default settings. */
+    public Connection connect(int gateway) throws SQLException {
+        Endpoint endpoint = gateway(gateway);
+        return DriverManager.getConnection(
+                "jdbc:postgresql://" + endpoint + "/freshet", endpoint.user(), endpoint.password());
+    }
+
+    /** Runs commands in one {@code psql} session, which prints bare rows and stops at the first error. */
+    public Program.Result psql(String... commands) {
+        Stream<String> psql =
+                Stream.of(PostgresPrograms.find("psql").toString(), url(), "-XAtq", "-v", "ON_ERROR_STOP=1");
+        return Program.run(Stream.concat(psql, Stream.of(commands).flatMap(command -> Stream.of("-c", command)))
+                .toList());
+    }
+
+    /** The output of {@code status --json}. */
+    public JsonNode status() {
+        try {
+            return new ObjectMapper().readTree(freshet("status", "--json").succeeded());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** One node's entry in {@link #status}. */
+    public JsonNode status(String node) {
+        return status().get("nodes")
+                .valueStream()
+                .filter(each -> each.get("name").asText().equals(node))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** The leader of the voters whose names start so, such as {@code orders}, {@code controller} or {@code store-1}. */
+    public String leaderOf(String group) {
+        return status().get("nodes")
+                .valueStream()
+                .filter(node -> node.get("leader").asBoolean())
+                .map(node -> node.get("name").asText())
+                .filter(name -> name.startsWith(group + "-"))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    public void kill(String node) {
+        local.processes().kill(List.of(node));
+    }
+
+    public void pause(String node) {
+        local.processes().signal(node, "STOP");
+    }
+
+    public void resume(String node) {
+        local.processes().signal(node, "CONT");
+    }
+
+    /** Starts a stopped node, and waits until it has caught up. */
+    public void restart(String node) {
+        freshet("start", node).succeeded();
+        await(node + " is ready", () -> status(node).get("ready").asBoolean());
+    }
+
+    @Override
+    public void close() {
+        Runtime.getRuntime().removeShutdownHook(cleanUp);
+        stopAndDelete();
+    }
+
+    private void stopAndDelete() {
+        try {
+            if (Files.exists(dir.resolve(ClusterConfig.FILE_NAME))) {
+                LocalCluster.open(dir).down();
+            }
+            TemporaryCluster.deleteTree(dir);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static final class Shared {
+        static final TestCluster CLUSTER = start(List.of("orders", "shipments"));
+    }
+}

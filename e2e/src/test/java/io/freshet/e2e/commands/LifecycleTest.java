@@ -1,0 +1,162 @@
+package io.freshet.e2e.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.freshet.cli.cluster.TemporaryCluster;
+import io.freshet.core.Frontier;
+import io.freshet.e2e.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** The commands on one real cluster. Each test leaves every node running. */
+class LifecycleTest {
+    private static TestCluster cluster;
+    private static int rows;
+
+    @BeforeAll
+    static void start() {
+        cluster = TestCluster.start(List.of("shop"));
+        cluster.psql(
+                        "CREATE TABLE shop.items (id int PRIMARY KEY)",
+                        "CREATE MATERIALIZED VIEW total AS SELECT count(*) AS n FROM shop.items")
+                .succeeded();
+        assertServes();
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void theUrlAndTheSecretAreForTheOwnerAlone() throws IOException {
+        assertThat(cluster.dir().resolve("url")).content().isEqualToIgnoringNewLines(cluster.url());
+        for (String file : List.of("url", "cluster.json")) {
+            assertThat(Files.getPosixFilePermissions(cluster.dir().resolve(file)))
+                    .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        }
+    }
+
+    @Test
+    void statusShowsNodesSourcesAndViews() {
+        JsonNode status = cluster.status();
+
+        assertThat(status.get("nodes"))
+                .allMatch(node -> node.get("up").asBoolean() && node.get("pid").isNumber());
+        assertThat(cluster.status("gateway-1").get("sql_port").asInt())
+                .isEqualTo(cluster.gateway(1).port());
+        assertThat(status.at("/sources/0/head").asInt()).isGreaterThanOrEqualTo(rows);
+        assertThat(status.at("/sources/0/replicas/1/node").asText()).isEqualTo("shop-r2");
+        assertThat(status.at("/views/0/name").asText()).isEqualTo("total");
+        assertThat(status.at("/views/0/workers/0").asText()).startsWith("worker-");
+        assertThat(cluster.freshet("status").succeeded()).containsPattern("shop-\\d +source +leader");
+    }
+
+    @Test
+    void statusAnswersWhileNodesAreDeadOrPaused() {
+        cluster.pause("gateway-1");
+        cluster.kill("shop-r1");
+        JsonNode paused = cluster.status("gateway-1");
+        JsonNode dead = cluster.status("shop-r1");
+        cluster.resume("gateway-1");
+        cluster.restart("shop-r1");
+
+        assertThat(paused.get("up").asBoolean()).isFalse();
+        assertThat(paused.get("pid").isNumber()).isTrue();
+        assertThat(dead.get("up").asBoolean()).isFalse();
+        assertThat(dead.get("pid").isNull()).isTrue();
+    }
+
+    @Test
+    void downAndUpBringBackEveryRowViewAndFrontier() {
+        Frontier before = frontier();
+        List<ProcessHandle> processes = cluster.status()
+                .get("nodes")
+                .valueStream()
+                .map(node -> ProcessHandle.of(node.get("pid").asLong()).orElseThrow())
+                .toList();
+
+        cluster.freshet("down").succeeded();
+        assertThat(processes).allMatch(process -> process.info().arguments().isEmpty());
+        cluster.freshet("up", "--allow-faults").succeeded();
+
+        assertThat(frontier().covers(before)).isTrue();
+        assertServes();
+    }
+
+    @Test
+    void aLeaderComesBackOnAnEmptyFolder() throws IOException {
+        String leader = cluster.leaderOf("shop");
+        cluster.kill(leader);
+        TemporaryCluster.deleteTree(cluster.dir().resolve(leader));
+
+        cluster.restart(leader);
+
+        assertServes();
+    }
+
+    @Test
+    void aViewWaitsForLaggingReplicasAndSaysSo() {
+        cluster.freshet("fault", "lag", "shop-r1", "600").succeeded();
+        cluster.freshet("fault", "lag", "shop-r2", "600").succeeded();
+        cluster.psql("INSERT INTO shop.items VALUES (" + ++rows + ")").succeeded();
+
+        TestCluster.await(
+                "the view names a replica",
+                () -> cluster.status().at("/views/0/waiting_for").asText().contains("shop-r"));
+        assertThat(cluster.psql("SELECT n FROM total").succeeded()).isEqualTo(String.valueOf(rows - 1));
+
+        cluster.freshet("fault", "lag", "shop-r1", "0").succeeded();
+        cluster.freshet("fault", "lag", "shop-r2", "0").succeeded();
+        assertServes();
+    }
+
+    @Test
+    void anIsolatedLeaderIsReplaced() {
+        String leader = cluster.leaderOf("shop");
+
+        cluster.freshet("fault", "isolate", leader).succeeded();
+        TestCluster.await(
+                "another voter leads",
+                () -> cluster.status()
+                        .get("nodes")
+                        .valueStream()
+                        .filter(node -> node.get("role").asText().equals("source")
+                                && node.get("leader").asBoolean())
+                        .anyMatch(node -> !node.get("name").asText().equals(leader)));
+        cluster.freshet("fault", "heal").succeeded();
+
+        assertServes();
+    }
+
+    @Test
+    void mistakesGetOneClearLine() {
+        assertThat(cluster.freshet("start", "worker-1").failed()).contains("worker-1 is running already");
+        assertThat(cluster.freshet("start", "worker-9").failed()).contains("no node named worker-9");
+        assertThat(cluster.freshet("fault", "lag", "worker-1", "1").failed()).contains("worker-1", "replica");
+        assertThat(cluster.freshet("fault", "isolate", "nobody").failed()).contains("no node named nobody");
+        assertThat(cluster.freshet("up", "--sources", "other").failed()).contains("made with --sources shop");
+    }
+
+    private static Frontier frontier() {
+        return Frontier.parse(cluster.psql("SELECT n FROM total", "SHOW freshet.frontier")
+                .succeeded()
+                .lines()
+                .toList()
+                .getLast());
+    }
+
+    private static void assertServes() {
+        String commit = cluster.psql("INSERT INTO shop.items VALUES (" + ++rows + ")", "SHOW freshet.last_commit")
+                .succeeded();
+        assertThat(cluster.psql("SET freshet.min_frontier = '" + commit + "'", "SELECT n FROM total")
+                        .succeeded())
+                .isEqualTo(String.valueOf(rows));
+    }
+}
