@@ -39,6 +39,7 @@ final class SimulatedGroup implements ListNode.Observer {
 
     SimulatedGroup(long seed, ClusterConfig config) {
         sim = new Simulation(seed, config.withSetting("consensus.checkpoint_bytes", 2000 << Math.floorMod(seed, 8)));
+        sim.afterEachEvent(LoggedErrors::failOnAny);
         names = config.names(Role.CONTROLLER);
         names.forEach(name -> sim.node(name).start(env -> new ListNode(env, this)));
         client = newClient("client");

@@ -39,7 +39,8 @@ final class Barriers {
     }
 
     void pulse() {
-        peers.sendToAll(new PeerMessage.Pulse(term, ++sentRound));
+        PeerMessage.Pulse pulse = new PeerMessage.Pulse(term, ++sentRound);
+        peers.names().forEach(name -> peers.ask(name, pulse));
         release();
     }
 

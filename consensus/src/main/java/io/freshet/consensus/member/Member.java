@@ -2,6 +2,7 @@ package io.freshet.consensus.member;
 
 import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.consensus.StateMachine;
+import io.freshet.consensus.client.GoOnWithout;
 import io.freshet.consensus.client.LeaderSessions;
 import io.freshet.consensus.raft.RaftEngine;
 import io.freshet.consensus.raft.RaftMessage;
@@ -74,6 +75,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
         this.rejoin = new Rejoin(env, ledger, peers);
         this.sessions = new LeaderSessions(env);
         Calls.serve(env.network(), Transfer.PROTOCOL, new TransferServer(ledger, checkpoints, checkpointer));
+        Calls.serve(env.network(), GoOnWithout.PROTOCOL, this::goOnWithout);
         env.every(RaftEngine.BEAT, this::beat);
         ledger.loadBallot(() -> checkpoints.load(this::recover));
     }
@@ -121,12 +123,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
             case RECOVERING -> "recovering from its disk";
             case REJOINING -> "waiting to hear from " + String.join(" and ", rejoin.awaited());
             case CATCHING_UP -> "catching up";
-            case RUNNING -> {
-                if (engine == null || engine.leader() == null) {
-                    yield "waiting for a leader to be elected";
-                }
-                yield rejoin.isCaughtUp() && ledger.committed().term() == ledger.term() ? "" : "catching up";
-            }
+            case RUNNING -> whyNotReady();
         };
         return new NodeStatus(waitingFor.isEmpty(), isLeader(), position, waitingFor);
     }
@@ -138,6 +135,16 @@ public final class Member<R> implements ReplicatedGroup<R> {
 
     private @Nullable Leadership<R> announced() {
         return leadership != null && leadership.isAnnounced() ? leadership : null;
+    }
+
+    private String whyNotReady() {
+        if (ledger.last().index() < ledger.floor()) {
+            return "its files were damaged; waiting for a member that has the data";
+        }
+        if (engine == null || engine.leader() == null) {
+            return "waiting for a leader to be elected";
+        }
+        return rejoin.isCaughtUp() && ledger.committed().term() == ledger.term() ? "" : "catching up";
     }
 
     private void recover() {
@@ -160,6 +167,20 @@ public final class Member<R> implements ReplicatedGroup<R> {
         checkpointer.resume();
         engine = new RaftEngine(env, members, ledger, settings.tuning(), events);
         engine.start();
+    }
+
+    private void goOnWithout(GoOnWithout order, Calls.Responder<NodeStatus> responder) {
+        String self = env.self().name();
+        if (!peers.names().contains(order.lost())) {
+            responder.refuse(order.lost() + " is not another voter of " + self + "'s group");
+        } else if (phase == Phase.RECOVERING) {
+            responder.refuse(self + " is still recovering from its disk");
+        } else {
+            LOG.warn("Going on without {}, on an operator's order", order.lost());
+            rejoin.excuse(order.lost());
+            runIfAdmitted();
+            responder.accept(status(0));
+        }
     }
 
     private void beat() {

@@ -14,6 +14,9 @@ final class Peers {
     private static final Protocol<PeerMessage, PeerMessage> PROTOCOL =
             Protocol.of("consensus", 1, PeerMessage.class, PeerMessage.class);
 
+    // After a long cut TCP retries only rarely, and a new connection gets through sooner.
+    private static final int STUCK_BEATS = 60;
+
     /** Hears the other members. */
     interface Listener {
         void onMessage(String member, PeerMessage message);
@@ -27,6 +30,7 @@ final class Peers {
     private final Listener listener;
     private final Map<String, Link<PeerMessage>> outgoing = new HashMap<>();
     private final Map<String, Link<PeerMessage>> incoming = new HashMap<>();
+    private final Map<String, Integer> unansweredBeats = new HashMap<>();
     private final Set<String> interrupted = new HashSet<>();
 
     Peers(Env env, List<String> members, Listener listener) {
@@ -42,10 +46,15 @@ final class Peers {
         return names;
     }
 
-    /** Opens the links that have closed. */
+    /** Opens the links that have closed or seem stuck. Called every beat. */
     void reconnect() {
         for (String name : names) {
             Link<PeerMessage> link = outgoing.get(name);
+            Integer beats = unansweredBeats.computeIfPresent(name, (_, count) -> count + 1);
+            if (link != null && beats != null && beats > STUCK_BEATS) {
+                link.close();
+                unansweredBeats.remove(name);
+            }
             if (link == null || !link.isOpen()) {
                 outgoing.put(name, env.network().connect(name, PROTOCOL, _ -> {}));
                 interrupted.add(name);
@@ -63,8 +72,10 @@ final class Peers {
         }
     }
 
-    void sendToAll(PeerMessage message) {
-        names.forEach(name -> send(name, message));
+    /** Sends a message that a healthy member answers. */
+    void ask(String member, PeerMessage message) {
+        unansweredBeats.putIfAbsent(member, 0);
+        send(member, message);
     }
 
     /** Whether a message to or from this member may have been lost since this was last asked. */
@@ -87,6 +98,7 @@ final class Peers {
         return new Link.Listener<>() {
             @Override
             public void onMessage(PeerMessage message) {
+                unansweredBeats.remove(member);
                 listener.onMessage(member, message);
             }
 

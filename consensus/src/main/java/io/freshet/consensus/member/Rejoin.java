@@ -5,8 +5,10 @@ import io.freshet.consensus.storage.LogPosition;
 import io.freshet.runtime.Env;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,7 @@ final class Rejoin {
     private final Ledger ledger;
     private final Peers peers;
     private final Map<String, PeerMessage.Report> reports = new HashMap<>();
+    private final Set<String> excused = new HashSet<>();
     private long survey;
     private @Nullable LogPosition bar;
 
@@ -53,14 +56,22 @@ final class Rejoin {
 
     /** The members that have not answered the current survey. */
     List<String> awaited() {
-        return peers.names().stream().filter(name -> !reports.containsKey(name)).toList();
+        return peers.names().stream()
+                .filter(name -> !reports.containsKey(name) && !excused.contains(name))
+                .toList();
+    }
+
+    /** Stops waiting for a member, on an operator's word that this disk has forgotten nothing. */
+    void excuse(String member) {
+        excused.add(member);
+        ask();
     }
 
     /** Asks those that have not answered, for as long as their answers matter. */
     void ask() {
         if (!isCaughtUp()) {
             concludeIfAnswered();
-            awaited().forEach(name -> peers.send(name, new PeerMessage.Survey(survey)));
+            awaited().forEach(name -> peers.ask(name, new PeerMessage.Survey(survey)));
         }
     }
 

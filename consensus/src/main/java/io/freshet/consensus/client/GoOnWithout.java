@@ -1,0 +1,15 @@
+package io.freshet.consensus.client;
+
+import io.freshet.runtime.NodeStatus;
+import io.freshet.runtime.net.Protocol;
+
+/**
+ * An operator's order to a voter that has restarted: stop waiting to hear from a member that is lost. It lasts until
+ * the voter restarts again. The operator vouches that the voter's disk is not an old copy. If it is, commits that only
+ * the lost member still held are lost with it.
+ */
+public record GoOnWithout(String lost) {
+    /** Send the order with a {@link io.freshet.runtime.net.CallClient}. The reply is the voter's status. */
+    public static final Protocol<GoOnWithout, NodeStatus> PROTOCOL =
+            Protocol.of("consensus-operator", 1, GoOnWithout.class, NodeStatus.class);
+}

@@ -1,0 +1,136 @@
+package io.freshet.consensus;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.net.Outcome;
+import io.freshet.sim.SimNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Who leads, and what clients and proposers hear when that changes. Times are simulated. */
+class FailoverTest {
+    private final SimulatedGroup group = new SimulatedGroup(1);
+
+    @Test
+    void aKilledLeaderIsReplacedWithoutWaitingForItsSilence() {
+        assertThat(worstOutage((_, leader) -> leader.kill())).isLessThan(ofMillis(450));
+    }
+
+    @Test
+    void aSilentLeaderIsReplacedWithinASecond() {
+        assertThat(worstOutage((_, leader) -> leader.pause())).isLessThan(ofSeconds(1));
+        assertThat(worstOutage((_, leader) -> leader.losePower())).isLessThan(ofSeconds(1));
+        assertThat(worstOutage((each, leader) -> each.sim.network().isolate(leader.name())))
+                .isLessThan(ofSeconds(1));
+    }
+
+    @Test
+    void aFollowerThatFailsCostsNothing() {
+        assertThat(worstOutage((each, _) -> each.followers().getFirst().pause()))
+                .isLessThan(ofMillis(20));
+    }
+
+    @Test
+    void slowDisksStallsAndRestartsOfFollowersCauseNoElection() {
+        group.commit(5);
+        List<SimNode> nodes = group.names.stream().map(group.sim::node).toList();
+        nodes.forEach(node -> node.setOffloadTime(ofSeconds(2)));
+        group.commit(3);
+        nodes.forEach(node -> node.setOffloadTime(ofMillis(1)));
+
+        nodes.forEach(SimNode::pause);
+        group.sim.runFor(ofSeconds(10));
+        nodes.forEach(SimNode::resume);
+        group.commit(3);
+
+        SimNode follower = group.followers().getFirst();
+        group.sim.network().isolate(follower.name());
+        group.sim.runFor(ofSeconds(10));
+        group.sim.network().heal();
+        group.commit(3);
+        follower.restart();
+        group.settle();
+        assertThat(group.terms).hasSize(1);
+    }
+
+    @Test
+    void anElectionEndsEvenWhenEverySyncIsSlow() {
+        group.commit(1);
+        group.names.forEach(name -> group.sim.node(name).setOffloadTime(ofMillis(900)));
+        group.leader().kill();
+        group.commit(2);
+        assertThat(group.terms).hasSizeGreaterThan(1);
+    }
+
+    @Test
+    void aLeaderThatWasOnlySlowCostsItsCallersNoDoubt() {
+        group.commit(1);
+        SimNode leader = group.leader();
+        leader.pause();
+        group.sim.after(ofMillis(400), leader::resume);
+        assertThat(group.add()).isInstanceOf(Outcome.Done.class);
+    }
+
+    @Test
+    void aCallIsUnknownOnlyIfItWasSent() {
+        group.commit(1);
+        group.sim.network().isolate("client");
+        assertThat(group.add()).isInstanceOf(Outcome.Unknown.class);
+        assertThat(group.add()).isInstanceOf(Outcome.NotExecuted.class);
+    }
+
+    @Test
+    void aDeposedLeaderConfirmsNothingAndTellsItsProposersInOrder() {
+        group.commit(1);
+        ReplicatedGroup<Integer> deposed = group.member(group.leader().name()).group;
+        group.sim.network().isolate(group.leader().name());
+        List<Object> heard = new ArrayList<>();
+        deposed.propose(new byte[Long.BYTES], outcome -> heard.add(outcome.getClass()));
+        group.sim.runFor(ofMillis(10));
+        deposed.propose(new byte[Long.BYTES], outcome -> heard.add(outcome.getClass()));
+        deposed.readBarrier(heard::add);
+        group.sim.runFor(ofSeconds(2));
+        assertThat(heard).containsExactly(Outcome.Unknown.class, Outcome.NotExecuted.class, false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5})
+    void groupsOfOtherSizesSurviveALossOfAllPower(int size) {
+        SimulatedGroup other = new SimulatedGroup(
+                1,
+                ClusterConfig.of(IntStream.rangeClosed(1, size)
+                        .mapToObj(number -> NodeSpec.controller(number, "simulated", 1))
+                        .toList()));
+        other.commit(100);
+        other.names.forEach(name -> other.sim.node(name).losePower());
+        other.names.forEach(name -> other.sim.node(name).restart());
+        other.commit(1);
+        other.settle();
+        assertThat(other.history).hasSize(101);
+    }
+
+    private static Duration worstOutage(BiConsumer<SimulatedGroup, SimNode> fault) {
+        Duration worst = Duration.ZERO;
+        for (long seed = 0; seed < 100; seed++) {
+            SimulatedGroup group = new SimulatedGroup(seed);
+            group.commit(10);
+            group.sim.runFor(ofMillis(200 + group.sim.random().nextInt(100)));
+            Duration start = group.sim.elapsed();
+            fault.accept(group, group.leader());
+            group.commit(1);
+            Duration outage = group.sim.elapsed().minus(start);
+            worst = outage.compareTo(worst) > 0 ? outage : worst;
+        }
+        return worst;
+    }
+}
