@@ -21,7 +21,7 @@ public final class StoreAdmin {
     private Command.@Nullable Declare catalog;
     private boolean sendScheduled;
 
-    /** The log of moments, as a shard that was restored from a backup needs it. */
+    /** The log of moments, as a shard that is new or was restored from a backup needs it. */
     @FunctionalInterface
     public interface MomentLog {
         /** Gives the seq of the last moment, confirmed with a quorum after this call; or nothing if that fails. */
@@ -76,7 +76,7 @@ public final class StoreAdmin {
             moments.confirmLastSeq(seq -> {
                 // A later session might be with a shard that was restored again, after this moment.
                 if (sessions == asked) {
-                    link.send(new Command.Reopen(seq));
+                    link.send(new Command.Reopen(message.marks(), seq));
                 }
             });
         }

@@ -24,6 +24,7 @@ import io.freshet.store.shard.ShardLoader;
 import io.freshet.store.shard.StoredView;
 import io.micrometer.core.instrument.Counter;
 import java.util.Collection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One voter of a view-store shard. */
@@ -32,6 +33,7 @@ public final class StoreNode implements Node {
     private final History.Limits limits;
     private final Machine machine = new Machine();
     private final Counter steps;
+    private final List<String> restoreMarks;
     private final ReplicatedGroup<Result> group;
     private Shard shard;
     private @Nullable Leadership leadership;
@@ -40,6 +42,7 @@ public final class StoreNode implements Node {
         this.env = env;
         this.limits = History.Limits.of(env.config());
         this.steps = env.metrics().counter("freshet.store.steps");
+        this.restoreMarks = RestoreMarks.read(env.disk());
         this.shard = new Shard(limits, machine);
         this.group = ReplicatedGroup.start(env, machine);
     }
@@ -92,7 +95,7 @@ public final class StoreNode implements Node {
 
         @Override
         public Checkpoint checkpoint() {
-            return ShardCheckpoint.of(shard);
+            return new ShardCheckpoint(shard);
         }
 
         @Override
@@ -115,7 +118,7 @@ public final class StoreNode implements Node {
 
         @Override
         public void onLeadershipGained(long term) {
-            leadership = new Leadership(env, group, shard);
+            leadership = new Leadership(env, group, shard, restoreMarks);
         }
 
         @Override

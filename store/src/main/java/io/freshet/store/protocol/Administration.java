@@ -15,8 +15,8 @@ public final class Administration {
 
     private Administration() {}
 
-    /** The shard was restored from a backup, and serves nothing until it is reopened. */
-    public record AwaitingReopen() {}
+    /** The shard is new or was restored, and serves nothing until it is reopened with these marks. */
+    public record AwaitingReopen(List<String> marks) {}
 
     public record Describe() {}
 

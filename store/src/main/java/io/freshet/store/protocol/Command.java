@@ -56,6 +56,11 @@ public sealed interface Command {
     /** The leader has seen no use of the lease for its whole term, since its count of uses was this. */
     record Expire(FencingToken token, long uses) implements Command {}
 
-    /** Ends the wait after a restore: nothing later than this moment can have been published before it. */
-    record Reopen(long lastSeq) implements Command {}
+    /**
+     * Opens a shard that can't know what it has published, because it is new or was restored from a backup.
+     *
+     * @param marks the restores that this accounts for
+     * @param lastSeq nothing later than this moment can have been published before them
+     */
+    record Reopen(List<String> marks, long lastSeq) implements Command {}
 }

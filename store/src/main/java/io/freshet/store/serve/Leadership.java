@@ -18,6 +18,7 @@ import io.freshet.store.shard.Shard;
 import io.freshet.store.shard.ShardListener;
 import io.freshet.store.shard.StoredView;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,10 +36,14 @@ public final class Leadership implements ShardListener {
     private final LeaseExpiry expiry;
     private final Set<PublisherSession> publishers = new LinkedHashSet<>();
     private final Set<FeedSession> feeds = new LinkedHashSet<>();
+    private final List<String> restoreMarks;
+    private final List<Link<?>> awaitingReopen = new ArrayList<>();
     private final Timer ticker;
     private boolean regroupPending;
 
-    public Leadership(Env env, ReplicatedGroup<Result> group, Shard shard) {
+    /** Serves publishers and mirrors once the shard has been reopened after the restores that left these marks. */
+    public Leadership(Env env, ReplicatedGroup<Result> group, Shard shard, List<String> restoreMarks) {
+        this.restoreMarks = restoreMarks;
         this.env = env;
         this.group = group;
         this.shard = shard;
@@ -53,6 +58,9 @@ public final class Leadership implements ShardListener {
     }
 
     public Link.Listener<Publishing.Request> acceptPublisher(Link<Publishing.Reply> link) {
+        if (isSealed()) {
+            return holdUntilReopened(link);
+        }
         PublisherSession session = new PublisherSession(this, link, refusals, publishers::remove);
         publishers.add(session);
         confirm(link, session::begin);
@@ -60,6 +68,9 @@ public final class Leadership implements ShardListener {
     }
 
     public Link.Listener<Feed.Request> acceptMirror(Link<Feed.Event> link) {
+        if (isSealed()) {
+            return holdUntilReopened(link);
+        }
         FeedSession session = new FeedSession(this, link, feeds::remove);
         feeds.add(session);
         confirm(link, session::begin);
@@ -67,10 +78,15 @@ public final class Leadership implements ShardListener {
     }
 
     public Link.Listener<Command> acceptController(Link<Administration.AwaitingReopen> link) {
-        if (shard.isSealed()) {
-            link.send(new Administration.AwaitingReopen());
+        if (isSealed()) {
+            link.send(new Administration.AwaitingReopen(restoreMarks));
         }
-        return command -> propose(command, _ -> {});
+        return command -> propose(command, _ -> {
+            if (!isSealed()) {
+                awaitingReopen.forEach(Link::close);
+                awaitingReopen.clear();
+            }
+        });
     }
 
     public Administration.Description describe() {
@@ -123,6 +139,17 @@ public final class Leadership implements ShardListener {
         });
     }
 
+    private boolean isSealed() {
+        return !shard.isOpenAfter(restoreMarks);
+    }
+
+    /** Ignores the peer, whose session is closed when the shard opens, so that it starts afresh. */
+    private <T> Link.Listener<T> holdUntilReopened(Link<?> link) {
+        awaitingReopen.removeIf(held -> !held.isOpen());
+        awaitingReopen.add(link);
+        return _ -> {};
+    }
+
     private void tick() {
         expiry.check();
         publishers.removeIf(session -> !session.isOpen());
@@ -135,7 +162,7 @@ public final class Leadership implements ShardListener {
         Lease lease = view.lease();
         return new ViewStatus(
                 view.id(),
-                shard.published(view),
+                isSealed() ? null : shard.published(view),
                 lease == null ? null : lease.holder().run());
     }
 }

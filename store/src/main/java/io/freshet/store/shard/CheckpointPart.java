@@ -16,7 +16,7 @@ sealed interface CheckpointPart {
 
     record Piece(int format, List<CheckpointPart> parts) {}
 
-    record Header(ViewDirectory.Saved directory, long lastToken, long floor) implements CheckpointPart {}
+    record Header(ViewDirectory.Saved directory, long lastToken, Shard.Opening opening) implements CheckpointPart {}
 
     record SavedTimeline(FencingToken token, @Nullable Moment evicted) implements CheckpointPart {}
 

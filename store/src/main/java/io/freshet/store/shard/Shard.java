@@ -4,32 +4,38 @@ import io.freshet.core.Moment;
 import io.freshet.store.protocol.Command;
 import io.freshet.store.protocol.Result;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one shard, and the commands that change it. */
 public final class Shard {
-    /** The floor of a shard that was restored from a backup and has not been reopened. */
-    static final long SEALED = Long.MAX_VALUE;
-
     private final ShardListener listener;
     private final ViewDirectory directory;
     private final LeaseTable leases;
     private final History history;
     private final StepApplier applier;
-    private long floor;
+    private Opening opening;
+
+    /**
+     * How the shard was last opened.
+     *
+     * @param marks every restore that has been accounted for
+     * @param floor the oldest version that may be shown
+     */
+    record Opening(List<String> marks, long floor) {}
 
     /** An empty shard. */
     public Shard(History.Limits limits, ShardListener listener) {
-        this(limits, listener, ViewDirectory.Saved.NONE, 0, 0);
+        this(limits, listener, ViewDirectory.Saved.NONE, 0, new Opening(List.of(), 0));
     }
 
-    Shard(History.Limits limits, ShardListener listener, ViewDirectory.Saved saved, long lastToken, long floor) {
+    Shard(History.Limits limits, ShardListener listener, ViewDirectory.Saved saved, long lastToken, Opening opening) {
         this.listener = listener;
         this.directory = new ViewDirectory(saved);
         this.leases = new LeaseTable(directory, listener, lastToken);
         this.history = new History(limits);
         this.applier = new StepApplier(directory, history, listener);
-        this.floor = floor;
+        this.opening = opening;
     }
 
     public ViewDirectory directory() {
@@ -44,30 +50,30 @@ public final class Shard {
         return history;
     }
 
-    /** Whether it was restored from a backup, and grants and shows nothing until a {@link Command.Reopen}. */
-    public boolean isSealed() {
-        return floor == SEALED;
+    /** Whether a {@link Command.Reopen} has accounted for all these restores. */
+    public boolean isOpenAfter(List<String> marks) {
+        return opening.marks.containsAll(marks);
     }
 
     /** The view's moment, or null if it has none that is sure to be as new as any that readers were shown. */
     public @Nullable Moment published(StoredView view) {
-        return view.version() >= floor ? view.moment() : null;
+        return view.version() >= opening.floor ? view.moment() : null;
     }
 
-    long floor() {
-        return floor;
+    Opening opening() {
+        return opening;
     }
 
     public Result apply(Command command) {
         return switch (command) {
             case Command.Declare declare -> declare(declare);
-            case Command.Acquire acquire -> isSealed() ? new Result.Contested() : leases.acquire(acquire);
+            case Command.Acquire acquire -> leases.acquire(acquire);
             case Command.Leased leased -> {
                 Lease lease = leases.find(leased.token());
                 yield lease == null ? new Result.Fenced() : applyUnder(lease, leased);
             }
             case Command.Expire expire -> expire(expire);
-            case Command.Reopen reopen -> reopen(reopen.lastSeq());
+            case Command.Reopen reopen -> reopen(reopen);
         };
     }
 
@@ -112,12 +118,16 @@ public final class Shard {
         return new Result.Applied();
     }
 
-    private Result reopen(long lastSeq) {
-        if (!isSealed()) {
+    private Result reopen(Command.Reopen reopen) {
+        if (isOpenAfter(reopen.marks())) {
             return new Result.AlreadyApplied();
         }
-        floor = lastSeq + 1;
-        leases.skipTokens(floor);
+        List<String> marks = Stream.concat(opening.marks.stream(), reopen.marks().stream())
+                .distinct()
+                .toList();
+        opening = new Opening(marks, Math.max(opening.floor, reopen.lastSeq() + 1));
+        leases.skipTokens(opening.floor);
+        List.copyOf(leases.all()).forEach(leases::end);
         return new Result.Applied();
     }
 }

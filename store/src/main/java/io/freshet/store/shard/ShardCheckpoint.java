@@ -27,28 +27,16 @@ public final class ShardCheckpoint implements Checkpoint {
 
     private final Pieces<CheckpointPart> parts;
 
-    private ShardCheckpoint(List<Pieces<CheckpointPart>> sections) {
-        parts = Pieces.concat(sections);
-    }
-
-    /** Everything, for a voter to carry on from. */
-    public static ShardCheckpoint of(Shard shard) {
+    public ShardCheckpoint(Shard shard) {
         List<Pieces<CheckpointPart>> sections = new ArrayList<>();
-        sections.add(header(shard, shard.floor()));
+        sections.add(
+                Pieces.one(new Header(shard.directory().save(), shard.leases().lastToken(), shard.opening())));
         sections.add(timelines(shard));
         shard.directory().all().forEach(view -> sections.add(contents(view)));
         shard.leases().all().forEach(lease -> sections.add(lease(lease)));
         shard.directory().all().forEach(view -> sections.add(lineage(view)));
         sections.add(Pieces.of(shard.history().steps()).flatMap(ShardCheckpoint::step));
-        return new ShardCheckpoint(sections);
-    }
-
-    /** The views alone, without leases or history. A shard restored from it is sealed. */
-    public static ShardCheckpoint backupOf(Shard shard) {
-        List<Pieces<CheckpointPart>> sections = new ArrayList<>();
-        sections.add(header(shard, Shard.SEALED));
-        shard.directory().all().forEach(view -> sections.add(contents(view)));
-        return new ShardCheckpoint(sections);
+        parts = Pieces.concat(sections);
     }
 
     @Override
@@ -79,10 +67,6 @@ public final class ShardCheckpoint implements Checkpoint {
             case StepRows(ViewDelta rows) -> rows.byteSize();
             case Header _, SavedTimeline _, SavedView _, SavedLease _, SavedLineage _, SavedStep _ -> METADATA_BYTES;
         };
-    }
-
-    private static Pieces<CheckpointPart> header(Shard shard, long floor) {
-        return Pieces.one(new Header(shard.directory().save(), shard.leases().lastToken(), floor));
     }
 
     private static Pieces<CheckpointPart> timelines(Shard shard) {

@@ -48,7 +48,7 @@ public final class ShardLoader {
     private void load(CheckpointPart part) {
         switch (part) {
             case Header header ->
-                shard = new Shard(limits, listener, header.directory(), header.lastToken(), header.floor());
+                shard = new Shard(limits, listener, header.directory(), header.lastToken(), header.opening());
             case SavedTimeline saved -> timelines.put(saved.token(), new Timeline(saved.token(), saved.evicted()));
             case SavedView saved -> shard.directory().add(new StoredView(saved.ref(), saved.moment()));
             case Rows(ViewDelta rows) -> view(rows.view()).contents().add(rows.rows());
