@@ -1,0 +1,142 @@
+package io.freshet.mirror;
+
+import io.freshet.core.Moment;
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlState;
+import io.freshet.core.row.RowBatch;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.mirror.Oracle.Row;
+import io.freshet.mirror.Oracle.Where;
+import io.freshet.plan.ViewDef;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.Node;
+import io.freshet.runtime.NodeStatus;
+import io.freshet.store.ViewRef;
+import io.freshet.store.publish.Publisher;
+import io.freshet.store.publish.PublisherStatus;
+import io.freshet.store.publish.RangeOutput;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Runs the oracle's views on two key ranges, through a real publisher, and rebuilds the run when that asks for it. */
+final class FakeWorker implements Node {
+    private static final int RANGES = 2;
+    private static final SqlError ERROR = new SqlError(SqlState.DIVISION_BY_ZERO, "division by zero");
+
+    private final Env env;
+    private final StoreCluster cluster;
+    private final List<ViewDef> views;
+    private final long rank;
+    private Publisher publisher;
+    private Moment computed;
+    private int rebuilds;
+    private boolean corruptNextStep;
+    private boolean computing = true;
+    private Duration stepTime = Duration.ZERO;
+    private long nextStepNanos;
+
+    /** A preferred run if the rank is positive, and otherwise a standby. */
+    FakeWorker(Env env, StoreCluster cluster, List<ViewDef> views, long rank) {
+        this.env = env;
+        this.cluster = cluster;
+        this.views = new ArrayList<>(views);
+        this.rank = rank;
+        this.nextStepNanos = env.nanoTime();
+        build();
+        env.every(Duration.ofMillis(10), this::work);
+    }
+
+    @Override
+    public NodeStatus status() {
+        return new NodeStatus(true, false, 0, "");
+    }
+
+    PublisherStatus published() {
+        return publisher.status();
+    }
+
+    int rebuilds() {
+        return rebuilds;
+    }
+
+    /** Makes the next step remove a row that was never there. */
+    void corruptNextStep() {
+        corruptNextStep = true;
+    }
+
+    void setComputing(boolean isComputing) {
+        computing = isComputing;
+    }
+
+    void setStepTime(Duration time) {
+        stepTime = time;
+    }
+
+    void drop(ViewDef view) {
+        views.remove(view);
+        publisher.drop(view.id());
+    }
+
+    private void build() {
+        computed = null;
+        long run = cluster.sim.random().nextLong();
+        publisher = new Publisher(env, run, views.stream().map(ViewRef::of).toList(), RANGES, this::work);
+        if (rank > 0) {
+            publisher.prefer(rank);
+        }
+    }
+
+    private void work() {
+        if (publisher.status().needsRebuild()) {
+            rebuilds++;
+            publisher.close();
+            build();
+        }
+        while (computing && publisher.hasRoom() && env.nanoTime() - nextStepNanos >= 0) {
+            Moment next = computed == null ? cluster.latest() : cluster.after(computed);
+            if (next == null) {
+                return;
+            }
+            nextStepNanos = env.nanoTime() + stepTime.toNanos();
+            for (int range = RANGES - 1; range >= 0; range--) {
+                for (ViewDef view : views) {
+                    publisher.offer(range, new RangeOutput(next, List.of(changes(view, range, next)), false));
+                }
+                publisher.offer(range, new RangeOutput(next, List.of(), true));
+            }
+            computed = next;
+        }
+    }
+
+    private RangeOutput.ViewChanges changes(ViewDef view, int range, Moment to) {
+        Map<Row, Long> delta = share(view, range, to);
+        long errors = Oracle.fails(view, StoreCluster.position(to)) ? 1 : 0;
+        if (computed != null) {
+            share(view, range, computed).forEach((row, copies) -> Oracle.add(delta, row, -copies));
+            errors -= Oracle.fails(view, StoreCluster.position(computed)) ? 1 : 0;
+        }
+        if (corruptNextStep) {
+            corruptNextStep = false;
+            delta.put(new Row(0, -1, 0), -1L);
+        }
+        RowBatch.Builder rows = RowBatch.builder();
+        delta.forEach((row, diff) -> rows.add(diff, Oracle.encode(view, row)));
+        RowBatch errorRows = errors == 0 || range > 0
+                ? RowBatch.EMPTY
+                : RowBatch.builder()
+                        .add(errors, new RowBuilder().addError(ERROR))
+                        .build();
+        return new RangeOutput.ViewChanges(view.id(), rows.build(), errorRows);
+    }
+
+    /** Row 1 wanders between the ranges, so only their sum means anything. */
+    private static Map<Row, Long> share(ViewDef view, int range, Moment moment) {
+        long position = StoreCluster.position(moment);
+        Map<Row, Long> rows = new LinkedHashMap<>(Oracle.contents(view, position, Where.ALL));
+        rows.keySet().removeIf(row -> (row.id() + (row.id() == 1 ? position / 3 : 0)) % RANGES != range);
+        return rows;
+    }
+}

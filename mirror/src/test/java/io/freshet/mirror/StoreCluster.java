@@ -1,0 +1,149 @@
+package io.freshet.mirror;
+
+import io.freshet.core.Frontier;
+import io.freshet.core.Moment;
+import io.freshet.mirror.Oracle.Where;
+import io.freshet.plan.ViewDef;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.Node;
+import io.freshet.runtime.NodeStatus;
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.Role;
+import io.freshet.sim.SimClusters;
+import io.freshet.sim.SimNode;
+import io.freshet.sim.Simulation;
+import io.freshet.store.StoreAdmin;
+import io.freshet.store.StoreNode;
+import io.freshet.store.ViewRef;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Real stores, publishers and mirrors in the simulator, under a made-up log of moments. */
+final class StoreCluster {
+    static final Duration STEP = Duration.ofMillis(25);
+
+    final Simulation sim;
+    private final List<Moment> moments = new ArrayList<>();
+    private final Map<String, MeterRegistry> metrics = new HashMap<>();
+    private final Env controller;
+    private final StoreAdmin admin;
+    private long catalogVersion;
+    private boolean writing = true;
+
+    /** A gateway that is nothing but its mirror. */
+    record Gateway(Mirror mirror) implements Node {
+        @Override
+        public NodeStatus status() {
+            return new NodeStatus(true, false, 0, "");
+        }
+    }
+
+    StoreCluster(long seed, int shards, Map<String, Long> settings) {
+        ClusterConfig config = SimClusters.of(List.of(), shards, 4, 2);
+        for (Map.Entry<String, Long> setting : settings.entrySet()) {
+            config = config.withSetting(setting.getKey(), setting.getValue());
+        }
+        sim = new Simulation(seed, config);
+        stores().forEach(name -> sim.node(name).start(this::startStore));
+        gateways().forEach(name -> sim.node(name).start(env -> new Gateway(Mirror.start(env))));
+        takeMoment();
+        controller = sim.tool("admin");
+        admin = new StoreAdmin(controller, seq -> seq.accept(latest().seq()));
+    }
+
+    static long position(Moment moment) {
+        return moment.frontier().position(Oracle.SOURCE);
+    }
+
+    static Frontier frontier(long position) {
+        return Frontier.of(Oracle.SOURCE, position);
+    }
+
+    List<String> stores() {
+        return sim.config().names(Role.STORE);
+    }
+
+    List<String> gateways() {
+        return sim.config().names(Role.GATEWAY);
+    }
+
+    Mirror mirror(int gateway) {
+        return sim.node("gateway-" + gateway).instance(Gateway.class).mirror();
+    }
+
+    SimNode leader(int shard) {
+        return sim.config().storeVoters(shard).stream()
+                .map(sim::node)
+                .filter(node ->
+                        node.isRunning() && node.instance(Node.class).status().leader())
+                .findFirst()
+                .orElseThrow();
+    }
+
+    MeterRegistry metrics(String store) {
+        return metrics.get(store);
+    }
+
+    void declare(List<ViewDef> views) {
+        long version = ++catalogVersion;
+        controller.execute(
+                () -> admin.declare(version, views.stream().map(ViewRef::of).toList()));
+    }
+
+    FakeWorker startWorker(int number, List<ViewDef> views, long rank) {
+        return sim.node("worker-" + number).start(env -> new FakeWorker(env, this, views, rank));
+    }
+
+    /** While this is off, moments keep coming but the source's position stands still. */
+    void setWriting(boolean isWriting) {
+        writing = isWriting;
+    }
+
+    Moment latest() {
+        return moments.getLast();
+    }
+
+    Moment after(Moment moment) {
+        int next = (int) (moment.seq() / 2);
+        return next < moments.size() ? moments.get(next) : null;
+    }
+
+    ViewRows read(int gateway, ViewDef view, Where where) {
+        return await(mirror(gateway).read(view, where.expr(), Frontier.EMPTY));
+    }
+
+    <T> T await(CompletableFuture<T> future) {
+        sim.runUntil(future::isDone);
+        if (future.isCompletedExceptionally()) {
+            throw (RuntimeException) future.exceptionNow();
+        }
+        return future.resultNow();
+    }
+
+    void runSeconds(double seconds) {
+        sim.runFor(Duration.ofMillis((long) (seconds * 1000)));
+    }
+
+    private StoreNode startStore(Env env) {
+        metrics.put(env.self().name(), new SimpleMeterRegistry());
+        ((CompositeMeterRegistry) env.metrics()).add(metrics(env.self().name()));
+        return StoreNode.start(env);
+    }
+
+    /** Versions have gaps, as they do when some moments serve only other sources. */
+    private void takeMoment() {
+        long position = moments.isEmpty()
+                ? 0
+                : position(latest()) + (writing ? sim.random().nextInt(1, 3) : 0);
+        long micros = sim.elapsed().toNanos() / 1000;
+        moments.add(new Moment(2L * (moments.size() + 1), micros, micros, frontier(position)));
+        sim.after(STEP, this::takeMoment);
+    }
+}

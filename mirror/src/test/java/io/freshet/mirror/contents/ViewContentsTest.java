@@ -1,0 +1,117 @@
+package io.freshet.mirror.contents;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.core.row.RowBatch;
+import io.freshet.expr.Comparison;
+import io.freshet.expr.Datum;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.value.ValueType;
+import io.freshet.plan.ColumnDef;
+import io.freshet.plan.Plan;
+import io.freshet.plan.ViewDef;
+import io.freshet.runtime.Env;
+import io.freshet.sim.SimClusters;
+import io.freshet.sim.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class ViewContentsTest {
+    private static final Expr ID = new Expr.Column(0, SqlType.INT8);
+    private static final Expr AMOUNT = new Expr.Column(1, SqlType.NUMERIC);
+    private static final Expr NAME = new Expr.Column(2, SqlType.TEXT);
+    private static final List<ColumnDef> COLUMNS = List.of(
+            ColumnDef.of("id", SqlType.INT8),
+            ColumnDef.of("amount", SqlType.NUMERIC),
+            ColumnDef.of("name", SqlType.TEXT));
+    private static final ViewDef VIEW =
+            new ViewDef(1, "v", "", COLUMNS, new Plan.Values(ColumnDef.types(COLUMNS), List.of()), List.of());
+
+    private final Simulation sim = new Simulation(1, SimClusters.of(List.of(), 1, 0, 0));
+    private final Env env = sim.tool("gateway");
+    private final ViewContents contents =
+            new ViewContents(env, Filter.compile(VIEW, Exprs.TRUE).keyColumns());
+
+    @Test
+    void anIndexFindsEqualNumbersHoweverTheyAreWritten() {
+        for (long id = 0; id < 5000; id++) {
+            add(1, id, id % 1000 + (id < 2000 ? ".0" : ".000"), "x");
+        }
+
+        assertThat(ids(equal(AMOUNT, numeric("7")))).containsExactlyInAnyOrder(7L, 1007L, 2007L, 3007L, 4007L);
+    }
+
+    @Test
+    void nullEqualsNothing() {
+        add(1, 1, "1", null);
+
+        assertThat(ids(equal(NAME, Exprs.nullOf(SqlType.TEXT)))).isEmpty();
+        assertThat(ids(new Expr.IsNull(NAME))).containsExactly(1L);
+    }
+
+    @Test
+    void anIndexThatIsBuiltWhileRowsChangeEndsUpRight() {
+        LongStream.range(0, 40_000).forEach(id -> add(1, id, "1", id % 2 == 0 ? "hot" : "name" + id));
+        Expr hot = equal(NAME, Exprs.text("hot"));
+        assertThat(contents.prepare(Filter.compile(VIEW, hot), () -> {})).isFalse();
+        LongStream.range(1, 20_000).forEach(half -> add(-1, 2 * half, "1", "hot"));
+
+        assertThat(ids(hot)).containsExactly(0L);
+        assertThat(ids(Exprs.TRUE)).hasSize(20_001);
+        assertThat(ids(Exprs.and(equal(ID, Exprs.int4(7)), equal(NAME, Exprs.text("name7")))))
+                .containsExactly(7L);
+    }
+
+    @Test
+    void aFilterFailsOnlyOnRowsThatAreStillThere() {
+        Expr condition = equal(new Expr.Cast(NAME, SqlType.INT8, true), Exprs.int8(5));
+        add(1, 1, "1", "5");
+        add(1, 2, "1", "five");
+        assertThat(((SqlException) run(condition).exceptionNow()).state())
+                .isEqualTo(SqlState.INVALID_TEXT_REPRESENTATION);
+
+        add(-1, 2, "1", "five");
+        assertThat(ids(condition)).containsExactly(1L);
+    }
+
+    private void add(long diff, long id, String amount, String name) {
+        byte[] row =
+                Datum.toRow(List.of(Datum.of(id), numeric(amount).value(), name == null ? Datum.NULL : Datum.of(name)));
+        contents.add(RowBatch.builder().add(diff, row).build());
+    }
+
+    private CompletableFuture<List<RowBatch>> run(Expr condition) {
+        Filter filter = Filter.compile(VIEW, condition);
+        sim.runUntil(() -> contents.prepare(filter, () -> {}));
+        CompletableFuture<List<RowBatch>> result =
+                new Query(filter, contents.candidates(filter), Changes.NONE).run(env);
+        sim.runUntil(result::isDone);
+        return result;
+    }
+
+    private List<Long> ids(Expr condition) {
+        List<Long> ids = new ArrayList<>();
+        for (RowBatch batch : run(condition).resultNow()) {
+            for (RowBatch.Cursor row = batch.cursor(); row.next(); ) {
+                assertThat(row.diff()).isEqualTo(1);
+                ids.add(Datum.fromRow(row.copyRow()).getFirst().word());
+            }
+        }
+        return ids;
+    }
+
+    private static Expr equal(Expr left, Expr right) {
+        return new Expr.Compare(Comparison.EQUAL, left, right);
+    }
+
+    private static Expr.Literal numeric(String text) {
+        return new Expr.Literal(ValueType.of(SqlType.NUMERIC).parse(text), SqlType.NUMERIC);
+    }
+}
