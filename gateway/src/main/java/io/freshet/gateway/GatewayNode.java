@@ -1,0 +1,81 @@
+package io.freshet.gateway;
+
+import io.freshet.controller.client.ControllerClient;
+import io.freshet.gateway.auth.Users;
+import io.freshet.gateway.cluster.Cluster;
+import io.freshet.gateway.cluster.Meters;
+import io.freshet.gateway.http.HttpServer;
+import io.freshet.gateway.http.Metrics;
+import io.freshet.gateway.net.Listener;
+import io.freshet.gateway.session.CancelKeys;
+import io.freshet.gateway.session.SqlServer;
+import io.freshet.gateway.subscribe.Feeds;
+import io.freshet.mirror.Mirror;
+import io.freshet.plan.Catalog;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.Node;
+import io.freshet.runtime.NodeStatus;
+import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.real.NettyEnv;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A gateway, wired together. It serves real sockets, so it runs only on a real {@link Env}. */
+public final class GatewayNode implements Node {
+    private static final int MAX_DEFAULT_LOOPS = 4;
+
+    private final Mirror mirror;
+    private final ControllerClient controller;
+    private final Meters meters;
+    private final List<Listener> listeners;
+    private Catalog catalog;
+
+    private GatewayNode(NettyEnv env) {
+        mirror = Mirror.start(env);
+        controller = new ControllerClient(env, this::catalogChanged);
+        catalog = controller.catalog();
+        meters = Meters.in(env.metrics());
+        Metrics metrics = new Metrics(env.metrics());
+        Users users =
+                new Users(env.config().setting("password", ""), env.config().secret());
+        CancelKeys cancelKeys = new CancelKeys();
+        List<Listener.Server> sql = new ArrayList<>();
+        List<Listener.Server> http = new ArrayList<>();
+        for (int i = 1; i <= loopCount(env); i++) {
+            NettyEnv loop = env.fork("clients-" + i);
+            Cluster cluster = new Cluster(loop, controller, mirror, meters);
+            Feeds feeds = new Feeds(cluster);
+            sql.add(new Listener.Server(loop, new SqlServer(cluster, feeds, users, cancelKeys)::serve));
+            http.add(new Listener.Server(loop, new HttpServer(cluster, feeds, users, metrics)::serve));
+        }
+        NodeSpec self = env.self();
+        listeners = List.of(
+                new Listener(env, self.sqlPort(), sql, meters.connections()),
+                new Listener(env, self.httpPort(), http, meters.connections()));
+    }
+
+    /** Starts a gateway. Call it on the node's loop. */
+    public static Node start(Env env) {
+        return new GatewayNode((NettyEnv) env);
+    }
+
+    private static long loopCount(Env env) {
+        int cores = Runtime.getRuntime().availableProcessors();
+        return Math.max(1, env.config().setting("gateway.loops", Math.min(cores / 2, MAX_DEFAULT_LOOPS)));
+    }
+
+    private void catalogChanged(Catalog next) {
+        catalog.views().stream()
+                .filter(view -> next.view(view.id()).isEmpty())
+                .forEach(view -> mirror.forget(view.id()));
+        catalog = next;
+    }
+
+    @Override
+    public NodeStatus status() {
+        String detail = meters.connections().get() + " connections, "
+                + meters.subscriptions().get() + " subscriptions"
+                + (controller.isConnected() ? "" : "; the controller can't be reached");
+        return new NodeStatus(listeners.stream().allMatch(Listener::isOpen), false, 0, detail);
+    }
+}

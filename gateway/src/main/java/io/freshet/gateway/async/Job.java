@@ -1,0 +1,92 @@
+package io.freshet.gateway.async;
+
+import io.freshet.core.SqlError;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.Timer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One statement or request that may have to wait. Only {@link #checkpoint} may be called off its loop. */
+public final class Job {
+    private static final long TURN_NANOS = 1_000_000;
+
+    private final Env env;
+    private final List<CompletableFuture<?>> waits = new ArrayList<>(0);
+    private volatile @Nullable SqlError cancelled;
+    private long turnStart;
+
+    public Job(Env env) {
+        this.env = env;
+        this.turnStart = env.nanoTime();
+    }
+
+    /** A future for the caller to complete on the loop. It fails if the job is cancelled first. */
+    public <T> CompletableFuture<T> newWait() {
+        checkpoint();
+        waits.removeIf(CompletableFuture::isDone);
+        CompletableFuture<T> wait = new CompletableFuture<>();
+        waits.add(wait);
+        return wait;
+    }
+
+    /** Brings another thread's result to the loop. If the job is cancelled, so is the other future. */
+    public <T> CompletableFuture<T> await(CompletableFuture<T> foreign) {
+        CompletableFuture<T> wait = newWait();
+        Futures.onDone(foreign, () -> env.execute(() -> Futures.forward(foreign, wait)));
+        Futures.onDone(wait, () -> foreign.cancel(false));
+        return wait;
+    }
+
+    /** Runs heavy work on another thread. Whatever it throws fails the future, not the node. */
+    public <T> CompletableFuture<T> offload(Supplier<T> work) {
+        CompletableFuture<T> wait = newWait();
+        env.offload(
+                () -> Futures.attempt(() -> CompletableFuture.completedFuture(work.get())),
+                result -> Futures.forward(result, wait));
+        return wait;
+    }
+
+    /** Runs the work here if it is light, and otherwise on another thread. */
+    public <T> CompletableFuture<T> compute(boolean heavy, Supplier<T> work) {
+        return heavy ? offload(work) : CompletableFuture.completedFuture(work.get());
+    }
+
+    public CompletableFuture<Done> sleep(Duration duration) {
+        CompletableFuture<Done> wait = newWait();
+        Timer timer = env.schedule(duration, () -> {
+            turnStart = env.nanoTime();
+            wait.complete(Done.DONE);
+        });
+        Futures.onDone(wait, timer::cancel);
+        return wait;
+    }
+
+    /** Lets the loop's other clients have a turn, if this job has had a long one. */
+    public CompletableFuture<Done> share() {
+        return env.nanoTime() - turnStart > TURN_NANOS ? sleep(Duration.ZERO) : Futures.done();
+    }
+
+    /** Throws if the job has been cancelled. */
+    public void checkpoint() {
+        SqlError reason = cancelled;
+        if (reason != null) {
+            throw reason.toException();
+        }
+    }
+
+    /** Fails every present and future wait. */
+    public void cancel(SqlError reason) {
+        if (cancelled == null) {
+            cancelled = reason;
+            for (CompletableFuture<?> wait : waits) {
+                if (!wait.isDone()) {
+                    wait.completeExceptionally(reason.toException());
+                }
+            }
+        }
+    }
+}

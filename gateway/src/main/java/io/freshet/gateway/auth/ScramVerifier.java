@@ -1,0 +1,59 @@
+package io.freshet.gateway.auth;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.text.Normalizer;
+import javax.crypto.Mac;
+import javax.crypto.SecretKeyFactory;
+import javax.crypto.spec.PBEKeySpec;
+import javax.crypto.spec.SecretKeySpec;
+
+/** What a server keeps of a password: enough to check it, and not enough to log in with. */
+public record ScramVerifier(int iterations, byte[] salt, byte[] storedKey, byte[] serverKey) {
+    static final int ITERATIONS = 4096;
+    static final int SALT_BYTES = 16;
+    private static final String HMAC = "HmacSHA256";
+
+    /** Derives a verifier, which takes a few milliseconds. */
+    public static ScramVerifier of(String password, byte[] salt) {
+        return derive(password, salt, ITERATIONS);
+    }
+
+    /** Checks a password that was sent in the clear, which takes as long as {@link #of}. */
+    public boolean matches(String password) {
+        return MessageDigest.isEqual(derive(password, salt, iterations).storedKey, storedKey);
+    }
+
+    private static ScramVerifier derive(String password, byte[] salt, int iterations) {
+        // Clients apply SASLprep, whose effect on a password that it accepts is this normal form.
+        char[] prepared = Normalizer.normalize(password, Normalizer.Form.NFKC).toCharArray();
+        try {
+            byte[] salted = SecretKeyFactory.getInstance("PBKDF2With" + HMAC)
+                    .generateSecret(new PBEKeySpec(prepared, salt, iterations, 256))
+                    .getEncoded();
+            return new ScramVerifier(iterations, salt, sha256(hmac(salted, "Client Key")), hmac(salted, "Server Key"));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("every JDK has PBKDF2", e);
+        }
+    }
+
+    static byte[] hmac(byte[] key, String message) {
+        try {
+            Mac mac = Mac.getInstance(HMAC);
+            mac.init(new SecretKeySpec(key, HMAC));
+            return mac.doFinal(message.getBytes(UTF_8));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("every JDK has HMAC-SHA-256", e);
+        }
+    }
+
+    static byte[] sha256(byte[] bytes) {
+        try {
+            return MessageDigest.getInstance("SHA-256").digest(bytes);
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("every JDK has SHA-256", e);
+        }
+    }
+}

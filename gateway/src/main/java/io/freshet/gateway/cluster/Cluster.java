@@ -1,0 +1,139 @@
+package io.freshet.gateway.cluster;
+
+import io.freshet.controller.client.ControllerClient;
+import io.freshet.core.Moment;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.async.Job;
+import io.freshet.mirror.Mirror;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.ViewDef;
+import io.freshet.runtime.Env;
+import io.freshet.source.SourceProbe;
+import io.freshet.source.SourceReader;
+import io.freshet.source.SourceWriter;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One loop's way to the controller, the views and the sources. */
+public final class Cluster {
+    /** A view that is further behind than this is stalled, and its subscribers are told. */
+    public static final long STALLED_MILLIS = 2000;
+
+    /** A view that is this close is not waiting, whatever holds up one of its group's runs. */
+    private static final long FRESH_MILLIS = 1000;
+
+    private static final long DEFAULT_MAX_CONNECTIONS = 100_000;
+    private static final Duration HEAD_TIMEOUT = Duration.ofSeconds(2);
+
+    private final Env env;
+    private final ControllerClient controller;
+    private final Mirror mirror;
+    private final Meters meters;
+    private final long maxConnections;
+    private final Map<String, SourceWriter> writers = new HashMap<>();
+    private final Map<String, SourceProbe> probes = new HashMap<>();
+
+    public Cluster(Env env, ControllerClient controller, Mirror mirror, Meters meters) {
+        this.env = env;
+        this.controller = controller;
+        this.mirror = mirror;
+        this.meters = meters;
+        this.maxConnections = env.config().setting("gateway.max_connections", DEFAULT_MAX_CONNECTIONS);
+    }
+
+    public Env env() {
+        return env;
+    }
+
+    public ControllerClient controller() {
+        return controller;
+    }
+
+    public Mirror mirror() {
+        return mirror;
+    }
+
+    public Meters meters() {
+        return meters;
+    }
+
+    public Catalog catalog() {
+        return controller.catalog();
+    }
+
+    /** Brings the cached catalog up to date, unless the controller is known to be out of reach. It never fails for that. */
+    public CompletableFuture<Catalog> catchUp(Job job) {
+        return controller.isConnected()
+                ? job.await(controller.refreshCatalog()).exceptionally(_ -> catalog())
+                : CompletableFuture.completedFuture(catalog());
+    }
+
+    public boolean isOverConnectionLimit() {
+        return meters.connections().get() > maxConnections;
+    }
+
+    public SourceWriter writer(String source) {
+        return writers.computeIfAbsent(source, name -> SourceWriter.connect(env, name));
+    }
+
+    public SourceReader reader(String source) {
+        return SourceReader.connect(env, source);
+    }
+
+    /** The source at its head, or nothing if its primary doesn't answer in time. */
+    public CompletableFuture<Optional<SourceProbe.Summary>> summary(Job job, String source) {
+        CompletableFuture<Optional<SourceProbe.Summary>> summary = job.newWait();
+        probes.computeIfAbsent(source, name -> SourceProbe.connect(env, name))
+                .summarize(HEAD_TIMEOUT, summary::complete);
+        return summary;
+    }
+
+    /**
+     * Why a view is stalled, or null if it is not.
+     *
+     * @param published the view's latest moment, or null if it has none yet
+     */
+    public @Nullable String waitingFor(ViewDef view, @Nullable Moment published) {
+        String known = controller.waitingFor(view.id());
+        if (published == null) {
+            return known != null ? known : "its contents, which the view store does not have yet";
+        }
+        long lag = controller.lagMillis(published);
+        if (lag > STALLED_MILLIS) {
+            return known != null ? known : "its next step to reach this gateway";
+        }
+        return lag > FRESH_MILLIS ? known : null;
+    }
+
+    /**
+     * Runs work that uses the cached catalog. If it fails as it would had another gateway changed the catalog, the
+     * catalog is refreshed, and the work is run again for as long as that brings a change.
+     */
+    public <T> CompletableFuture<T> withCurrentCatalog(Job job, Supplier<CompletableFuture<T>> work) {
+        long version = catalog().version();
+        return Futures.attempt(work).exceptionallyCompose(failure -> {
+            if (!(Futures.cause(failure) instanceof SqlException error) || !mayBeStale(error.state())) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            return job.await(controller.refreshCatalog())
+                    .thenCompose(fresh -> fresh.version() == version
+                            ? CompletableFuture.failedFuture(failure)
+                            : withCurrentCatalog(job, work));
+        });
+    }
+
+    private static boolean mayBeStale(SqlState state) {
+        return switch (state) {
+            case UNDEFINED_TABLE, UNDEFINED_COLUMN, INVALID_SCHEMA_NAME, WRONG_OBJECT_TYPE, INSUFFICIENT_PRIVILEGE ->
+                true;
+            default -> false;
+        };
+    }
+}

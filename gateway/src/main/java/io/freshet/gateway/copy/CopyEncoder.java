@@ -1,0 +1,134 @@
+package io.freshet.gateway.copy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.freshet.core.row.RowReader;
+import io.freshet.expr.Datum;
+import io.freshet.expr.value.ValueType;
+import io.freshet.gateway.wire.Backend;
+import io.freshet.gateway.wire.RowEncoder;
+import io.freshet.plan.ColumnDef;
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+import java.util.List;
+
+/** Writes rows as CopyData messages, one for each row, as clients expect. It keeps no state between rows. */
+public final class CopyEncoder implements RowEncoder {
+    private static final String CONTROL_LETTERS = "btnvfr";
+    private static final byte[] END_MARKER = {'\\', '.'};
+
+    private final List<ColumnDef> columns;
+    private final ValueType[] types;
+    private final CopyOptions options;
+
+    public CopyEncoder(List<ColumnDef> columns, CopyOptions options) {
+        this.columns = columns;
+        this.types = columns.stream().map(column -> ValueType.of(column.type())).toArray(ValueType[]::new);
+        this.options = options;
+    }
+
+    /** Writes all that comes before the rows. */
+    public void begin(ByteBuf out) {
+        Backend.copyOutResponse(out, types.length, binary());
+        if (binary()) {
+            int start = Backend.beginCopyData(out);
+            out.writeBytes(BinaryReader.SIGNATURE).writeInt(0).writeInt(0);
+            Backend.end(out, start);
+        } else if (options.header() != CopyOptions.Header.NONE) {
+            int start = Backend.beginCopyData(out);
+            for (int i = 0; i < types.length; i++) {
+                delimit(i, out);
+                field(columns.get(i).name().getBytes(UTF_8), false, out);
+            }
+            Backend.end(out.writeByte('\n'), start);
+        }
+    }
+
+    @Override
+    public void encode(RowReader row, ByteBuf out) {
+        int start = Backend.beginCopyData(out);
+        if (binary()) {
+            out.writeShort(types.length);
+            for (int i = 0; i < types.length; i++) {
+                Backend.value(out, row.isNull(i) ? null : types[i].send(Datum.of(row, i)));
+            }
+        } else {
+            for (int i = 0; i < types.length; i++) {
+                delimit(i, out);
+                if (row.isNull(i)) {
+                    out.writeBytes(options.nullText());
+                } else {
+                    field(
+                            types[i].formatUtf8(Datum.of(row, i)),
+                            options.forceQuote().get(i),
+                            out);
+                }
+            }
+            out.writeByte('\n');
+        }
+        Backend.end(out, start);
+    }
+
+    /** Writes all that comes after the rows. */
+    public void end(ByteBuf out) {
+        if (binary()) {
+            int start = Backend.beginCopyData(out);
+            Backend.end(out.writeShort(-1), start);
+        }
+        Backend.signal(out, Backend.Signal.COPY_DONE);
+    }
+
+    private boolean binary() {
+        return options.format() == CopyOptions.Format.BINARY;
+    }
+
+    private void delimit(int column, ByteBuf out) {
+        if (column > 0) {
+            out.writeByte(options.delimiter());
+        }
+    }
+
+    private void field(byte[] text, boolean forceQuote, ByteBuf out) {
+        if (options.format() == CopyOptions.Format.TEXT) {
+            escaped(text, out);
+        } else if (forceQuote || needsQuotes(text)) {
+            quoted(text, out);
+        } else {
+            out.writeBytes(text);
+        }
+    }
+
+    private void escaped(byte[] text, ByteBuf out) {
+        int copied = 0;
+        for (int i = 0; i < text.length; i++) {
+            byte b = text[i];
+            boolean control = b >= '\b' && b <= '\r';
+            if (control || b == '\\' || b == options.delimiter()) {
+                out.writeBytes(text, copied, i - copied).writeByte('\\');
+                out.writeByte(control ? CONTROL_LETTERS.charAt(b - '\b') : b);
+                copied = i + 1;
+            }
+        }
+        out.writeBytes(text, copied, text.length - copied);
+    }
+
+    private boolean needsQuotes(byte[] text) {
+        for (byte b : text) {
+            if (b == options.delimiter() || b == options.quote() || b == '\n' || b == '\r') {
+                return true;
+            }
+        }
+        return Arrays.equals(text, options.nullText()) || (types.length == 1 && Arrays.equals(text, END_MARKER));
+    }
+
+    private void quoted(byte[] text, ByteBuf out) {
+        out.writeByte(options.quote());
+        for (byte b : text) {
+            if (b == options.quote() || b == options.escape()) {
+                out.writeByte(options.escape());
+            }
+            out.writeByte(b);
+        }
+        out.writeByte(options.quote());
+    }
+}

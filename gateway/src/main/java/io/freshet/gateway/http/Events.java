@@ -1,0 +1,74 @@
+package io.freshet.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.freshet.core.Frontier;
+import io.freshet.core.row.RowBatch;
+import io.freshet.core.row.RowReader;
+import io.freshet.gateway.rows.JsonRows;
+import io.freshet.gateway.subscribe.Lag;
+import io.freshet.gateway.subscribe.UpdateFormat;
+import io.freshet.mirror.Update;
+import io.freshet.plan.ViewDef;
+
+/** A view's updates as server-sent events, one for each frontier. */
+final class Events implements UpdateFormat {
+    static final String CONTENT_TYPE = "text/event-stream";
+
+    private final JsonRows rows;
+
+    Events(ViewDef view) {
+        this.rows = new JsonRows(view.columns());
+    }
+
+    @Override
+    public Object key() {
+        return CONTENT_TYPE;
+    }
+
+    @Override
+    public byte[] encode(Update update, int piece) {
+        StringBuilder text = new StringBuilder();
+        Frontier frontier = update.moment().frontier();
+        if (piece == 0) {
+            Json.openRows(
+                    frontier, "changes", text.append("id: ").append(frontier).append("\ndata: "));
+        }
+        int start = text.length();
+        if (piece < update.changes().size()) {
+            RowReader row = new RowReader();
+            for (RowBatch.Cursor change = update.changes().get(piece).cursor(); change.next(); ) {
+                text.append(piece == 0 && text.length() == start ? "" : ",");
+                text.append("{\"diff\":").append(change.diff()).append(",\"row\":");
+                rows.append(row.wrap(change), text).append('}');
+            }
+        }
+        // A json value keeps its own white space, in which a line break would end the event's data.
+        for (int i = start; i < text.length(); i++) {
+            if (text.charAt(i) == '\n' || text.charAt(i) == '\r') {
+                text.setCharAt(i, ' ');
+            }
+        }
+        if (piece == UpdateFormat.pieces(update) - 1) {
+            text.append("]}\n\n");
+        }
+        return text.toString().getBytes(UTF_8);
+    }
+
+    static byte[] lag(Lag lag) {
+        return named(
+                "lag",
+                Json.object()
+                        .put("lag_ms", lag.millis())
+                        .put("waiting_for", lag.waitingFor())
+                        .toString());
+    }
+
+    static byte[] error(HttpFailure failure) {
+        return named("error", failure.toJson());
+    }
+
+    private static byte[] named(String event, String data) {
+        return ("event: " + event + "\ndata: " + data + "\n\n").getBytes(UTF_8);
+    }
+}

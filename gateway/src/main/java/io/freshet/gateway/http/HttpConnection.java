@@ -1,0 +1,110 @@
+package io.freshet.gateway.http;
+
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlState;
+import io.freshet.gateway.async.Done;
+import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.net.Output;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.Timer;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** One client's connection. Request bodies mean nothing here, and are dropped as they arrive. */
+final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
+    private static final int MAX_PIPELINED = 128;
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
+
+    /** How long a request may wait, say for a view that is filling, before its answer starts. */
+    private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(60);
+
+    private static final SqlError TIMED_OUT = new SqlError(
+            SqlState.QUERY_CANCELED, "the view could not answer within " + ANSWER_TIMEOUT.toSeconds() + " s");
+    private static final SqlError DISCONNECTED = new SqlError(SqlState.CONNECTION_FAILURE, "the client has gone");
+
+    private final Env env;
+    private final Channel channel;
+    private final Output body;
+    private final BiFunction<Job, Exchange, CompletableFuture<Done>> server;
+    private final Queue<HttpRequest> waiting = new ArrayDeque<>(2);
+    private @Nullable Job running;
+    private Timer timer;
+
+    HttpConnection(Env env, Channel channel, BiFunction<Job, Exchange, CompletableFuture<Done>> server) {
+        this.env = env;
+        this.channel = channel;
+        this.body = new Output(channel, DefaultHttpContent::new);
+        this.server = server;
+        this.timer = env.schedule(IDLE_TIMEOUT, this::close);
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+        if (message instanceof HttpRequest request) {
+            waiting.add(request);
+            if (waiting.size() > MAX_PIPELINED) {
+                close();
+            }
+            next();
+        }
+    }
+
+    private void next() {
+        if (running != null || waiting.isEmpty() || !channel.isActive()) {
+            return;
+        }
+        Job job = new Job(env);
+        running = job;
+        Exchange exchange = new Exchange(channel, waiting.remove(), body);
+        timer.cancel();
+        timer = env.schedule(ANSWER_TIMEOUT, () -> {
+            if (!exchange.hasBegun()) {
+                job.cancel(TIMED_OUT);
+            }
+        });
+        CompletableFuture<Done> answered = Futures.attempt(() -> {
+                    exchange.checkWellFormed();
+                    return server.apply(job, exchange);
+                })
+                .exceptionallyCompose(failure -> exchange.fail(HttpFailure.of(failure)))
+                .thenCompose(_ -> body.room(job));
+        Futures.onDone(answered, this::finish);
+    }
+
+    private void finish() {
+        running = null;
+        timer.cancel();
+        if (channel.isActive()) {
+            timer = env.schedule(IDLE_TIMEOUT, this::close);
+            env.execute(this::next);
+        }
+    }
+
+    private void close() {
+        var _ = channel.close();
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        body.writabilityChanged();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        timer.cancel();
+        if (running != null) {
+            running.cancel(DISCONNECTED);
+        }
+    }
+}

@@ -1,0 +1,92 @@
+package io.freshet.gateway.http;
+
+import io.freshet.gateway.async.Done;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.cluster.Cluster;
+import io.freshet.gateway.net.Output;
+import io.freshet.gateway.rows.JsonRows;
+import io.freshet.gateway.rows.RowCursor;
+import io.freshet.gateway.rows.RowSource;
+import io.freshet.gateway.subscribe.Feed;
+import io.freshet.gateway.subscribe.FeedWriter;
+import io.freshet.gateway.subscribe.Feeds;
+import io.freshet.mirror.SubscriptionRequest;
+import io.freshet.mirror.ViewRows;
+import io.freshet.plan.ViewDef;
+import io.netty.buffer.ByteBufUtil;
+import java.util.concurrent.CompletableFuture;
+
+/** {@code /views/NAME} and {@code /views/NAME/changes}. */
+final class ViewRoutes {
+    private final Cluster cluster;
+    private final Feeds feeds;
+
+    private record Contents(ViewDef view, ViewRows rows) {}
+
+    ViewRoutes(Cluster cluster, Feeds feeds) {
+        this.cluster = cluster;
+        this.feeds = feeds;
+    }
+
+    CompletableFuture<Done> read(Job job, Exchange exchange, String name, String user) {
+        return cluster.withCurrentCatalog(job, () -> {
+                    ViewRequest request = ViewRequest.parse(exchange, cluster.catalog(), name);
+                    return job.await(cluster.mirror()
+                                    .read(
+                                            request.view(),
+                                            request.filter(),
+                                            request.settings().minFrontier()))
+                            .thenApply(rows -> new Contents(request.view(), rows));
+                })
+                .thenCompose(contents -> send(job, exchange, contents));
+    }
+
+    private static CompletableFuture<Done> send(Job job, Exchange exchange, Contents contents) {
+        Output body = exchange.begin(Exchange.JSON);
+        JsonRows format = new JsonRows(contents.view.columns());
+        // Between rows this holds what goes before the next one: at first the opening, and then a comma.
+        StringBuilder text = Json.openRows(contents.rows.moment().frontier(), "rows", new StringBuilder());
+        return new RowCursor(RowSource.of(contents.rows.rows()))
+                .read(
+                        job,
+                        RowCursor.ALL,
+                        row -> {
+                            ByteBufUtil.writeUtf8(body.buffer(), format.append(row, text));
+                            text.setLength(0);
+                            text.append(',');
+                        },
+                        () -> body.room(job))
+                .thenCompose(count -> {
+                    ByteBufUtil.writeUtf8(body.buffer(), (count == 0 ? text : "") + "]}\n");
+                    return exchange.end();
+                });
+    }
+
+    CompletableFuture<Done> follow(Job job, Exchange exchange, String name, String user) {
+        return cluster.withCurrentCatalog(job, () -> {
+                    ViewRequest request = ViewRequest.parse(exchange, cluster.catalog(), name);
+                    SubscriptionRequest subscription = new SubscriptionRequest(
+                            request.view(),
+                            request.filter(),
+                            request.after(),
+                            request.settings().minFrontier(),
+                            request.settings().progressInterval());
+                    return feeds.open(job, subscription, lag -> {
+                        if (exchange.hasBegun()) {
+                            exchange.body().write(Events.lag(lag));
+                            exchange.body().flush();
+                        }
+                    });
+                })
+                .thenCompose(feed -> stream(job, exchange, feed));
+    }
+
+    private static CompletableFuture<Done> stream(Job job, Exchange exchange, Feed feed) {
+        Output body = exchange.begin(Events.CONTENT_TYPE);
+        exchange.flushHeaders();
+        return FeedWriter.stream(job, feed, new Events(feed.view()), body).exceptionallyCompose(failure -> {
+            body.write(Events.error(HttpFailure.of(failure)));
+            return exchange.end();
+        });
+    }
+}

@@ -1,0 +1,95 @@
+package io.freshet.gateway.net;
+
+import io.freshet.runtime.real.NettyEnv;
+import io.freshet.runtime.real.Sockets;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.WriteBufferWaterMark;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Accepts clients on one port, and deals them out to the loops in turn. */
+public final class Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(Listener.class);
+
+    /** Every subscriber of a failed gateway may arrive at once. The kernel caps this at its own limit. */
+    private static final int BACKLOG = 32_768;
+
+    private static final WriteBufferWaterMark WATER_MARKS = new WriteBufferWaterMark(64 << 10, 256 << 10);
+
+    /** A loop, and what adds the handlers of a new connection on it. */
+    public record Server(NettyEnv loop, Consumer<Channel> setUp) {}
+
+    private final List<Server> servers;
+    private final AtomicInteger connections;
+    private final ChannelFuture bound;
+    private int next;
+
+    /** Starts to listen. If the port can't be had, the node stops. */
+    public Listener(NettyEnv env, int port, List<Server> servers, AtomicInteger connections) {
+        this.servers = List.copyOf(servers);
+        this.connections = connections;
+        Dealer dealer = new Dealer();
+        bound = new ServerBootstrap()
+                .group(env.eventLoop())
+                .channel(Sockets.serverChannel())
+                .option(ChannelOption.SO_BACKLOG, BACKLOG)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .handler(dealer)
+                // Never reached: a bootstrap could deal only to the loops of one Netty group.
+                .childHandler(dealer)
+                .bind(env.self().host(), port)
+                .addListener(result -> env.execute(() -> {
+                    if (!result.isSuccess()) {
+                        throw new IllegalStateException("cannot listen for clients on port " + port, result.cause());
+                    }
+                }));
+    }
+
+    public boolean isOpen() {
+        return bound.isSuccess();
+    }
+
+    private final class Dealer extends ChannelInboundHandlerAdapter {
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object accepted) {
+            Channel client = (Channel) accepted;
+            Server server = servers.get(next);
+            next = (next + 1) % servers.size();
+            client.config().setOption(ChannelOption.TCP_NODELAY, true);
+            client.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+            client.config().setWriteBufferWaterMark(WATER_MARKS);
+            client.pipeline().addLast(new ChannelInitializer<Channel>() {
+                @Override
+                protected void initChannel(Channel channel) {
+                    connections.incrementAndGet();
+                    var _ = channel.closeFuture().addListener(_ -> connections.decrementAndGet());
+                    server.setUp.accept(channel);
+                    channel.pipeline().addLast(new CloseOnFailure());
+                }
+            });
+            var _ = server.loop.eventLoop().register(client);
+        }
+    }
+
+    private static final class CloseOnFailure extends ChannelInboundHandlerAdapter {
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+            if (failure instanceof IOException || failure.getCause() instanceof IOException) {
+                LOG.debug("A client's connection broke: {}", failure.toString());
+            } else {
+                LOG.error("Closing a client's connection after an unexpected failure", failure);
+            }
+            var _ = context.close();
+        }
+    }
+}

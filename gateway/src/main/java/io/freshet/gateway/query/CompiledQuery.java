@@ -1,0 +1,161 @@
+package io.freshet.gateway.query;
+
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
+import io.freshet.expr.eval.Evaluator;
+import io.freshet.plan.AggregateCall;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.Plan;
+import io.freshet.plan.ViewDef;
+import io.freshet.source.Operation;
+import io.freshet.sql.bound.Bound;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A SELECT, ready to be run any number of times. */
+public final class CompiledQuery {
+    final Bound.Select select;
+    final List<Input> inputs = new ArrayList<>();
+    final Evaluator offset;
+    final Evaluator limit;
+
+    /** The plan, in which each input is a system scan that is named by its place in {@link #inputs}. */
+    final Plan plan;
+
+    /** The whole of {@link #plan}, if that is a projection of one input. It is empty if no column changes. */
+    final @Nullable List<Evaluator> projection;
+
+    private final Catalog catalog;
+    private final Predicate<ViewDef> stored;
+    private final Map<Leaf, Plan> placeholders = new HashMap<>();
+
+    private record Leaf(Plan scan, Expr filter, BitSet read) {}
+
+    /** Compiles a query. A view that is not {@code stored} is computed from its definition. */
+    public CompiledQuery(Bound.Select select, Catalog catalog, Predicate<ViewDef> stored) {
+        this.select = select;
+        this.catalog = catalog;
+        this.stored = stored;
+        this.offset = Evaluator.compile(select.offset());
+        this.limit = Evaluator.compile(select.limit());
+        this.plan = extract(select.plan(), all(select.plan()));
+        this.projection = projection(plan);
+    }
+
+    static int place(Plan placeholder) {
+        return Integer.parseInt(((Plan.SystemScan) placeholder).name());
+    }
+
+    /** Replaces the leaves, and the filters directly on them. Of the node's columns, only {@code read} are used. */
+    private Plan extract(Plan node, BitSet read) {
+        return switch (node) {
+            case Plan.ViewScan scan
+            when !stored.test(view(scan)) -> extract(view(scan).plan(), read);
+            case Plan.Filter(Plan input, Expr predicate) when isLeaf(input) -> placeholder(input, predicate, read);
+            case Plan.Filter filter ->
+                filter.mapInputs(input -> extract(input, plus(read, List.of(filter.predicate()))));
+            case Plan.Project project ->
+                project.mapInputs(input -> extract(input, plus(new BitSet(), project.outputs())));
+            case Plan.Aggregate aggregate -> aggregate.mapInputs(input -> extract(input, readBy(aggregate)));
+            case Plan.Join join -> extractJoin(join, plus(read, List.of(join.condition())));
+            case Plan leaf when isLeaf(leaf) -> placeholder(leaf, Exprs.TRUE, read);
+            default -> node.mapInputs(input -> extract(input, all(input)));
+        };
+    }
+
+    private Plan extractJoin(Plan.Join join, BitSet read) {
+        int left = join.left().types().size();
+        int right = join.right().types().size();
+        return new Plan.Join(
+                join.kind(),
+                extract(join.left(), read.get(0, left)),
+                extract(join.right(), read.get(left, left + right)),
+                join.condition());
+    }
+
+    private boolean isLeaf(Plan node) {
+        return node instanceof Plan.ViewScan scan
+                ? stored.test(view(scan))
+                : node instanceof Plan.TableScan || node instanceof Plan.SystemScan || node instanceof Plan.Values;
+    }
+
+    private Plan placeholder(Plan scan, Expr filter, BitSet read) {
+        return placeholders.computeIfAbsent(new Leaf(scan, filter, read), leaf -> {
+            inputs.add(input(leaf));
+            return new Plan.SystemScan("", Integer.toString(inputs.size() - 1), List.of(), scan.types());
+        });
+    }
+
+    private Input input(Leaf leaf) {
+        int width = leaf.scan.types().size();
+        Evaluator filter = Evaluator.compile(leaf.filter);
+        return switch (leaf.scan) {
+            case Plan.ViewScan scan -> new Input.View(view(scan), leaf.filter);
+            case Plan.TableScan scan -> {
+                List<Expr> outputs = IntStream.range(0, width)
+                        .<Expr>mapToObj(i -> leaf.read.get(i)
+                                ? new Expr.Column(i, scan.types().get(i))
+                                : Exprs.nullOf(scan.types().get(i)))
+                        .toList();
+                yield new Input.Table(
+                        new Operation.Scan(scan.table(), leaf.filter, outputs, Long.MAX_VALUE),
+                        plus(leaf.read, List.of(leaf.filter)).stream().toArray(),
+                        filter);
+            }
+            case Plan.SystemScan scan ->
+                new Input.Computed(scan.schema(), scan.name(), compile(scan.arguments()), width, filter);
+            case Plan.Values values ->
+                new Input.Values(
+                        values.rows().stream().map(CompiledQuery::compile).toList(), width, filter);
+            default -> throw new IllegalArgumentException("not a leaf: " + leaf.scan);
+        };
+    }
+
+    private ViewDef view(Plan.ViewScan scan) {
+        return catalog.view(scan.viewId()).orElseThrow();
+    }
+
+    private static @Nullable List<Evaluator> projection(Plan plan) {
+        if (plan instanceof Plan.SystemScan) {
+            return List.of();
+        }
+        if (!(plan instanceof Plan.Project(Plan.SystemScan input, List<Expr> outputs))) {
+            return null;
+        }
+        // Encoders ignore values beyond the result's columns, so keeping the first few needs no work either.
+        boolean unchanged = IntStream.range(0, outputs.size())
+                .allMatch(i -> outputs.get(i) instanceof Expr.Column column && column.index() == i);
+        return unchanged && outputs.size() <= input.types().size() ? List.of() : compile(outputs);
+    }
+
+    private static BitSet readBy(Plan.Aggregate aggregate) {
+        BitSet read = plus(new BitSet(), aggregate.keys());
+        for (AggregateCall call : aggregate.calls()) {
+            read = plus(plus(read, call.arguments()), List.of(call.filter()));
+            read.or(call.order().isEmpty() ? new BitSet() : all(aggregate.input()));
+        }
+        return read;
+    }
+
+    private static BitSet plus(BitSet read, List<Expr> expressions) {
+        BitSet union = (BitSet) read.clone();
+        expressions.forEach(expression -> union.or(Exprs.columns(expression)));
+        return union;
+    }
+
+    private static BitSet all(Plan plan) {
+        BitSet columns = new BitSet();
+        columns.set(0, plan.types().size());
+        return columns;
+    }
+
+    private static List<Evaluator> compile(List<Expr> expressions) {
+        return expressions.stream().map(Evaluator::compile).toList();
+    }
+}

@@ -1,0 +1,200 @@
+package io.freshet.gateway.query;
+
+import io.freshet.core.KeyRange;
+import io.freshet.core.Moment;
+import io.freshet.core.row.RowBatch;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.core.row.RowReader;
+import io.freshet.expr.Datum;
+import io.freshet.expr.Expr;
+import io.freshet.expr.eval.Bindings;
+import io.freshet.expr.eval.Evaluator;
+import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.cluster.Cluster;
+import io.freshet.gateway.cluster.ReplicaRows;
+import io.freshet.gateway.rows.RowSource;
+import io.freshet.gateway.rows.Rows;
+import io.freshet.mirror.ViewRows;
+import io.freshet.plan.TableDef;
+import io.freshet.source.Operation;
+import io.freshet.source.Selection;
+import io.freshet.source.SourceReader;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Opens the inputs of one execution of a query, each from the cheapest place that keeps them at one moment. */
+final class InputReader {
+    private final Cluster cluster;
+    private final Job job;
+    private final ReadScope scope;
+    private final SystemRows system;
+    private final Bindings bindings;
+
+    private final List<Input> inputs;
+    private final List<Input.View> views;
+    private final List<Input.Table> tables;
+
+    /** The source, if any, whose tables are read at its primary. Other tables are read from replicas. */
+    private final @Nullable String primary;
+
+    InputReader(Cluster cluster, Job job, ReadScope scope, SystemRows system, List<Input> inputs, Bindings bindings) {
+        this.cluster = cluster;
+        this.job = job;
+        this.scope = scope;
+        this.system = system;
+        this.bindings = bindings;
+        this.inputs = inputs;
+        this.views = only(Input.View.class);
+        this.tables = only(Input.Table.class);
+        this.primary = choosePrimary();
+    }
+
+    private <T extends Input> List<T> only(Class<T> kind) {
+        return inputs.stream().filter(kind::isInstance).map(kind::cast).toList();
+    }
+
+    private @Nullable String choosePrimary() {
+        List<String> sources =
+                tables.stream().map(Input.Table::source).distinct().toList();
+        if (sources.size() == 1 && views.isEmpty() && (scope.writable() || scope.snapshot() == null)) {
+            return sources.getFirst();
+        }
+        return sources.stream().filter(scope::writesTo).findFirst().orElse(null);
+    }
+
+    /** @param enough how many rows of any one input will do */
+    CompletableFuture<List<Answer>> open(long enough) {
+        return readAtPrimary(enough).thenCompose(fromPrimary -> {
+            SortedSet<String> sources = new TreeSet<>();
+            views.forEach(input -> sources.addAll(input.view().sources()));
+            tables.stream().filter(table -> !fromPrimary.containsKey(table)).forEach(t -> sources.add(t.source()));
+            int reads = views.size() + tables.size() - fromPrimary.size();
+            Snapshot shared = scope.snapshot();
+            if (reads == 0 || (reads == 1 && views.size() == 1 && shared == null)) {
+                return openAll(fromPrimary, null);
+            }
+            Snapshot snapshot = shared != null ? shared : new Snapshot(cluster);
+            CompletableFuture<List<Answer>> opened =
+                    snapshot.read(job, sources, scope.minFrontier(), at -> openAll(fromPrimary, at));
+            return shared != null ? opened : Futures.andFinally(opened, snapshot::close);
+        });
+    }
+
+    private CompletableFuture<Map<Input, List<RowBatch>>> readAtPrimary(long enough) {
+        if (primary == null) {
+            return CompletableFuture.completedFuture(Map.of());
+        }
+        List<Input.Table> own =
+                tables.stream().filter(table -> table.source().equals(primary)).toList();
+        List<Operation> reads = new ArrayList<>();
+        for (Input.Table table : own) {
+            Operation.Scan scan = table.scan();
+            if (enough < scan.limit()) {
+                scan = new Operation.Scan(scan.table(), scan.where(), scan.outputs(), enough);
+            }
+            reads.add(new Operation.Read(scan, Constants.encode(bindings), bindings.nowMicros()));
+        }
+        return scope.read(job, primary, reads).thenApply(results -> {
+            Map<Input, List<RowBatch>> rows = new HashMap<>();
+            for (int i = 0; i < own.size(); i++) {
+                rows.put(own.get(i), results.get(i));
+            }
+            return rows;
+        });
+    }
+
+    private CompletableFuture<List<Answer>> openAll(
+            Map<Input, List<RowBatch>> fromPrimary, Snapshot.@Nullable Pinned at) {
+        List<CompletableFuture<Answer>> opened = new ArrayList<>();
+        for (Input input : inputs) {
+            opened.add(
+                    switch (input) {
+                        case Input.View view ->
+                            readView(view, at).thenApply(read -> new Answer(RowSource.of(read.rows()), read.moment()));
+                        case Input.Table table ->
+                            plain(
+                                    at == null || fromPrimary.containsKey(table)
+                                            ? RowSource.of(fromPrimary.getOrDefault(table, List.of()))
+                                            : readReplica(table, at.moment()));
+                        case Input.Computed relation ->
+                            system.open(job, relation.schema(), relation.name(), values(relation.arguments()))
+                                    .thenCompose(rows ->
+                                            plain(Rows.filter(rows, relation.width(), relation.filter(), bindings)));
+                        case Input.Values values ->
+                            plain(Rows.filter(compute(values), values.width(), values.filter(), bindings));
+                    });
+        }
+        return Futures.all(opened);
+    }
+
+    private CompletableFuture<ViewRows> readView(Input.View input, Snapshot.@Nullable Pinned at) {
+        Expr filter = Constants.fix(input.filter(), bindings);
+        return job.await(
+                at == null
+                        ? cluster.mirror().read(input.view(), filter, scope.minFrontier())
+                        : at.pin().read(input.view(), filter));
+    }
+
+    private RowSource readReplica(Input.Table input, Moment moment) {
+        TableDef table = input.scan().table();
+        int width = table.columns().size();
+        Selection selection =
+                new Selection(List.of(new Selection.TableColumns(table.id(), input.columns())), new KeyRange(0, 1));
+        RowSource rows = new ReplicaRows<SourceReader.TableRows>(
+                sink -> {
+                    SourceReader.RowStream stream =
+                            cluster.reader(table.source()).open(selection);
+                    stream.snapshot(moment.frontier().position(table.source()), sink);
+                    return stream;
+                },
+                chunk -> widen(chunk.rows(), input.columns(), width),
+                "source \"" + table.source() + "\" no longer keeps this transaction's moment");
+        return Rows.filter(rows, width, input.filter(), bindings);
+    }
+
+    /** Puts the columns that were read back in their places, with NULLs between them. */
+    private static RowBatch widen(RowBatch rows, int[] columns, int width) {
+        RowBatch.Builder result = RowBatch.builder();
+        RowReader narrow = new RowReader();
+        RowBuilder wide = new RowBuilder();
+        for (RowBatch.Cursor entry = rows.cursor(); entry.next(); ) {
+            narrow.wrap(entry);
+            wide.clear();
+            for (int column = 0, next = 0; column < width; column++) {
+                if (next < columns.length && columns[next] == column) {
+                    wide.addEncoded(narrow.data(), narrow.start(next), narrow.end(next) - narrow.start(next));
+                    next++;
+                } else {
+                    wide.addNull();
+                }
+            }
+            result.add(entry.diff(), wide);
+        }
+        return result.build();
+    }
+
+    private RowSource compute(Input.Values input) {
+        RowBatch.Builder batch = RowBatch.builder();
+        for (List<Evaluator> row : input.rows()) {
+            batch.add(1, Constants.encode(new Bindings(values(row), bindings.nowMicros())));
+        }
+        return RowSource.of(List.of(batch.build()));
+    }
+
+    private List<Datum> values(List<Evaluator> expressions) {
+        return expressions.stream()
+                .map(expression -> expression.value(bindings))
+                .toList();
+    }
+
+    private static CompletableFuture<Answer> plain(RowSource rows) {
+        return CompletableFuture.completedFuture(new Answer(rows, null));
+    }
+}

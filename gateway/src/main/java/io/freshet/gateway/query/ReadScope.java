@@ -1,0 +1,31 @@
+package io.freshet.gateway.query;
+
+import io.freshet.core.Frontier;
+import io.freshet.core.row.RowBatch;
+import io.freshet.gateway.async.Job;
+import io.freshet.source.Operation;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What a query needs from the transaction that it runs in. */
+public interface ReadScope {
+    /** Who is reading. */
+    String user();
+
+    /** What every view that is read must reflect. */
+    Frontier minFrontier();
+
+    /** The moment at which the transaction reads, or null if each statement reads the latest state. */
+    @Nullable
+    Snapshot snapshot();
+
+    /** Whether the transaction can write. If not, it reads tables at its snapshot too. */
+    boolean writable();
+
+    /** Whether it is writing to this source, whose tables must then show its changes. */
+    boolean writesTo(String source);
+
+    /** Reads at the source's primary, as part of the transaction, and gives the rows of each read. */
+    CompletableFuture<List<List<RowBatch>>> read(Job job, String source, List<Operation> reads);
+}

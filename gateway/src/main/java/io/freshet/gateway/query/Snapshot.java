@@ -1,0 +1,80 @@
+package io.freshet.gateway.query;
+
+import io.freshet.core.Frontier;
+import io.freshet.core.Moment;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.cluster.Cluster;
+import io.freshet.mirror.Pin;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One real moment for several reads. It is taken by the first of them, so it holds every commit made before that. */
+public final class Snapshot implements AutoCloseable {
+    private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+
+    private final Cluster cluster;
+    private @Nullable Pinned pinned;
+    private boolean used;
+
+    record Pinned(Moment moment, Pin pin) {}
+
+    public Snapshot(Cluster cluster) {
+        this.cluster = cluster;
+    }
+
+    /**
+     * Runs reads of these sources at the moment. Until a read has succeeded nobody has seen the moment, so a later one
+     * is taken if it is behind {@code atLeast}, or if a view was still filling at it.
+     */
+    <T> CompletableFuture<T> read(
+            Job job, Collection<String> sources, Frontier atLeast, Function<Pinned, CompletableFuture<T>> reads) {
+        return take(job).thenCompose(at -> {
+            for (String source : sources) {
+                if (!at.moment.frontier().has(source)) {
+                    throw conflict("this transaction's moment lacks source \"" + source + "\", which did not answer");
+                }
+            }
+            CompletableFuture<T> result = at.moment.frontier().covers(atLeast.restrict(sources))
+                    ? reads.apply(at)
+                    : CompletableFuture.failedFuture(
+                            conflict("this transaction's moment is before freshet.min_frontier"));
+            return Futures.andFinally(result, () -> used |= !result.isCompletedExceptionally())
+                    .exceptionallyCompose(failure -> {
+                        if (used || !Futures.hasState(failure, SqlState.SERIALIZATION_FAILURE)) {
+                            return CompletableFuture.failedFuture(failure);
+                        }
+                        close();
+                        return job.sleep(RETRY_DELAY).thenCompose(_ -> read(job, sources, atLeast, reads));
+                    });
+        });
+    }
+
+    private CompletableFuture<Pinned> take(Job job) {
+        if (pinned != null) {
+            return CompletableFuture.completedFuture(pinned);
+        }
+        return job.await(cluster.controller().takeMoment()).thenApply(moment -> {
+            Pinned taken = new Pinned(moment, cluster.mirror().pin(moment));
+            pinned = taken;
+            return taken;
+        });
+    }
+
+    @Override
+    public void close() {
+        if (pinned != null) {
+            pinned.pin.close();
+            pinned = null;
+        }
+    }
+
+    private static SqlException conflict(String message) {
+        return new SqlException(SqlState.SERIALIZATION_FAILURE, message);
+    }
+}

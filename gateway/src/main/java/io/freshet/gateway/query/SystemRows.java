@@ -1,0 +1,13 @@
+package io.freshet.gateway.query;
+
+import io.freshet.expr.Datum;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.rows.RowSource;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The contents of the gateway's own relations and table functions, as one user may see them. */
+@FunctionalInterface
+public interface SystemRows {
+    CompletableFuture<RowSource> open(Job job, String schema, String name, List<Datum> arguments);
+}

@@ -1,0 +1,62 @@
+package io.freshet.gateway.rows;
+
+import io.freshet.core.row.RowBatch;
+import io.freshet.gateway.async.Done;
+import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.async.Job;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Rows that arrive in batches. A wait that is cancelled loses none of them. */
+public interface RowSource {
+    /**
+     * The next batch, which may be empty, or null if there is none yet or no more.
+     *
+     * @throws io.freshet.core.SqlException on every call, once the stream has failed
+     */
+    @Nullable
+    RowBatch poll();
+
+    /** Whether every batch has been taken. */
+    boolean ended();
+
+    /** After a null from {@link #poll}, completes when it is worth calling again. */
+    CompletableFuture<Done> await(Job job);
+
+    /** Whether it never ends, so that a reader should take what there is rather than wait for its fill. */
+    default boolean endless() {
+        return false;
+    }
+
+    /** Lets go of whatever it holds. It may be called more than once. */
+    void close();
+
+    /** Rows that are all at hand. */
+    static RowSource of(List<RowBatch> batches) {
+        Queue<RowBatch> left = new ArrayDeque<>(batches);
+        return new RowSource() {
+            @Override
+            public @Nullable RowBatch poll() {
+                return left.poll();
+            }
+
+            @Override
+            public boolean ended() {
+                return left.isEmpty();
+            }
+
+            @Override
+            public CompletableFuture<Done> await(Job job) {
+                return Futures.done();
+            }
+
+            @Override
+            public void close() {
+                left.clear();
+            }
+        };
+    }
+}

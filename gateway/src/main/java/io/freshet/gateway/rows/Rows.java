@@ -1,0 +1,139 @@
+package io.freshet.gateway.rows;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.core.row.RowBatch;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.core.row.Vector;
+import io.freshet.expr.eval.Bindings;
+import io.freshet.expr.eval.Evaluator;
+import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.async.Job;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+
+/** Filters, projects, cuts and gathers streams of rows. */
+public final class Rows {
+    /** The most that one query may hold in memory to sort, group or join. */
+    public static final long MAX_QUERY_BYTES =
+            Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 8);
+
+    private Rows() {}
+
+    public static RowSource map(RowSource input, UnaryOperator<RowBatch> function) {
+        return new Stage(input) {
+            @Override
+            RowBatch apply(RowBatch batch) {
+                return function.apply(batch);
+            }
+        };
+    }
+
+    /** The rows, of {@code width} columns, for which the condition is true. */
+    public static RowSource filter(RowSource input, int width, Evaluator condition, Bindings bindings) {
+        RowBatch.Builder kept = RowBatch.builder();
+        return map(input, batch -> {
+            Vector verdicts = condition.evaluate(batch.toColumns(width), batch.size(), bindings);
+            RowBatch.Cursor entry = batch.cursor();
+            for (int i = 0; entry.next(); i++) {
+                if (Evaluator.isTrue(checked(verdicts, i), i)) {
+                    kept.add(entry);
+                }
+            }
+            return kept.build();
+        });
+    }
+
+    /** The outputs of each row of {@code width} columns. */
+    public static RowSource project(RowSource input, int width, List<Evaluator> outputs, Bindings bindings) {
+        RowBatch.Builder result = RowBatch.builder();
+        RowBuilder row = new RowBuilder();
+        return map(input, batch -> {
+            Vector[] columns = batch.toColumns(width);
+            List<Vector> values = outputs.stream()
+                    .map(output -> output.evaluate(columns, batch.size(), bindings))
+                    .toList();
+            RowBatch.Cursor entry = batch.cursor();
+            for (int i = 0; entry.next(); i++) {
+                row.clear();
+                for (Vector value : values) {
+                    row.add(checked(value, i), i);
+                }
+                result.add(entry.diff(), row);
+            }
+            return result.build();
+        });
+    }
+
+    private static Vector checked(Vector values, int row) {
+        if (values.isError(row)) {
+            throw values.error(row).toException();
+        }
+        return values;
+    }
+
+    /** At most {@code limit} rows, after the first {@code offset}. */
+    public static RowSource cut(RowSource input, long offset, long limit) {
+        if (offset == 0 && limit == Long.MAX_VALUE) {
+            return input;
+        }
+        return new Stage(input) {
+            private long toSkip = offset;
+            private long toKeep = limit;
+
+            @Override
+            RowBatch apply(RowBatch batch) {
+                RowBatch.Builder result = RowBatch.builder();
+                for (RowBatch.Cursor entry = batch.cursor(); toKeep > 0 && entry.next(); ) {
+                    long skipped = Math.min(toSkip, entry.diff());
+                    long kept = Math.min(toKeep, entry.diff() - skipped);
+                    toSkip -= skipped;
+                    toKeep -= kept;
+                    if (kept > 0) {
+                        result.add(kept, entry.data(), entry.offset(), entry.length());
+                    }
+                }
+                return result.build();
+            }
+
+            @Override
+            public boolean ended() {
+                return toKeep == 0 || super.ended();
+            }
+        };
+    }
+
+    /** Takes all of a stream, and closes it. It fails with 54000 past {@link #MAX_QUERY_BYTES}. */
+    public static CompletableFuture<List<RowBatch>> gather(Job job, RowSource input) {
+        List<RowBatch> batches = new ArrayList<>();
+        long[] bytes = {0};
+        return Futures.andFinally(
+                        Futures.repeat(() -> {
+                            RowBatch batch = input.poll();
+                            if (batch == null) {
+                                return input.ended() ? Futures.stop() : Futures.againAfter(input.await(job));
+                            }
+                            batches.add(batch);
+                            bytes[0] += batch.byteSize();
+                            checkMemory(bytes[0]);
+                            return Futures.againAfter(job.share());
+                        }),
+                        input::close)
+                .thenApply(_ -> batches);
+    }
+
+    public static long byteSize(List<RowBatch> batches) {
+        return batches.stream().mapToLong(RowBatch::byteSize).sum();
+    }
+
+    public static void checkMemory(long bytes) {
+        if (bytes > MAX_QUERY_BYTES) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "the query needs more than " + (MAX_QUERY_BYTES >> 20)
+                            + " MiB of memory: filter its inputs, or make it a materialized view");
+        }
+    }
+}

@@ -1,0 +1,32 @@
+package io.freshet.gateway.session;
+
+import java.security.SecureRandom;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** The keys by which clients cancel their sessions' statements. A request may arrive on any loop. */
+public final class CancelKeys {
+    private final SecureRandom random = new SecureRandom();
+    private final AtomicInteger lastId = new AtomicInteger();
+    private final Map<Key, Runnable> sessions = new ConcurrentHashMap<>();
+
+    record Key(int processId, int secret) {}
+
+    Key newKey() {
+        return new Key(lastId.updateAndGet(id -> id == Integer.MAX_VALUE ? 1 : id + 1), random.nextInt());
+    }
+
+    /** @param cancel called on any thread */
+    void add(Key key, Runnable cancel) {
+        sessions.put(key, cancel);
+    }
+
+    void remove(Key key) {
+        sessions.remove(key);
+    }
+
+    void cancel(Key key) {
+        sessions.getOrDefault(key, () -> {}).run();
+    }
+}

@@ -1,0 +1,261 @@
+package io.freshet.gateway.session;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.core.row.RowBatch;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.expr.SqlType;
+import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.rows.RowCursor;
+import io.freshet.gateway.rows.RowSource;
+import io.freshet.gateway.rows.Rows;
+import io.freshet.gateway.settings.Setting;
+import io.freshet.gateway.settings.Settings;
+import io.freshet.gateway.transaction.Transactions;
+import io.freshet.gateway.wire.Backend.TransactionStatus;
+import io.freshet.gateway.wire.Formats;
+import io.freshet.plan.ColumnDef;
+import io.freshet.sql.ast.Command;
+import io.freshet.sql.ast.Command.TransactionModes;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Statements about the session itself: transactions, settings and cursors. */
+final class Commands {
+    private static final TransactionModes NO_MODES = new TransactionModes(null, null);
+
+    private final Session session;
+    private final Transactions transactions;
+
+    Commands(Session session) {
+        this.session = session;
+        this.transactions = session.transactions;
+    }
+
+    @Nullable
+    List<ColumnDef> columns(Command command) {
+        if (command instanceof Command.Fetch fetch && !fetch.move()) {
+            Portal cursor = session.portals.find(fetch.cursor());
+            return cursor == null || cursor.rows == null ? null : cursor.rows.columns();
+        }
+        return command instanceof Command.Show show ? showColumns(show.name()) : null;
+    }
+
+    CompletableFuture<Result> run(Job job, Command command) {
+        // A commit takes the queued writes with it. Anything else must first know that they succeeded.
+        return (command instanceof Command.Commit ? Futures.done() : transactions.settle(job))
+                .thenCompose(_ -> switch (command) {
+                    case Command.Commit commit -> commit(job, commit.chain());
+                    case Command.Fetch fetch -> fetch(job, fetch);
+                    case Command.Show show -> CompletableFuture.completedFuture(show(show.name()));
+                    case Command.Begin begin -> tag(begin(begin));
+                    case Command.Rollback rollback -> tag(rollback(rollback.chain()));
+                    case Command.SetTransaction set -> tag(setTransaction(set));
+                    case Command.SetSetting set -> tag(set(set));
+                    case Command.Reset reset -> tag(reset(reset.name()));
+                    case Command.Close close -> tag(close(close.cursor()));
+                    case Command.Deallocate deallocate -> tag(deallocate(deallocate.name()));
+                    case Command.Discard discard -> tag(discard(discard.what()));
+                });
+    }
+
+    private static CompletableFuture<Result> tag(String tag) {
+        return CompletableFuture.completedFuture(new Result.Tag(tag));
+    }
+
+    private String begin(Command.Begin begin) {
+        if (transactions.inBlock()) {
+            session.warn(SqlState.ACTIVE_SQL_TRANSACTION, "there is already a transaction in progress");
+        }
+        transactions.begin().setModes(begin.modes());
+        return begin.tag();
+    }
+
+    private CompletableFuture<Result> commit(Job job, boolean chain) {
+        if (transactions.status() == TransactionStatus.FAILED) {
+            return tag(rollback(chain));
+        }
+        TransactionModes next = beforeEnd(chain);
+        return transactions.commit(job).thenCompose(_ -> {
+            chain(next);
+            return tag("COMMIT");
+        });
+    }
+
+    private String rollback(boolean chain) {
+        TransactionModes next = beforeEnd(chain);
+        transactions.rollback();
+        chain(next);
+        return "ROLLBACK";
+    }
+
+    /** The modes of the transaction that follows, or null if none does. */
+    private @Nullable TransactionModes beforeEnd(boolean chain) {
+        if (!transactions.inBlock()) {
+            if (chain) {
+                throw new SqlException(
+                        SqlState.NO_ACTIVE_SQL_TRANSACTION, "AND CHAIN can only be used in transaction blocks");
+            }
+            session.warn(SqlState.NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress");
+        }
+        return chain ? transactions.modes() : null;
+    }
+
+    private void chain(@Nullable TransactionModes modes) {
+        if (modes != null) {
+            transactions.begin().setModes(modes);
+        }
+    }
+
+    private String setTransaction(Command.SetTransaction set) {
+        TransactionModes modes = set.modes();
+        if (!set.session()) {
+            transactions.current().setModes(modes);
+            return "SET";
+        }
+        if (modes.isolation() != null) {
+            change(Setting.DEFAULT_ISOLATION.sqlName(), modes.isolation(), false);
+        }
+        if (modes.readOnly() != null) {
+            change(Setting.DEFAULT_READ_ONLY.sqlName(), modes.readOnly().toString(), false);
+        }
+        return "SET";
+    }
+
+    private String set(Command.SetSetting set) {
+        String value = set.value();
+        switch (Setting.named(set.name()).orElse(null)) {
+            case TRANSACTION_ISOLATION ->
+                transactions
+                        .current()
+                        .setModes(
+                                value == null
+                                        ? NO_MODES
+                                        : new TransactionModes(Setting.DEFAULT_ISOLATION.accept(value), null));
+            case TRANSACTION_READ_ONLY ->
+                transactions
+                        .current()
+                        .setModes(
+                                value == null
+                                        ? NO_MODES
+                                        : new TransactionModes(
+                                                null,
+                                                Setting.DEFAULT_READ_ONLY
+                                                        .accept(value)
+                                                        .equals("on")));
+            case null, default -> change(set.name(), value, set.local());
+        }
+        return "SET";
+    }
+
+    private String reset(@Nullable String name) {
+        if (name == null) {
+            transactional().resetAll();
+        } else {
+            change(name, null, false);
+        }
+        return "RESET";
+    }
+
+    private void change(String name, @Nullable String value, boolean local) {
+        transactional().set(name, value, local);
+    }
+
+    /** The settings, with a transaction open to keep or undo a change to them. */
+    private Settings transactional() {
+        transactions.current();
+        return session.settings;
+    }
+
+    private static List<ColumnDef> showColumns(@Nullable String name) {
+        return (name == null ? Stream.of("name", "setting") : Stream.of(Settings.key(name)))
+                .map(label -> ColumnDef.of(label, SqlType.TEXT))
+                .toList();
+    }
+
+    private Result show(@Nullable String name) {
+        Settings settings = transactional();
+        RowBatch.Builder rows = RowBatch.builder();
+        if (name != null) {
+            rows.add(1, new RowBuilder().addText(settings.get(name)));
+        } else {
+            for (Setting setting : Setting.values()) {
+                rows.add(1, new RowBuilder().addText(setting.sqlName()).addText(settings.get(setting)));
+            }
+        }
+        return new Result.Rows(showColumns(name), Formats.TEXT, cursor(rows), _ -> "SHOW");
+    }
+
+    private CompletableFuture<Result> fetch(Job job, Command.Fetch fetch) {
+        Portal portal = session.portals.get(fetch.cursor(), "cursor");
+        Result.Rows open = portal.rows;
+        if (open == null) {
+            throw SqlException.unsupported("FETCH from a portal that has not been executed");
+        }
+        int width = open.columns().size();
+        RowBatch.Builder rows = RowBatch.builder();
+        long[] taken = {0};
+        CompletableFuture<Long> read = open.cursor()
+                .read(
+                        job,
+                        fetch.count(),
+                        row -> {
+                            taken[0]++;
+                            if (!fetch.move()) {
+                                rows.add(1, row.data(), row.start(0), row.start(width) - row.start(0));
+                                Rows.checkMemory(rows.byteSize());
+                            }
+                        },
+                        Futures::done);
+        return read.whenComplete((_, failure) -> {
+                    // The client never gets the rows that were taken, and must not read on past the gap.
+                    if (failure != null && taken[0] > 0) {
+                        session.portals.close(fetch.cursor());
+                    }
+                })
+                .thenApply(count -> fetch.move()
+                        ? new Result.Tag("MOVE " + count)
+                        : new Result.Rows(open.columns(), portal.formats, cursor(rows), sent -> "FETCH " + sent));
+    }
+
+    private static RowCursor cursor(RowBatch.Builder rows) {
+        return new RowCursor(RowSource.of(List.of(rows.build())));
+    }
+
+    private String close(@Nullable String cursor) {
+        if (cursor == null) {
+            session.portals.closeAll();
+            return "CLOSE CURSOR ALL";
+        }
+        session.portals.get(cursor, "cursor");
+        session.portals.close(cursor);
+        return "CLOSE CURSOR";
+    }
+
+    private String deallocate(@Nullable String name) {
+        if (name == null) {
+            session.prepared.clear();
+            return "DEALLOCATE ALL";
+        }
+        session.prepared.get(name);
+        session.prepared.remove(name);
+        return "DEALLOCATE";
+    }
+
+    private String discard(String what) {
+        if (what.equals("all")) {
+            if (transactions.inBlock()) {
+                throw new SqlException(
+                        SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
+            }
+            session.portals.closeAll();
+            session.prepared.clear();
+            transactional().resetAll();
+        }
+        return "DISCARD " + what.toUpperCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,168 @@
+package io.freshet.gateway.session;
+
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.gateway.async.Done;
+import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.copy.CopyException;
+import io.freshet.gateway.net.Output;
+import io.freshet.gateway.settings.Settings;
+import io.freshet.gateway.wire.Backend;
+import io.freshet.gateway.wire.Frontend;
+import io.freshet.runtime.Timer;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** An authenticated client's connection: takes its messages in order, and recovers from errors as the protocol says. */
+final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
+    private static final SqlError CANCELED =
+            new SqlError(SqlState.QUERY_CANCELED, "canceling statement due to user request");
+    private static final SqlError DISCONNECTED = new SqlError(SqlState.CONNECTION_FAILURE, "the client has gone");
+    private static final SqlError IDLE_TOO_LONG = new SqlError(
+            SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT, "terminating connection due to idle-in-transaction timeout");
+
+    private final Session session;
+    private final CancelKeys.Key key;
+    private final SimpleProtocol simple;
+    private final ExtendedProtocol extended;
+
+    /** Owns the waits between messages. Cancelling it ends the session. */
+    private final Job life;
+
+    /** After an error in the extended protocol, everything up to the next Sync is ignored. */
+    private boolean skipping;
+
+    private boolean gone;
+
+    Connection(SqlServer server, Channel channel, Output output, Settings settings) {
+        key = server.cancelKeys().newKey();
+        session = new Session(server, new Inbox(channel), output, settings, key.processId());
+        StatementRunner runner = new StatementRunner(session);
+        simple = new SimpleProtocol(session, runner);
+        extended = new ExtendedProtocol(session, runner);
+        life = new Job(server.cluster().env());
+    }
+
+    void start() {
+        session.server.cancelKeys().add(key, () -> session.cluster.env().execute(() -> session.cancel(CANCELED)));
+        Backend.backendKey(session.output.buffer(), key.processId(), key.secret());
+        session.readyForQuery();
+        var _ = Futures.repeat(this::next).whenComplete((_, failure) -> end(failure));
+    }
+
+    private CompletableFuture<Boolean> next() {
+        life.checkpoint();
+        Frontend.Request request = session.inbox.poll();
+        return switch (request) {
+            case null -> Futures.againAfter(awaitRequest());
+            case Frontend.Terminate _ -> Futures.stop();
+            case Frontend.Garbled(SqlException error) -> throw error;
+            default ->
+                skipping && !(request instanceof Frontend.Sync)
+                        ? Futures.again()
+                        : Futures.attempt(() -> handle(request))
+                                .exceptionallyCompose(failure -> recover(request, failure))
+                                .thenCompose(_ -> proceed());
+        };
+    }
+
+    private CompletableFuture<Done> awaitRequest() {
+        CompletableFuture<Done> arrival = session.inbox.await(life);
+        long patience = session.settings.idleInTransactionMillis();
+        if (patience == 0 || !session.transactions.inBlock()) {
+            return arrival;
+        }
+        Timer timer = session.cluster.env().schedule(Duration.ofMillis(patience), () -> life.cancel(IDLE_TOO_LONG));
+        return Futures.andFinally(arrival, timer::cancel);
+    }
+
+    private CompletableFuture<Boolean> proceed() {
+        return session.transactions.hasQueuedWrites() ? Futures.again() : Futures.againAfter(session.output.room(life));
+    }
+
+    private CompletableFuture<Done> handle(Frontend.Request request) {
+        return switch (request) {
+            case Frontend.Query query -> simple.query(query.sql());
+            case Frontend.Extended message -> session.step(job -> extended.handle(job, message));
+            case Frontend.Sync _ -> {
+                skipping = false;
+                yield session.step(session.transactions::sync).thenApply(done -> {
+                    session.readyForQuery();
+                    return done;
+                });
+            }
+            case Frontend.Refused refused -> throw refused.error();
+            // The rest of a COPY that has failed is dropped, as the protocol says.
+            case Frontend.CopyData _, Frontend.CopyDone _, Frontend.CopyFail _ -> Futures.done();
+            case Frontend.Terminate _, Frontend.Garbled _ -> throw new IllegalStateException("ends the session");
+        };
+    }
+
+    /** Queued writes came before the request that failed, so their replies, or their error, come first. */
+    private CompletableFuture<Done> recover(Frontend.Request request, Throwable failure) {
+        life.checkpoint();
+        return session.step(session.transactions::settle).handle((_, earlier) -> {
+            report(Backend.Severity.ERROR, earlier != null ? earlier : failure);
+            session.cluster.meters().errors().increment();
+            session.transactions.abort();
+            if (request instanceof Frontend.Query
+                    || request instanceof Frontend.Sync
+                    || (request instanceof Frontend.Refused refused && refused.simple())) {
+                session.readyForQuery();
+            } else {
+                skipping = true;
+                session.output.flush();
+            }
+            return Done.DONE;
+        });
+    }
+
+    private void report(Backend.Severity severity, Throwable failure) {
+        if (Futures.cause(failure) instanceof CopyException copy) {
+            Backend.report(session.output.buffer(), severity, copy.error(), copy.place());
+        } else {
+            Backend.report(session.output.buffer(), severity, Futures.toError(failure), null);
+        }
+    }
+
+    private void end(@Nullable Throwable failure) {
+        if (session.transactions.hasQueuedWrites()) {
+            session.output.cut(0);
+        }
+        session.transactions.rollback();
+        session.portals.closeAll();
+        session.server.cancelKeys().remove(key);
+        if (failure != null && !gone) {
+            report(Backend.Severity.FATAL, failure);
+        }
+        session.output.close();
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, Frontend.Request request) {
+        session.inbox.add(request);
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        session.inbox.announce();
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        session.output.writabilityChanged();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        gone = true;
+        life.cancel(DISCONNECTED);
+        session.cancel(DISCONNECTED);
+    }
+}

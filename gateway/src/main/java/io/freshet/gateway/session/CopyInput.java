@@ -1,0 +1,105 @@
+package io.freshet.gateway.session;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.core.row.RowBatch;
+import io.freshet.gateway.async.Done;
+import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.copy.CopyLoader;
+import io.freshet.gateway.transaction.SourceWork;
+import io.freshet.gateway.wire.Backend;
+import io.freshet.gateway.wire.Frontend;
+import io.freshet.plan.TableDef;
+import io.freshet.source.Operation;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+
+/** One COPY FROM STDIN. The socket is read, a chunk is parsed and earlier chunks are loaded all at the same time. */
+final class CopyInput {
+    private static final int CHUNK_BYTES = 1 << 20;
+    private static final int LIGHT_CHUNK_BYTES = 16 << 10;
+    private static final int MAX_UNANSWERED_LOADS = 4;
+
+    private final Session session;
+    private final Job job;
+    private final SourceWork source;
+    private final TableDef table;
+    private final CopyLoader loader;
+    private final Queue<CompletableFuture<?>> loading = new ArrayDeque<>();
+    private List<byte[]> chunk = new ArrayList<>();
+    private int chunkBytes;
+    private long rows;
+
+    CopyInput(Session session, Job job, SourceWork source, TableDef table, CopyLoader loader) {
+        this.session = session;
+        this.job = job;
+        this.source = source;
+        this.table = table;
+        this.loader = loader;
+    }
+
+    /** Completes with the last rows queued, so that a small COPY and its commit are one call to the source. */
+    CompletableFuture<Done> run() {
+        return Futures.repeat(this::next);
+    }
+
+    private CompletableFuture<Boolean> next() {
+        Frontend.Request request = session.inbox.poll();
+        return switch (request) {
+            case null -> Futures.againAfter(session.inbox.await(job));
+            case Frontend.CopyData(byte[] bytes) -> {
+                chunk.add(bytes);
+                chunkBytes += bytes.length;
+                yield chunkBytes < CHUNK_BYTES ? Futures.again() : parse(false).thenCompose(this::load);
+            }
+            case Frontend.CopyDone _ -> parse(true).thenCompose(this::finish);
+            case Frontend.CopyFail(String reason) ->
+                throw new SqlException(SqlState.QUERY_CANCELED, "COPY from stdin failed: " + reason);
+            // Drivers send these before they know that the statement is a COPY.
+            case Frontend.Sync _, Frontend.Flush _ -> Futures.again();
+            case Frontend.Garbled _ -> {
+                session.inbox.add(request);
+                throw unexpected();
+            }
+            default -> throw unexpected();
+        };
+    }
+
+    private CompletableFuture<RowBatch> parse(boolean last) {
+        List<byte[]> pieces = chunk;
+        boolean heavy = chunkBytes > LIGHT_CHUNK_BYTES;
+        chunk = new ArrayList<>();
+        chunkBytes = 0;
+        return job.compute(heavy, () -> loader.read(pieces, last)).thenApply(batch -> {
+            rows += batch.size();
+            session.cluster.meters().copiedRows().increment(batch.size());
+            return batch;
+        });
+    }
+
+    private CompletableFuture<Boolean> load(RowBatch batch) {
+        loading.add(source.write(job, List.of(new Operation.Load(table, batch))));
+        return loading.size() < MAX_UNANSWERED_LOADS ? Futures.again() : Futures.againAfter(loading.remove());
+    }
+
+    private CompletableFuture<Boolean> finish(RowBatch last) {
+        return Futures.repeat(() -> loading.isEmpty() ? Futures.stop() : Futures.againAfter(loading.remove()))
+                .thenApply(_ -> {
+                    if (loader.emptyRows() > 0) {
+                        session.notice("empty rows skipped: " + loader.emptyRows());
+                    }
+                    source.queue(
+                            List.of(new Operation.Load(table, last)),
+                            _ -> Backend.commandComplete(session.output.buffer(), "COPY " + rows));
+                    return false;
+                });
+    }
+
+    private static SqlException unexpected() {
+        return new SqlException(SqlState.PROTOCOL_VIOLATION, "unexpected message during COPY from stdin");
+    }
+}

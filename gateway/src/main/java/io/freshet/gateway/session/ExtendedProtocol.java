@@ -1,0 +1,214 @@
+package io.freshet.gateway.session;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.expr.Datum;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.value.ValueType;
+import io.freshet.gateway.async.Done;
+import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.rows.RowCursor;
+import io.freshet.gateway.statement.CachedStatement;
+import io.freshet.gateway.statement.Shape;
+import io.freshet.gateway.wire.Backend;
+import io.freshet.gateway.wire.Backend.Signal;
+import io.freshet.gateway.wire.Formats;
+import io.freshet.gateway.wire.Frontend;
+import io.freshet.plan.ColumnDef;
+import io.freshet.sql.ast.Command;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Parse, Bind, Describe, Execute, Close and Flush. */
+final class ExtendedProtocol {
+    private final Session session;
+    private final StatementRunner runner;
+
+    ExtendedProtocol(Session session, StatementRunner runner) {
+        this.session = session;
+        this.runner = runner;
+    }
+
+    CompletableFuture<Done> handle(Job job, Frontend.Extended message) {
+        return (mustSeeEarlierErrors(message) ? session.transactions.settle(job) : session.transactions.makeRoom(job))
+                .thenCompose(_ -> switch (message) {
+                    case Frontend.Parse parse -> parse(job, parse);
+                    case Frontend.Bind bind -> bind(bind);
+                    case Frontend.Describe describe -> describe(describe);
+                    case Frontend.Execute execute -> execute(job, execute);
+                    case Frontend.Close close -> close(close);
+                    case Frontend.Flush _ -> flush();
+                });
+    }
+
+    /** A message is skipped if a write before it fails. That matters only if the client would see its effect. */
+    private boolean mustSeeEarlierErrors(Frontend.Extended message) {
+        return switch (message) {
+            case Frontend.Parse parse -> !parse.statement().isEmpty();
+            case Frontend.Close close -> close.target() == Frontend.Target.STATEMENT;
+            case Frontend.Flush _ -> !session.inbox.nextIsSync();
+            case Frontend.Bind _, Frontend.Describe _, Frontend.Execute _ -> false;
+        };
+    }
+
+    private CompletableFuture<Done> flush() {
+        if (!session.transactions.hasQueuedWrites()) {
+            session.output.flush();
+        }
+        return Futures.done();
+    }
+
+    private CompletableFuture<Done> parse(Job job, Frontend.Parse message) {
+        if (message.statement().isEmpty()) {
+            session.prepared.remove("");
+        }
+        List<SqlType> declared = Arrays.stream(message.parameterTypes())
+                .mapToObj(oid -> SqlType.ofOid(oid)
+                        .orElseThrow(() -> SqlException.unsupported("a parameter of the type with OID " + oid)))
+                .toList();
+        return session.server
+                .statements()
+                .parse(job, message.sql(), declared)
+                .thenCompose(statements -> prepare(job, statements, declared))
+                .thenCompose(prepared -> {
+                    session.prepared.add(message.statement(), prepared);
+                    return signal(Signal.PARSE_COMPLETE);
+                });
+    }
+
+    private CompletableFuture<PreparedStatement> prepare(
+            Job job, List<CachedStatement> statements, List<SqlType> declared) {
+        if (statements.size() > 1) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
+        }
+        CachedStatement statement = statements.isEmpty() ? null : statements.getFirst();
+        checkRunnable(statement);
+        if (statement == null || statement.syntax() instanceof Command || statement.isDefinition()) {
+            return CompletableFuture.completedFuture(new PreparedStatement(statement, new Shape(declared, null)));
+        }
+        return session.cluster
+                .withCurrentCatalog(
+                        job, () -> session.server.statements().plan(job, statement, session.transactions.current()))
+                .thenApply(planned -> new PreparedStatement(statement, planned.shape()));
+    }
+
+    private void checkRunnable(@Nullable CachedStatement statement) {
+        if (statement != null && !statement.endsTransaction()) {
+            session.transactions.checkNotFailed();
+        }
+    }
+
+    private CompletableFuture<Done> bind(Frontend.Bind message) {
+        PreparedStatement statement = session.prepared.get(message.statement());
+        checkRunnable(statement.statement());
+        List<SqlType> types = statement.shape().parameters();
+        int supplied = message.values().size();
+        if (supplied != types.size()) {
+            throw violation("bind message supplies " + supplied + " parameters, but prepared statement \""
+                    + message.statement() + "\" requires " + types.size());
+        }
+        if (!message.parameterFormats().fits(supplied)) {
+            throw violation("bind message has the wrong number of parameter formats");
+        }
+        List<ColumnDef> columns = columns(statement);
+        if (columns != null && !message.results().fits(columns.size())) {
+            throw violation("bind message has the wrong number of result formats");
+        }
+        List<Datum> parameters = new ArrayList<>(supplied);
+        for (int i = 0; i < supplied; i++) {
+            parameters.add(decode(
+                    types.get(i),
+                    message.values().get(i),
+                    message.parameterFormats().binary(i)));
+        }
+        // The portal belongs to a transaction, and goes when that ends.
+        session.transactions.current();
+        session.portals.add(message.portal(), new Portal(statement, parameters, message.results()));
+        return signal(Signal.BIND_COMPLETE);
+    }
+
+    private static Datum decode(SqlType type, byte @Nullable [] value, boolean binary) {
+        if (value == null) {
+            return Datum.NULL;
+        }
+        return binary ? ValueType.of(type).receive(value) : ValueType.of(type).parse(value, 0, value.length);
+    }
+
+    private @Nullable List<ColumnDef> columns(PreparedStatement prepared) {
+        return prepared.statement() != null && prepared.statement().syntax() instanceof Command command
+                ? runner.columns(command)
+                : prepared.shape().columns();
+    }
+
+    private CompletableFuture<Done> describe(Frontend.Describe message) {
+        if (message.target() == Frontend.Target.STATEMENT) {
+            PreparedStatement statement = session.prepared.get(message.name());
+            Backend.parameterDescription(
+                    session.output.buffer(), statement.shape().parameters());
+            return describeRows(columns(statement), Formats.TEXT);
+        }
+        Portal portal = session.portals.get(message.name(), "portal");
+        return describeRows(columns(portal.statement), portal.formats);
+    }
+
+    private CompletableFuture<Done> describeRows(@Nullable List<ColumnDef> columns, Formats formats) {
+        if (columns == null) {
+            return signal(Signal.NO_DATA);
+        }
+        Backend.rowDescription(session.output.buffer(), columns, formats);
+        return Futures.done();
+    }
+
+    private CompletableFuture<Done> execute(Job job, Frontend.Execute message) {
+        Portal portal = session.portals.get(message.portal(), "portal");
+        long limit = message.maxRows() == 0 ? RowCursor.ALL : message.maxRows();
+        boolean last = session.inbox.nextIsSync();
+        Result.Rows resumed = portal.rows;
+        if (resumed != null) {
+            session.transactions.checkNotFailed();
+            return session.transactions
+                    .settle(job)
+                    .thenCompose(_ -> runner.send(job, resumed, portal.formats, limit, last));
+        }
+        CachedStatement statement = portal.statement.statement();
+        if (statement == null) {
+            return signal(Signal.EMPTY_QUERY);
+        }
+        if (portal.started) {
+            throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal \"" + message.portal() + "\" cannot be run");
+        }
+        portal.started = true;
+        Shape shape = portal.statement.shape();
+        Invocation invocation =
+                new Invocation(statement, shape.parameters(), portal.parameters, shape.columns(), portal.formats, last);
+        return runner.start(job, invocation).thenCompose(result -> {
+            if (!(result instanceof Result.Rows rows)) {
+                return runner.complete(job, result, last);
+            }
+            portal.rows = rows;
+            return runner.send(job, rows, portal.formats, limit, last);
+        });
+    }
+
+    private CompletableFuture<Done> close(Frontend.Close message) {
+        switch (message.target()) {
+            case STATEMENT -> session.prepared.remove(message.name());
+            case PORTAL -> session.portals.close(message.name());
+        }
+        return signal(Signal.CLOSE_COMPLETE);
+    }
+
+    private CompletableFuture<Done> signal(Signal signal) {
+        Backend.signal(session.output.buffer(), signal);
+        return Futures.done();
+    }
+
+    private static SqlException violation(String message) {
+        return new SqlException(SqlState.PROTOCOL_VIOLATION, message);
+    }
+}

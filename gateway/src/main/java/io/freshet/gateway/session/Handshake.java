@@ -1,0 +1,163 @@
+package io.freshet.gateway.session;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.auth.ScramExchange;
+import io.freshet.gateway.auth.Users;
+import io.freshet.gateway.net.Output;
+import io.freshet.gateway.settings.Setting;
+import io.freshet.gateway.settings.Settings;
+import io.freshet.gateway.settings.StartupOptions;
+import io.freshet.gateway.system.Caller;
+import io.freshet.gateway.wire.Backend;
+import io.freshet.gateway.wire.Frontend;
+import io.freshet.gateway.wire.FrontendDecoder;
+import io.freshet.runtime.Timer;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Takes a connection from its first byte through authentication, and then hands it to a {@link Connection}. */
+final class Handshake extends SimpleChannelInboundHandler<Frontend.Greeting> {
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+    private static final byte[] SASL_START = (ScramExchange.MECHANISM + "\0").getBytes(UTF_8);
+    private static final String PROTOCOL_OPTION = "_pq_.";
+
+    private final SqlServer server;
+    private final FrontendDecoder decoder;
+    private final Channel channel;
+    private final Output output;
+    private final Timer deadline;
+
+    private Map<String, String> parameters = Map.of();
+    private String user = "";
+    private @Nullable ScramExchange exchange;
+    private int encryptionRequests;
+    private boolean refused;
+
+    Handshake(SqlServer server, FrontendDecoder decoder, Channel channel) {
+        this.server = server;
+        this.decoder = decoder;
+        this.channel = channel;
+        this.output = new Output(channel);
+        this.deadline = server.cluster().env().schedule(TIMEOUT, output::close);
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, Frontend.Greeting message) {
+        if (refused) {
+            return;
+        }
+        try {
+            switch (message) {
+                case Frontend.SslRequest _, Frontend.GssRequest _ -> declineEncryption();
+                case Frontend.CancelRequest(int processId, int secret) -> {
+                    server.cancelKeys().cancel(new CancelKeys.Key(processId, secret));
+                    output.close();
+                }
+                case Frontend.Startup startup -> start(startup);
+                case Frontend.SaslResponse(byte[] body) -> authenticate(body);
+                case Frontend.Garbled(SqlException error) -> throw error;
+            }
+            output.flush();
+        } catch (RuntimeException e) {
+            refuse(Futures.toError(e));
+        }
+    }
+
+    private void declineEncryption() {
+        if (++encryptionRequests > 2) {
+            throw new SqlException(SqlState.PROTOCOL_VIOLATION, "encryption was asked for too often");
+        }
+        output.buffer().writeByte('N');
+    }
+
+    private void start(Frontend.Startup startup) {
+        parameters = startup.parameters();
+        user = parameters.getOrDefault("user", "");
+        if (user.isEmpty()) {
+            throw new SqlException(
+                    SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "no user name specified in startup packet");
+        }
+        if (server.cluster().isOverConnectionLimit()) {
+            throw new SqlException(SqlState.TOO_MANY_CONNECTIONS, "sorry, too many clients already");
+        }
+        List<String> extensions = parameters.keySet().stream()
+                .filter(name -> name.startsWith(PROTOCOL_OPTION))
+                .toList();
+        if (startup.minorVersion() > 0 || !extensions.isEmpty()) {
+            Backend.negotiateProtocol(output.buffer(), extensions);
+        }
+        Backend.offerSasl(output.buffer(), ScramExchange.MECHANISM);
+    }
+
+    private void authenticate(byte[] response) {
+        if (exchange == null) {
+            exchange = server.users().startExchange(user, initialResponse(response));
+            Backend.continueSasl(output.buffer(), exchange.challenge());
+            return;
+        }
+        String outcome = exchange.finish(new String(response, UTF_8))
+                .orElseThrow(() -> new SqlException(
+                        SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + user + "\""));
+        Backend.authenticated(output.buffer(), outcome);
+        Connection connection = new Connection(server, channel, output, settings());
+        deadline.cancel();
+        decoder.authenticated();
+        channel.pipeline().replace(this, "session", connection);
+        connection.start();
+    }
+
+    /** The first response is the mechanism's name, then a length, and then the mechanism's own message. */
+    private static String initialResponse(byte[] body) {
+        int start = SASL_START.length + Integer.BYTES;
+        if (body.length < start || !Arrays.equals(body, 0, SASL_START.length, SASL_START, 0, SASL_START.length)) {
+            throw new SqlException(
+                    SqlState.PROTOCOL_VIOLATION, "client selected an invalid SASL authentication mechanism");
+        }
+        return new String(body, start, body.length - start, UTF_8);
+    }
+
+    private Settings settings() {
+        String database = parameters.getOrDefault("database", "");
+        if (!(database.isEmpty() ? user : database).equals(Caller.DATABASE)) {
+            throw new SqlException(
+                    SqlState.INVALID_CATALOG_NAME,
+                    "database \"" + (database.isEmpty() ? user : database) + "\" does not exist: the only one is \""
+                            + Caller.DATABASE + "\"");
+        }
+        if (!parameters.getOrDefault("replication", "false").matches("false|off|no|0")) {
+            throw SqlException.unsupported("a replication connection");
+        }
+        Map<String, String> requested =
+                new LinkedHashMap<>(StartupOptions.parse(parameters.getOrDefault("options", "")));
+        requested.putAll(parameters);
+        requested.keySet().removeAll(List.of("user", "database", "replication", "options"));
+        requested.keySet().removeIf(name -> name.startsWith(PROTOCOL_OPTION));
+        Settings settings = new Settings(requested);
+        settings.record(Setting.SESSION_AUTHORIZATION, user);
+        settings.record(Setting.IS_SUPERUSER, user.equals(Users.FIRST_USER) ? "on" : "off");
+        return settings;
+    }
+
+    private void refuse(SqlError error) {
+        refused = true;
+        Backend.report(output.buffer(), Backend.Severity.FATAL, error, null);
+        output.close();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        deadline.cancel();
+    }
+}

@@ -1,0 +1,81 @@
+package io.freshet.gateway.session;
+
+import io.freshet.gateway.async.Done;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.async.Signal;
+import io.freshet.gateway.wire.Frontend;
+import io.netty.channel.Channel;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The messages that a client has sent ahead. The socket isn't read while there are too many. */
+final class Inbox {
+    private static final long CAPACITY_BYTES = 2 << 20;
+    private static final int MESSAGE_OVERHEAD = 64;
+
+    private final Channel channel;
+    private final Queue<Frontend.Request> waiting = new ArrayDeque<>(4);
+    private final Signal arrived = new Signal();
+    private long bytes;
+
+    Inbox(Channel channel) {
+        this.channel = channel;
+    }
+
+    void add(Frontend.Request request) {
+        waiting.add(request);
+        bytes += weight(request);
+        if (bytes > CAPACITY_BYTES) {
+            channel.config().setAutoRead(false);
+        }
+    }
+
+    /** Wakes the reader. This waits for the end of a read, so that the reader can see what follows each message. */
+    void announce() {
+        if (!waiting.isEmpty()) {
+            arrived.fire();
+        }
+    }
+
+    Frontend.@Nullable Request poll() {
+        Frontend.Request request = waiting.poll();
+        if (request != null) {
+            bytes -= weight(request);
+            if (bytes <= CAPACITY_BYTES / 2 && !channel.config().isAutoRead()) {
+                channel.config().setAutoRead(true);
+            }
+        }
+        return request;
+    }
+
+    boolean nextIsSync() {
+        return waiting.peek() instanceof Frontend.Sync;
+    }
+
+    CompletableFuture<Done> await(Job job) {
+        return arrived.await(job);
+    }
+
+    private static long weight(Frontend.Request request) {
+        return MESSAGE_OVERHEAD
+                + switch (request) {
+                    case Frontend.Query query -> query.sql().length();
+                    case Frontend.Parse parse -> parse.sql().length() + 4L * parse.parameterTypes().length;
+                    case Frontend.CopyData data -> data.bytes().length;
+                    case Frontend.CopyFail fail -> fail.reason().length();
+                    case Frontend.Bind bind -> weight(bind);
+                    default -> 0;
+                };
+    }
+
+    private static long weight(Frontend.Bind bind) {
+        long total =
+                bind.parameterFormats().codes().length + (long) bind.results().codes().length;
+        for (byte[] value : bind.values()) {
+            total += Long.BYTES + (value == null ? 0L : value.length);
+        }
+        return total;
+    }
+}

@@ -1,0 +1,25 @@
+package io.freshet.gateway.session;
+
+import io.freshet.expr.Datum;
+import io.freshet.expr.SqlType;
+import io.freshet.gateway.statement.CachedStatement;
+import io.freshet.gateway.wire.Formats;
+import io.freshet.plan.ColumnDef;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One execution of a statement.
+ *
+ * @param types the types that the parameters were read as
+ * @param promised the columns that the client expects; null if it has been told of none
+ * @param formats the formats in which it wants them
+ * @param last whether the end of the query, or a Sync, is known to come next
+ */
+record Invocation(
+        CachedStatement statement,
+        List<SqlType> types,
+        List<Datum> parameters,
+        @Nullable List<ColumnDef> promised,
+        Formats formats,
+        boolean last) {}

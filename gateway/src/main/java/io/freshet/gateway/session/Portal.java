@@ -1,0 +1,38 @@
+package io.freshet.gateway.session;
+
+import io.freshet.expr.Datum;
+import io.freshet.gateway.wire.Formats;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A statement with its parameters, and how far it has run. A cursor is a portal that DECLARE has started. */
+final class Portal {
+    /** How long a portal lasts, unless it is closed. */
+    enum Life {
+        /** Until its transaction ends. */
+        TRANSACTION,
+        /** Until the session ends, provided that its transaction commits. */
+        HOLD_IF_COMMITTED,
+        /** Until the session ends. */
+        SESSION
+    }
+
+    final PreparedStatement statement;
+    final List<Datum> parameters;
+    final Formats formats;
+    Life life = Life.TRANSACTION;
+    boolean started;
+    Result.@Nullable Rows rows;
+
+    Portal(PreparedStatement statement, List<Datum> parameters, Formats formats) {
+        this.statement = statement;
+        this.parameters = parameters;
+        this.formats = formats;
+    }
+
+    void close() {
+        if (rows != null) {
+            rows.cursor().close();
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package io.freshet.gateway.session;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A session's portals and cursors, which share their names as in PostgreSQL. */
+final class Portals {
+    private static final int MAX_PORTALS = 10_000;
+
+    private final Map<String, Portal> byName = new HashMap<>(2);
+
+    /** Fails unless a portal of this name can be added. The unnamed one is simply replaced. */
+    void checkFree(String name) {
+        if (!name.isEmpty() && byName.containsKey(name)) {
+            throw new SqlException(SqlState.DUPLICATE_CURSOR, "cursor \"" + name + "\" already exists");
+        }
+        if (byName.size() >= MAX_PORTALS) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED, "a session may have " + MAX_PORTALS + " cursors at most");
+        }
+    }
+
+    void add(String name, Portal portal) {
+        checkFree(name);
+        close(name);
+        byName.put(name, portal);
+    }
+
+    @Nullable
+    Portal find(String name) {
+        return byName.get(name);
+    }
+
+    /** @param kind {@code portal} or {@code cursor}, as the client would call it */
+    Portal get(String name, String kind) {
+        Portal portal = byName.get(name);
+        if (portal == null) {
+            throw new SqlException(SqlState.INVALID_CURSOR_NAME, kind + " \"" + name + "\" does not exist");
+        }
+        return portal;
+    }
+
+    void close(String name) {
+        Portal portal = byName.remove(name);
+        if (portal != null) {
+            portal.close();
+        }
+    }
+
+    void closeAll() {
+        byName.values().forEach(Portal::close);
+        byName.clear();
+    }
+
+    void endTransaction(boolean committed) {
+        byName.values().removeIf(portal -> {
+            if (committed && portal.life == Portal.Life.HOLD_IF_COMMITTED) {
+                portal.life = Portal.Life.SESSION;
+            }
+            if (portal.life != Portal.Life.SESSION) {
+                portal.close();
+            }
+            return portal.life != Portal.Life.SESSION;
+        });
+    }
+}

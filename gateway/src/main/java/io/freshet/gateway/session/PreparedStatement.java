@@ -1,0 +1,16 @@
+package io.freshet.gateway.session;
+
+import io.freshet.gateway.statement.CachedStatement;
+import io.freshet.gateway.statement.Shape;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A statement as a client has prepared it. The catalog may change under it, but not its shape.
+ *
+ * @param statement null for an empty query
+ */
+record PreparedStatement(@Nullable CachedStatement statement, Shape shape) {
+    int length() {
+        return statement == null ? 0 : statement.length();
+    }
+}

@@ -1,0 +1,53 @@
+package io.freshet.gateway.session;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import java.util.HashMap;
+import java.util.Map;
+
+/** A session's prepared statements. */
+final class PreparedStatements {
+    private static final int MAX_STATEMENTS = 20_000;
+    private static final long MAX_CHARACTERS = 64 << 20;
+
+    private final Map<String, PreparedStatement> byName = new HashMap<>(2);
+    private long characters;
+
+    /** Adds a statement. Only the unnamed one may be replaced. */
+    void add(String name, PreparedStatement statement) {
+        if (!name.isEmpty() && byName.containsKey(name)) {
+            throw new SqlException(
+                    SqlState.DUPLICATE_PREPARED_STATEMENT, "prepared statement \"" + name + "\" already exists");
+        }
+        remove(name);
+        if (byName.size() >= MAX_STATEMENTS || characters + statement.length() > MAX_CHARACTERS) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "a session may keep " + MAX_STATEMENTS + " prepared statements, of " + MAX_CHARACTERS
+                            + " characters in all");
+        }
+        byName.put(name, statement);
+        characters += statement.length();
+    }
+
+    PreparedStatement get(String name) {
+        PreparedStatement statement = byName.get(name);
+        if (statement == null) {
+            throw new SqlException(
+                    SqlState.INVALID_SQL_STATEMENT_NAME,
+                    (name.isEmpty() ? "unnamed prepared statement" : "prepared statement \"" + name + "\"")
+                            + " does not exist");
+        }
+        return statement;
+    }
+
+    void remove(String name) {
+        PreparedStatement removed = byName.remove(name);
+        characters -= removed == null ? 0 : removed.length();
+    }
+
+    void clear() {
+        byName.clear();
+        characters = 0;
+    }
+}

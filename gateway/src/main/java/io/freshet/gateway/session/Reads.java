@@ -1,0 +1,150 @@
+package io.freshet.gateway.session;
+
+import io.freshet.core.Frontier;
+import io.freshet.core.Moment;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.expr.Datum;
+import io.freshet.expr.Expr;
+import io.freshet.expr.eval.Bindings;
+import io.freshet.expr.eval.Evaluator;
+import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.copy.CopyEncoder;
+import io.freshet.gateway.copy.CopyOptionsParser;
+import io.freshet.gateway.query.Constants;
+import io.freshet.gateway.query.QueryRunner;
+import io.freshet.gateway.rows.RowCursor;
+import io.freshet.gateway.rows.RowSource;
+import io.freshet.gateway.settings.Setting;
+import io.freshet.gateway.statement.Planned;
+import io.freshet.gateway.statement.Shape;
+import io.freshet.gateway.subscribe.Feed;
+import io.freshet.gateway.subscribe.FeedRows;
+import io.freshet.gateway.subscribe.FeedWriter;
+import io.freshet.gateway.system.SystemCatalog;
+import io.freshet.gateway.transaction.Transaction;
+import io.freshet.gateway.wire.Formats;
+import io.freshet.mirror.SubscriptionRequest;
+import io.freshet.plan.ColumnDef;
+import io.freshet.sql.bound.Bound;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** SELECT and SUBSCRIBE: on their own, in a COPY, or behind a cursor. */
+final class Reads {
+    private final Session session;
+
+    Reads(Session session) {
+        this.session = session;
+    }
+
+    CompletableFuture<Result.Rows> rows(Job job, Bound.Rows statement, Planned planned, Bindings bindings) {
+        CompletableFuture<RowSource> source = switch (statement) {
+            case Bound.Select _ -> select(job, planned, bindings);
+            case Bound.Subscribe subscribe ->
+                subscribe(job, subscribe, bindings).thenApply(FeedRows::new);
+        };
+        return source.thenApply(rows ->
+                new Result.Rows(statement.columns(), Formats.TEXT, new RowCursor(rows), count -> "SELECT " + count));
+    }
+
+    CompletableFuture<RowSource> select(Job job, Planned planned, Bindings bindings) {
+        return QueryRunner.run(
+                        session.cluster,
+                        job,
+                        session.transactions.current(),
+                        SystemCatalog.rowsFor(session.caller),
+                        planned.query(),
+                        bindings)
+                .thenApply(answer -> {
+                    Moment moment = answer.moment();
+                    if (moment != null) {
+                        session.settings.record(
+                                Setting.FRONTIER, moment.frontier().toString());
+                        session.settings.record(
+                                Setting.LAG_MS,
+                                Long.toString(session.cluster.controller().lagMillis(moment)));
+                    }
+                    return answer.rows();
+                });
+    }
+
+    private CompletableFuture<Feed> subscribe(Job job, Bound.Subscribe statement, Bindings bindings) {
+        if (!session.transactions.current().isStored(statement.view())) {
+            throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "materialized view \"" + statement.view().name()
+                            + "\" can be subscribed to once the transaction that creates it has committed");
+        }
+        SubscriptionRequest request = new SubscriptionRequest(
+                statement.view(),
+                Constants.fix(statement.filter(), bindings),
+                after(statement.after(), bindings),
+                session.settings.minFrontier(),
+                session.settings.progressInterval());
+        return session.server.feeds().open(job, request, lag -> {
+            session.notice(lag.message());
+            session.output.flush();
+        });
+    }
+
+    private static @Nullable Frontier after(@Nullable Expr after, Bindings bindings) {
+        Datum text = after == null ? Datum.NULL : Evaluator.compile(after).value(bindings);
+        return text.isNull() ? null : Frontier.parse(text.text());
+    }
+
+    CompletableFuture<Result> copyOut(Job job, Bound.CopyOut copy, Planned planned, Bindings bindings) {
+        List<ColumnDef> columns = copy.rows().columns();
+        List<String> names = columns.stream().map(ColumnDef::name).toList();
+        CopyEncoder encoder = new CopyEncoder(columns, CopyOptionsParser.forOutput(copy.options(), names));
+        return switch (copy.rows()) {
+            case Bound.Select _ ->
+                select(job, planned, bindings)
+                        .thenApply(rows -> new Result.Transfer(() -> copyRows(job, new RowCursor(rows), encoder)));
+            case Bound.Subscribe subscribe ->
+                subscribe(job, subscribe, bindings)
+                        .thenApply(feed -> new Result.Transfer(() -> {
+                            encoder.begin(session.output.buffer());
+                            return FeedWriter.stream(
+                                            job, feed, FeedRows.format(feed, encoder, copy.options()), session.output)
+                                    .thenApply(_ -> new Result.Tag("COPY"));
+                        }));
+        };
+    }
+
+    private CompletableFuture<Result> copyRows(Job job, RowCursor cursor, CopyEncoder encoder) {
+        encoder.begin(session.output.buffer());
+        CompletableFuture<Long> sent = cursor.read(
+                job,
+                RowCursor.ALL,
+                row -> encoder.encode(row, session.output.buffer()),
+                () -> session.output.room(job));
+        return Futures.andFinally(sent, cursor::close).thenApply(count -> {
+            encoder.end(session.output.buffer());
+            return new Result.Tag("COPY " + count);
+        });
+    }
+
+    /** A subscription reads nothing of its transaction, so one declared outside a block lasts until it is closed. */
+    CompletableFuture<Result> declare(Job job, Bound.DeclareCursor cursor, Planned planned, Bindings bindings) {
+        Transaction transaction = session.transactions.current();
+        boolean hold = cursor.withHold() || (cursor.rows() instanceof Bound.Subscribe && !transaction.isExplicit());
+        if (!hold && transaction.isSingleStatement()) {
+            throw new SqlException(
+                    SqlState.NO_ACTIVE_SQL_TRANSACTION, "DECLARE CURSOR can only be used in transaction blocks");
+        }
+        session.portals.checkFree(cursor.name());
+        return rows(job, cursor.rows(), planned, bindings).thenApply(rows -> {
+            Portal portal = new Portal(
+                    new PreparedStatement(null, new Shape(List.of(), rows.columns())),
+                    List.of(),
+                    cursor.binary() ? Formats.BINARY : Formats.TEXT);
+            portal.rows = rows;
+            portal.life = hold ? Portal.Life.HOLD_IF_COMMITTED : Portal.Life.TRANSACTION;
+            session.portals.add(cursor.name(), portal);
+            return new Result.Tag("DECLARE CURSOR");
+        });
+    }
+}

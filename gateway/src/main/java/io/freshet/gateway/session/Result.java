@@ -1,0 +1,30 @@
+package io.freshet.gateway.session;
+
+import io.freshet.gateway.rows.RowCursor;
+import io.freshet.gateway.wire.Formats;
+import io.freshet.plan.ColumnDef;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+
+/** What starting a statement gave. */
+sealed interface Result {
+    /** It has finished. */
+    record Tag(String tag) implements Result {}
+
+    /** It is a write that will be sent, and answered, with those that follow it. */
+    record Queued() implements Result {}
+
+    /**
+     * It gives rows.
+     *
+     * @param formats how the simple protocol sends them
+     * @param tag the command tag, given the number of rows sent
+     */
+    record Rows(List<ColumnDef> columns, Formats formats, RowCursor cursor, LongFunction<String> tag)
+            implements Result {}
+
+    /** It goes on with an exchange with the client, after which it can't be started again. */
+    record Transfer(Supplier<CompletableFuture<Result>> run) implements Result {}
+}

@@ -1,0 +1,99 @@
+package io.freshet.gateway.session;
+
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlState;
+import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.cluster.Cluster;
+import io.freshet.gateway.net.Output;
+import io.freshet.gateway.settings.Settings;
+import io.freshet.gateway.system.Caller;
+import io.freshet.gateway.transaction.Transactions;
+import io.freshet.gateway.wire.Backend;
+import io.freshet.runtime.Timer;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one client's session. */
+final class Session {
+    private static final SqlError TIMED_OUT =
+            new SqlError(SqlState.QUERY_CANCELED, "canceling statement due to statement timeout");
+    private static final SqlError FINISHED = new SqlError(SqlState.QUERY_CANCELED, "the statement has ended");
+
+    final SqlServer server;
+    final Cluster cluster;
+    final Inbox inbox;
+    final Output output;
+    final Settings settings;
+    final Transactions transactions;
+    final Portals portals = new Portals();
+    final PreparedStatements prepared = new PreparedStatements();
+    final Caller caller;
+
+    private @Nullable Job running;
+
+    Session(SqlServer server, Inbox inbox, Output output, Settings settings, int processId) {
+        this.server = server;
+        this.cluster = server.cluster();
+        this.inbox = inbox;
+        this.output = output;
+        this.settings = settings;
+        this.transactions = new Transactions(cluster, settings, output, portals::endTransaction);
+        this.caller = new Caller(
+                cluster, settings, processId, () -> transactions.current().catalog());
+    }
+
+    /** Runs one statement or message as a job, which the client can cancel and {@code statement_timeout} limits. */
+    <T> CompletableFuture<T> step(Function<Job, CompletableFuture<T>> work) {
+        Job job = new Job(cluster.env());
+        long timeout = settings.statementTimeoutMillis();
+        running = job;
+        CompletableFuture<T> result = Futures.attempt(() -> work.apply(job));
+        if (result.isDone()) {
+            finish(job);
+            return result;
+        }
+        Timer timer = timeout == 0
+                ? () -> {}
+                : cluster.env().schedule(Duration.ofMillis(timeout), () -> job.cancel(TIMED_OUT));
+        return Futures.andFinally(result, () -> {
+            timer.cancel();
+            finish(job);
+        });
+    }
+
+    /** A statement that fails may leave other waits of its own behind. */
+    private void finish(Job job) {
+        running = null;
+        job.cancel(FINISHED);
+    }
+
+    /** Cancels what is running, if anything is. */
+    void cancel(SqlError reason) {
+        if (running != null) {
+            running.cancel(reason);
+        }
+    }
+
+    void notice(String message) {
+        if (settings.wantsNotices()) {
+            SqlError notice = new SqlError(SqlState.SUCCESSFUL_COMPLETION, message);
+            Backend.report(output.buffer(), Backend.Severity.NOTICE, notice, null);
+        }
+    }
+
+    void warn(SqlState state, String message) {
+        if (settings.wantsWarnings()) {
+            Backend.report(output.buffer(), Backend.Severity.WARNING, new SqlError(state, message), null);
+        }
+    }
+
+    /** Reports the settings that have changed, and tells the client that it is its turn. */
+    void readyForQuery() {
+        settings.report((name, value) -> Backend.parameterStatus(output.buffer(), name, value));
+        Backend.readyForQuery(output.buffer(), transactions.status());
+        output.flush();
+    }
+}

@@ -1,0 +1,116 @@
+package io.freshet.gateway.session;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.expr.Datum;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.value.ValueType;
+import io.freshet.gateway.async.Done;
+import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.rows.RowCursor;
+import io.freshet.gateway.statement.CachedStatement;
+import io.freshet.gateway.statement.Statements;
+import io.freshet.gateway.wire.Backend;
+import io.freshet.gateway.wire.Formats;
+import io.freshet.sql.Sql;
+import io.freshet.sql.ast.Template;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The Query message: any number of statements, in one implicit transaction unless they say otherwise. */
+final class SimpleProtocol {
+    private final Session session;
+    private final StatementRunner runner;
+
+    SimpleProtocol(Session session, StatementRunner runner) {
+        this.session = session;
+        this.runner = runner;
+    }
+
+    CompletableFuture<Done> query(String text) {
+        session.prepared.remove("");
+        session.portals.close("");
+        return session.step(job -> prepare(job, text))
+                .thenCompose(this::runAll)
+                .thenCompose(_ -> session.step(session.transactions::sync))
+                .thenApply(done -> {
+                    session.readyForQuery();
+                    return done;
+                });
+    }
+
+    /** Statements that differ only in their literals share a plan. If that fails, the text's own error is the one. */
+    private CompletableFuture<List<Invocation>> prepare(Job job, String text) {
+        if (text.length() > Statements.LIGHT_TEXT_CHARACTERS / 2) {
+            return parse(job, text);
+        }
+        return Futures.attempt(() -> Sql.template(text)
+                        .map(template -> instantiate(job, template))
+                        .orElseGet(() -> parse(job, text)))
+                .exceptionallyCompose(_ -> parse(job, text));
+    }
+
+    private CompletableFuture<List<Invocation>> instantiate(Job job, Template template) {
+        session.transactions.checkNotFailed();
+        Statements statements = session.server.statements();
+        return statements
+                .parse(job, template.text(), template.types())
+                .thenCompose(parsed -> statements
+                        .plan(job, parsed.getFirst(), session.transactions.current())
+                        .thenApply(planned -> {
+                            List<SqlType> types = planned.shape().parameters();
+                            List<Datum> values = new ArrayList<>(types.size());
+                            for (int i = 0; i < types.size(); i++) {
+                                values.add(ValueType.of(types.get(i))
+                                        .parse(template.values().get(i)));
+                            }
+                            return List.of(new Invocation(parsed.getFirst(), types, values, null, Formats.TEXT, true));
+                        }));
+    }
+
+    private CompletableFuture<List<Invocation>> parse(Job job, String text) {
+        return session.server.statements().parse(job, text, List.of()).thenApply(statements -> {
+            List<Invocation> invocations = new ArrayList<>(statements.size());
+            for (CachedStatement statement : statements) {
+                if (statement.parameters() > 0) {
+                    throw new SqlException(
+                            SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + statement.parameters());
+                }
+                boolean last = invocations.size() == statements.size() - 1;
+                invocations.add(new Invocation(statement, List.of(), List.of(), null, Formats.TEXT, last));
+            }
+            return invocations;
+        });
+    }
+
+    private CompletableFuture<Done> runAll(List<Invocation> invocations) {
+        if (invocations.isEmpty()) {
+            Backend.signal(session.output.buffer(), Backend.Signal.EMPTY_QUERY);
+        }
+        Iterator<Invocation> left = invocations.iterator();
+        return Futures.repeat(() ->
+                left.hasNext() ? Futures.againAfter(session.step(job -> run(job, left.next()))) : Futures.stop());
+    }
+
+    private CompletableFuture<Done> run(Job job, Invocation invocation) {
+        return runner.start(job, invocation)
+                .thenCompose(result -> {
+                    if (!(result instanceof Result.Rows rows)) {
+                        return runner.complete(job, result, invocation.last());
+                    }
+                    Backend.rowDescription(session.output.buffer(), rows.columns(), rows.formats());
+                    return Futures.andFinally(
+                            runner.send(job, rows, rows.formats(), RowCursor.ALL, invocation.last()),
+                            rows.cursor()::close);
+                })
+                .thenCompose(_ -> invocation.last() ? Futures.done() : pause(job));
+    }
+
+    /** A long script waits for its reader, and lets other sessions run. */
+    private CompletableFuture<Done> pause(Job job) {
+        return session.transactions.hasQueuedWrites() ? Futures.done() : session.output.room(job);
+    }
+}

@@ -1,0 +1,139 @@
+package io.freshet.gateway.session;
+
+import io.freshet.expr.eval.Bindings;
+import io.freshet.gateway.async.Done;
+import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.rows.RowCursor;
+import io.freshet.gateway.statement.CachedStatement;
+import io.freshet.gateway.statement.Planned;
+import io.freshet.gateway.system.SystemFunctions;
+import io.freshet.gateway.transaction.Transaction;
+import io.freshet.gateway.wire.Backend;
+import io.freshet.gateway.wire.Formats;
+import io.freshet.gateway.wire.RowEncoder;
+import io.freshet.plan.ColumnDef;
+import io.freshet.sql.ast.Command;
+import io.freshet.sql.bound.Bound;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a session's statements, for either protocol. */
+final class StatementRunner {
+    private final Session session;
+    private final Commands commands;
+    private final Reads reads;
+    private final Writes writes;
+
+    StatementRunner(Session session) {
+        this.session = session;
+        this.reads = new Reads(session);
+        this.commands = new Commands(session);
+        this.writes = new Writes(session, reads);
+    }
+
+    /** The columns that a command gives, or null if it gives no rows. */
+    @Nullable
+    List<ColumnDef> columns(Command command) {
+        return commands.columns(command);
+    }
+
+    /** Runs a statement as far as its first row. The result is never a {@link Result.Transfer}. */
+    CompletableFuture<Result> start(Job job, Invocation invocation) {
+        CachedStatement statement = invocation.statement();
+        if (!statement.endsTransaction()) {
+            session.transactions.checkNotFailed();
+        }
+        if (statement.syntax() instanceof Command command) {
+            return commands.run(job, command);
+        }
+        session.transactions.current().startStatement(invocation.last());
+        // DDL is checked against the newest catalog, or IF EXISTS could skip what another gateway has just made.
+        CompletableFuture<?> ready = statement.isDefinition()
+                ? job.await(session.cluster.controller().refreshCatalog())
+                : session.transactions.makeRoom(job);
+        return ready.thenCompose(_ -> session.cluster.withCurrentCatalog(job, () -> planAndRun(job, invocation)))
+                .thenCompose(result -> result instanceof Result.Transfer transfer
+                        ? transfer.run().get()
+                        : CompletableFuture.completedFuture(result));
+    }
+
+    private CompletableFuture<Result> planAndRun(Job job, Invocation invocation) {
+        Transaction transaction = session.transactions.current();
+        return session.server
+                .statements()
+                .plan(job, invocation.statement(), transaction)
+                .thenCompose(planned -> {
+                    checkShape(invocation, planned);
+                    Bindings given = new Bindings(invocation.parameters(), transaction.nowMicros());
+                    if (planned.prepared().statement() instanceof Bound.Modify
+                            && planned.prepared().sessionCalls().isEmpty()) {
+                        return run(job, planned, given);
+                    }
+                    return session.transactions
+                            .settle(job)
+                            .thenCompose(_ -> SystemFunctions.answer(
+                                    session.caller, job, planned.prepared().sessionCalls(), given))
+                            .thenCompose(bindings -> run(job, planned, bindings));
+                });
+    }
+
+    private static void checkShape(Invocation invocation, Planned planned) {
+        if (!planned.shape().parameters().equals(invocation.types())
+                || (invocation.promised() != null
+                        && !invocation.promised().equals(planned.shape().columns()))) {
+            throw Backend.STALE_PLAN.toException();
+        }
+    }
+
+    private CompletableFuture<Result> run(Job job, Planned planned, Bindings bindings) {
+        return switch (planned.prepared().statement()) {
+            case Bound.Modify modify -> CompletableFuture.completedFuture(writes.modify(modify, bindings));
+            case Bound.ModifyEach modify -> writes.modifyEach(job, modify, planned, bindings);
+            case Bound.CopyIn copy -> CompletableFuture.completedFuture(writes.copyIn(job, copy));
+            case Bound.Define define -> CompletableFuture.completedFuture(writes.define(define));
+            case Bound.Rows rows -> reads.rows(job, rows, planned, bindings).thenApply(result -> result);
+            case Bound.CopyOut copy -> reads.copyOut(job, copy, planned, bindings);
+            case Bound.DeclareCursor cursor -> reads.declare(job, cursor, planned, bindings);
+        };
+    }
+
+    /** Sends up to {@code limit} rows, and then says whether the statement is complete or suspended. */
+    CompletableFuture<Done> send(Job job, Result.Rows rows, Formats formats, long limit, boolean last) {
+        RowEncoder encoder = RowEncoder.dataRows(rows.columns(), formats);
+        RowCursor cursor = rows.cursor();
+        long[] sent = {0};
+        return Futures.repeat(() -> cursor.read(
+                                job,
+                                limit - sent[0],
+                                row -> encoder.encode(row, session.output.buffer()),
+                                () -> session.output.room(job))
+                        .thenApply(count -> {
+                            sent[0] += count;
+                            boolean more = cursor.endless() && limit == RowCursor.ALL;
+                            if (more) {
+                                session.output.flush();
+                            }
+                            return more;
+                        }))
+                .thenCompose(_ -> {
+                    if (sent[0] < limit && !cursor.endless()) {
+                        return complete(job, new Result.Tag(rows.tag().apply(sent[0])), last);
+                    }
+                    Backend.signal(session.output.buffer(), Backend.Signal.PORTAL_SUSPENDED);
+                    return Futures.done();
+                });
+    }
+
+    /** Reports a statement as complete. An implicit transaction's last statement is so only once it has committed. */
+    CompletableFuture<Done> complete(Job job, Result result, boolean last) {
+        if (!(result instanceof Result.Tag(String tag))) {
+            return Futures.done();
+        }
+        return (last ? session.transactions.sync(job) : Futures.done()).thenApply(done -> {
+            Backend.commandComplete(session.output.buffer(), tag);
+            return done;
+        });
+    }
+}

@@ -1,0 +1,158 @@
+package io.freshet.gateway.session;
+
+import io.freshet.core.SqlState;
+import io.freshet.core.row.RowReader;
+import io.freshet.expr.eval.Bindings;
+import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.copy.CopyLoader;
+import io.freshet.gateway.copy.CopyOptions;
+import io.freshet.gateway.copy.CopyOptionsParser;
+import io.freshet.gateway.query.Constants;
+import io.freshet.gateway.rows.RowCursor;
+import io.freshet.gateway.statement.Planned;
+import io.freshet.gateway.transaction.SourceWork;
+import io.freshet.gateway.transaction.Transaction;
+import io.freshet.gateway.wire.Backend;
+import io.freshet.plan.Write;
+import io.freshet.source.Operation;
+import io.freshet.source.TransactionResult.Effect;
+import io.freshet.sql.bound.Bound;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Statements that change rows or the catalog. */
+final class Writes {
+    private static final Result QUEUED = new Result.Queued();
+    private static final int ROWS_PER_CALL = 4096;
+
+    private final Session session;
+    private final Reads reads;
+
+    Writes(Session session, Reads reads) {
+        this.session = session;
+        this.reads = reads;
+    }
+
+    Result modify(Bound.Modify modify, Bindings bindings) {
+        Write first = modify.writes().getFirst();
+        Transaction transaction = session.transactions.current();
+        SourceWork source = transaction.write(first.table(), command(first));
+        byte[] parameters = Constants.encode(bindings);
+        List<Operation> operations = new ArrayList<>(modify.writes().size());
+        for (Write write : modify.writes()) {
+            transaction.write(write.table(), command(write));
+            operations.add(new Operation.Change(write, parameters, bindings.nowMicros()));
+        }
+        source.queue(
+                operations, effects -> Backend.commandComplete(session.output.buffer(), tag(first, count(effects))));
+        return QUEUED;
+    }
+
+    /** A statement that stands alone must never conflict, so it is committed here, and run again if it does. */
+    CompletableFuture<Result> modifyEach(Job job, Bound.ModifyEach modify, Planned planned, Bindings bindings) {
+        boolean alone = session.transactions.current().isSingleStatement();
+        CompletableFuture<Result> written = writeEach(job, modify, planned, bindings);
+        if (!alone) {
+            return written;
+        }
+        return written.thenCompose(result -> session.transactions.commit(job).thenApply(_ -> result))
+                .exceptionallyCompose(failure -> {
+                    if (!Futures.hasState(failure, SqlState.SERIALIZATION_FAILURE)) {
+                        return CompletableFuture.failedFuture(failure);
+                    }
+                    session.transactions.rollback();
+                    session.transactions.current().startStatement(true);
+                    return job.sleep(Duration.ofMillis(
+                                    session.cluster.env().random().nextInt(5)))
+                            .thenCompose(_ -> modifyEach(job, modify, planned, bindings));
+                });
+    }
+
+    private CompletableFuture<Result> writeEach(Job job, Bound.ModifyEach modify, Planned planned, Bindings bindings) {
+        Write write = modify.write();
+        SourceWork source = session.transactions.current().write(write.table(), command(write));
+        int width = modify.rows().columns().size();
+        long[] changed = {0};
+        return reads.select(job, planned, bindings).thenCompose(rows -> {
+            RowCursor cursor = new RowCursor(rows);
+            return Futures.andFinally(
+                            Futures.repeat(() -> {
+                                List<Operation> changes = new ArrayList<>();
+                                return cursor.read(
+                                                job,
+                                                ROWS_PER_CALL,
+                                                row -> changes.add(new Operation.Change(
+                                                        write, first(width, row), bindings.nowMicros())),
+                                                Futures::done)
+                                        .thenCompose(_ -> changes.isEmpty()
+                                                ? Futures.stop()
+                                                : source.write(job, changes).thenApply(effects -> {
+                                                    changed[0] += count(effects);
+                                                    return true;
+                                                }));
+                            }),
+                            cursor::close)
+                    .thenApply(_ -> new Result.Tag(tag(write, changed[0])));
+        });
+    }
+
+    private static byte[] first(int columns, RowReader row) {
+        return Arrays.copyOfRange(row.data(), row.start(0), row.start(columns));
+    }
+
+    Result copyIn(Job job, Bound.CopyIn copy) {
+        Transaction transaction = session.transactions.current();
+        SourceWork source = transaction.write(copy.table(), "COPY FROM");
+        List<String> names = copy.columns().stream()
+                .map(column -> copy.table().columns().get(column).name())
+                .toList();
+        CopyOptions options = CopyOptionsParser.forInput(copy.options(), names);
+        CopyLoader loader = new CopyLoader(copy.table(), copy.columns(), options, transaction.nowMicros());
+        return new Result.Transfer(() -> {
+            Backend.copyInResponse(
+                    session.output.buffer(), names.size(), options.format() == CopyOptions.Format.BINARY);
+            session.output.flush();
+            return new CopyInput(session, job, source, copy.table(), loader)
+                    .run()
+                    .thenApply(_ -> QUEUED);
+        });
+    }
+
+    Result define(Bound.Define define) {
+        Transaction transaction = session.transactions.current();
+        transaction.checkWritable(define.tag());
+        transaction.define(define.changes());
+        define.notices().forEach(session::notice);
+        return new Result.Tag(define.tag());
+    }
+
+    private static long count(List<Effect> effects) {
+        long count = 0;
+        for (Effect effect : effects) {
+            count += effect.count();
+        }
+        return count;
+    }
+
+    private static String command(Write write) {
+        return switch (write) {
+            case Write.Insert _ -> "INSERT";
+            case Write.Update _ -> "UPDATE";
+            case Write.Delete _ -> "DELETE";
+            case Write.Truncate _ -> "TRUNCATE TABLE";
+        };
+    }
+
+    private static String tag(Write write, long count) {
+        String command = command(write);
+        return switch (command) {
+            case "INSERT" -> "INSERT 0 " + count;
+            case "TRUNCATE TABLE" -> command;
+            default -> command + " " + count;
+        };
+    }
+}

@@ -1,0 +1,117 @@
+package io.freshet.gateway.settings;
+
+import io.freshet.core.Frontier;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Every setting that a gateway knows. Those that only tune PostgreSQL are here because drivers and tools send them. */
+public enum Setting {
+    APPLICATION_NAME("application_name", "", true, Values::label),
+    BYTEA_OUTPUT("bytea_output", "hex", false, Values.only("hex", "hex")),
+    CHECK_FUNCTION_BODIES("check_function_bodies", "on", false, Values::bool),
+    CLIENT_ENCODING("client_encoding", "UTF8", true, Values.only("UTF8", "utf-?8|unicode|sql_ascii")),
+    CLIENT_MIN_MESSAGES("client_min_messages", "notice", false, Values.oneOf("debug[1-5]?|log|notice|warning|error")),
+    DATE_STYLE("DateStyle", "ISO, MDY", true, Values.only("ISO, MDY", "(iso|mdy|us)(, *(iso|mdy|us))?")),
+    DEFAULT_ISOLATION(
+            "default_transaction_isolation",
+            "read committed",
+            false,
+            Values.oneOf("serializable|repeatable read|read (un)?committed")),
+    DEFAULT_READ_ONLY("default_transaction_read_only", "off", true, Values::bool),
+    EXTRA_FLOAT_DIGITS("extra_float_digits", "1", false, Values.oneOf("[1-3]")),
+    FRONTIER("freshet.frontier", "", true, null),
+    LAG_MS("freshet.lag_ms", "", true, null),
+    LAST_COMMIT("freshet.last_commit", "", true, null),
+    MIN_FRONTIER("freshet.min_frontier", "", false, text -> Frontier.parse(text).toString()),
+    PROGRESS_INTERVAL("freshet.progress_interval", "1000", false, text -> Long.toString(Values.millis(text))),
+    IDLE_IN_TRANSACTION_TIMEOUT("idle_in_transaction_session_timeout", "0", false, Values::duration),
+    IN_HOT_STANDBY("in_hot_standby", "off", true, null),
+    INTEGER_DATETIMES("integer_datetimes", "on", true, null),
+    INTERVAL_STYLE("IntervalStyle", "postgres", true, Values.only("postgres", "postgres")),
+    IS_SUPERUSER("is_superuser", "off", true, null),
+    JIT("jit", "off", false, Values::bool),
+    LC_COLLATE("lc_collate", "C", false, null),
+    LC_CTYPE("lc_ctype", "C", false, null),
+    LOCK_TIMEOUT("lock_timeout", "0", false, Values::duration),
+    MAX_IDENTIFIER_LENGTH("max_identifier_length", "63", false, null),
+    MAX_INDEX_KEYS("max_index_keys", "32", false, null),
+    ROW_SECURITY("row_security", "on", false, Values::bool),
+    SEARCH_PATH("search_path", "public", false, Values.only("public", "(\"?(\\$user|public|pg_catalog)\"?(, *)?)*")),
+    SERVER_ENCODING("server_encoding", "UTF8", true, null),
+    SERVER_VERSION("server_version", "17.0", true, null),
+    SERVER_VERSION_NUM("server_version_num", "170000", false, null),
+    SESSION_AUTHORIZATION("session_authorization", "", true, null),
+    STANDARD_CONFORMING_STRINGS("standard_conforming_strings", "on", true, Values.only("on", "on|true|yes|1")),
+    STATEMENT_TIMEOUT("statement_timeout", "0", false, Values::duration),
+    SYNCHRONOUS_COMMIT("synchronous_commit", "on", false, Values.oneOf("on|off|local|remote_write|remote_apply")),
+    TIME_ZONE(
+            "TimeZone",
+            "UTC",
+            true,
+            Values.only("UTC", "(etc/)?(utc|gmt|uct|universal|zulu)([+-]?0+)?|z|[+-]?0+(:00)?")),
+    TRANSACTION_ISOLATION("transaction_isolation", "read committed", false, null),
+    TRANSACTION_READ_ONLY("transaction_read_only", "off", false, null);
+
+    private static final Map<String, Setting> BY_NAME = Arrays.stream(values())
+            .collect(Collectors.toUnmodifiableMap(setting -> setting.sqlName.toLowerCase(Locale.ROOT), s -> s));
+
+    private final String sqlName;
+    private final String initial;
+    private final boolean reported;
+
+    @SuppressWarnings("ImmutableEnumChecker") // The functions have no state.
+    private final @Nullable UnaryOperator<String> canonical;
+
+    /**
+     * @param reported whether ParameterStatus messages carry it
+     * @param canonical checks a value and gives its usual spelling; null if clients can't set it
+     */
+    Setting(String sqlName, String initial, boolean reported, @Nullable UnaryOperator<String> canonical) {
+        this.sqlName = sqlName;
+        this.initial = initial;
+        this.reported = reported;
+        this.canonical = canonical;
+    }
+
+    public static Optional<Setting> named(String name) {
+        return Optional.ofNullable(BY_NAME.get(name.toLowerCase(Locale.ROOT)));
+    }
+
+    public String sqlName() {
+        return sqlName;
+    }
+
+    String initial() {
+        return initial;
+    }
+
+    boolean reported() {
+        return reported;
+    }
+
+    /** Checks a client's value, and gives its usual spelling. */
+    public String accept(String value) {
+        if (canonical == null) {
+            throw new SqlException(
+                    SqlState.CANT_CHANGE_RUNTIME_PARAM, "parameter \"" + sqlName + "\" cannot be changed");
+        }
+        try {
+            return canonical.apply(value);
+        } catch (IllegalArgumentException e) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "invalid value for parameter \"" + sqlName + "\": \"" + value + "\"");
+        } catch (UnsupportedOperationException e) {
+            throw new SqlException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    sqlName + " \"" + value + "\" is not supported: it is always \"" + initial + "\"");
+        }
+    }
+}

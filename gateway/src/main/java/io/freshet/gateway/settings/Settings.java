@@ -1,0 +1,192 @@
+package io.freshet.gateway.settings;
+
+import io.freshet.core.Frontier;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** One session's settings. As in PostgreSQL, a rollback undoes SET, and any end of a transaction undoes SET LOCAL. */
+public final class Settings {
+    private static final int MAX_CUSTOM_BYTES = 1 << 20;
+
+    /** What a client asked for at startup, which RESET goes back to. All these maps are replaced, never changed. */
+    private final Map<String, String> startup;
+
+    private Map<String, String> committed;
+    private Map<String, String> pending;
+    private Map<String, String> current;
+
+    /** Values that the session itself sets, and that outlive a rollback. */
+    private final Map<Setting, String> facts = new EnumMap<>(Setting.class);
+
+    private final Set<Setting> unreported = EnumSet.allOf(Setting.class);
+
+    private long statementTimeoutMillis;
+    private long idleInTransactionMillis;
+    private boolean readOnlyByDefault;
+    private Frontier minFrontier = Frontier.EMPTY;
+
+    /** Starts from a client's startup parameters, which must all be settings. */
+    public Settings(Map<String, String> requested) {
+        Map<String, String> accepted = new HashMap<>();
+        requested.forEach((name, value) -> {
+            // Drivers send their machine's zone unasked. They are told UTC, and every timestamptz carries its offset.
+            if (!name.equalsIgnoreCase(Setting.TIME_ZONE.sqlName())) {
+                accepted.put(key(name), accept(name, value));
+            }
+        });
+        startup = Map.copyOf(accepted);
+        committed = startup;
+        pending = startup;
+        current = Map.of();
+        use(startup);
+    }
+
+    /** The name in its usual spelling. */
+    public static String key(String name) {
+        return Setting.named(name).map(Setting::sqlName).orElseGet(() -> name.toLowerCase(Locale.ROOT));
+    }
+
+    public String get(Setting setting) {
+        return facts.getOrDefault(setting, current.getOrDefault(setting.sqlName(), setting.initial()));
+    }
+
+    public Optional<String> find(String name) {
+        return Setting.named(name).map(this::get).or(() -> Optional.ofNullable(current.get(key(name))));
+    }
+
+    public String get(String name) {
+        return find(name).orElseThrow(() -> unrecognized(name));
+    }
+
+    /** Sets a value until the session ends or, if local, until the transaction does. Null means the default. */
+    public void set(String name, @Nullable String value, boolean local) {
+        String key = key(name);
+        String accepted = accept(
+                name,
+                value != null
+                        ? value
+                        : startup.getOrDefault(
+                                key, Setting.named(name).map(Setting::initial).orElse("")));
+        Map<String, String> changed = with(current, key, accepted);
+        if (!local) {
+            pending = with(pending, key, accepted);
+        }
+        use(changed);
+    }
+
+    public void resetAll() {
+        pending = startup;
+        use(startup);
+    }
+
+    /** Records a value that clients can read but not set. */
+    public void record(Setting setting, String value) {
+        if (!value.equals(facts.put(setting, value))) {
+            unreported.add(setting);
+        }
+    }
+
+    public void endTransaction(boolean commit) {
+        if (commit) {
+            committed = pending;
+        }
+        pending = committed;
+        use(committed);
+    }
+
+    /** Gives each reported setting that has changed since the last call, or on the first call all of them. */
+    public void report(BiConsumer<String, String> client) {
+        for (Setting setting : unreported) {
+            if (setting.reported()) {
+                client.accept(setting.sqlName(), get(setting));
+            }
+        }
+        unreported.clear();
+    }
+
+    /** Zero for none. */
+    public long statementTimeoutMillis() {
+        return statementTimeoutMillis;
+    }
+
+    /** Zero for none. */
+    public long idleInTransactionMillis() {
+        return idleInTransactionMillis;
+    }
+
+    public boolean readOnlyByDefault() {
+        return readOnlyByDefault;
+    }
+
+    public Frontier minFrontier() {
+        return minFrontier;
+    }
+
+    public Duration progressInterval() {
+        return Duration.ofMillis(Values.millis(get(Setting.PROGRESS_INTERVAL)));
+    }
+
+    public boolean wantsNotices() {
+        return wantsWarnings() && !get(Setting.CLIENT_MIN_MESSAGES).equals("warning");
+    }
+
+    public boolean wantsWarnings() {
+        return !get(Setting.CLIENT_MIN_MESSAGES).equals("error");
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Every transaction ends here, and almost always with the same map.
+    private void use(Map<String, String> values) {
+        if (values == current) {
+            return;
+        }
+        for (Setting setting : Setting.values()) {
+            if (!values.getOrDefault(setting.sqlName(), setting.initial())
+                    .equals(current.getOrDefault(setting.sqlName(), setting.initial()))) {
+                unreported.add(setting);
+            }
+        }
+        current = values;
+        statementTimeoutMillis = Values.millis(get(Setting.STATEMENT_TIMEOUT));
+        idleInTransactionMillis = Values.millis(get(Setting.IDLE_IN_TRANSACTION_TIMEOUT));
+        readOnlyByDefault = get(Setting.DEFAULT_READ_ONLY).equals("on");
+        minFrontier = Frontier.parse(get(Setting.MIN_FRONTIER));
+    }
+
+    /** A name with a dot is an application's own, unless it could be a misspelling of one of Freshet's. */
+    private static String accept(String name, String value) {
+        Optional<Setting> known = Setting.named(name);
+        if (known.isEmpty() && (!name.contains(".") || key(name).startsWith("freshet."))) {
+            throw unrecognized(name);
+        }
+        return known.map(setting -> setting.accept(value)).orElse(value);
+    }
+
+    private static Map<String, String> with(Map<String, String> values, String key, String value) {
+        Map<String, String> changed = new HashMap<>(values);
+        changed.put(key, value);
+        long size = changed.entrySet().stream()
+                .mapToLong(entry ->
+                        entry.getKey().length() + (long) entry.getValue().length())
+                .sum();
+        if (size > MAX_CUSTOM_BYTES) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "a session's settings are over the limit of " + MAX_CUSTOM_BYTES + " characters");
+        }
+        return changed;
+    }
+
+    private static SqlException unrecognized(String name) {
+        return new SqlException(SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\"");
+    }
+}

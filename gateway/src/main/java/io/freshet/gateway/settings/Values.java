@@ -1,0 +1,97 @@
+package io.freshet.gateway.settings;
+
+import java.util.Locale;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Checks settings' values and gives their usual spellings. A bad value is an {@link IllegalArgumentException}, and one
+ * that only PostgreSQL takes is an {@link UnsupportedOperationException}.
+ */
+final class Values {
+    private static final int MAX_LABEL = 63;
+    private static final Pattern DURATION = Pattern.compile("\\s*(\\d+(?:\\.\\d*)?)\\s*(us|ms|s|min|h|d)?\\s*");
+
+    private enum Unit {
+        D(86_400_000),
+        H(3_600_000),
+        MIN(60_000),
+        S(1000),
+        MS(1),
+        US(0.001);
+
+        final double millis;
+
+        Unit(double millis) {
+            this.millis = millis;
+        }
+    }
+
+    private Values() {}
+
+    /** A setting with one value, whose spellings match the pattern. */
+    static UnaryOperator<String> only(String value, String spellings) {
+        Pattern pattern = Pattern.compile(spellings, Pattern.CASE_INSENSITIVE);
+        return text -> {
+            if (text.length() > MAX_LABEL || !pattern.matcher(text.strip()).matches()) {
+                throw new UnsupportedOperationException();
+            }
+            return value;
+        };
+    }
+
+    static UnaryOperator<String> oneOf(String choices) {
+        Pattern pattern = Pattern.compile(choices);
+        return text -> {
+            String lower = text.toLowerCase(Locale.ROOT);
+            if (!pattern.matcher(lower).matches()) {
+                throw new IllegalArgumentException();
+            }
+            return lower;
+        };
+    }
+
+    static String bool(String text) {
+        return switch (text.toLowerCase(Locale.ROOT)) {
+            case "on", "true", "t", "yes", "y", "1" -> "on";
+            case "off", "false", "f", "no", "n", "0" -> "off";
+            default -> throw new IllegalArgumentException();
+        };
+    }
+
+    /** Short and printable, so that it is safe in a log. */
+    static String label(String text) {
+        return text.substring(0, Math.min(text.length(), MAX_LABEL)).replaceAll("[^ -~]", "?");
+    }
+
+    /** Reads a duration, which is in milliseconds unless it has a unit. */
+    static long millis(String text) {
+        Matcher matcher = DURATION.matcher(text);
+        if (!matcher.matches()) {
+            throw new IllegalArgumentException();
+        }
+        Unit unit = matcher.group(2) == null
+                ? Unit.MS
+                : Unit.valueOf(matcher.group(2).toUpperCase(Locale.ROOT));
+        double millis = Math.rint(Double.parseDouble(matcher.group(1)) * unit.millis);
+        if (millis > Integer.MAX_VALUE) {
+            throw new IllegalArgumentException();
+        }
+        return (long) millis;
+    }
+
+    /** A duration in the largest unit that divides it, as PostgreSQL shows one. */
+    static String duration(String text) {
+        long millis = millis(text);
+        for (Unit unit : Unit.values()) {
+            if (millis > 0 && millis % (long) unit.millis == 0) {
+                return millis / (long) unit.millis + unit.name().toLowerCase(Locale.ROOT);
+            }
+            if (unit == Unit.MS) {
+                break;
+            }
+        }
+        return "0";
+    }
+}

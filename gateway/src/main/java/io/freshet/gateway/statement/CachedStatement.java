@@ -1,0 +1,56 @@
+package io.freshet.gateway.statement;
+
+import io.freshet.expr.SqlType;
+import io.freshet.sql.ast.Command;
+import io.freshet.sql.ast.Parsed;
+import io.freshet.sql.ast.Statement;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A parsed statement, and its latest plan. */
+public final class CachedStatement {
+    final Parsed parsed;
+    final List<SqlType> declared;
+
+    @Nullable
+    Planned planned;
+
+    CachedStatement(Parsed parsed, List<SqlType> declared) {
+        this.parsed = parsed;
+        this.declared = declared;
+    }
+
+    public Statement syntax() {
+        return parsed.statement();
+    }
+
+    /** The highest {@code $n} in it. */
+    public int parameters() {
+        return parsed.parameters();
+    }
+
+    public int length() {
+        return parsed.text().length();
+    }
+
+    public boolean endsTransaction() {
+        return syntax() instanceof Command.Commit || syntax() instanceof Command.Rollback;
+    }
+
+    /** Whether it changes the catalog. Such a statement is planned afresh each time, since planning draws its ids. */
+    public boolean isDefinition() {
+        return switch (syntax()) {
+            case Command _,
+                    Statement.Select _,
+                    Statement.Insert _,
+                    Statement.Update _,
+                    Statement.Delete _,
+                    Statement.Truncate _,
+                    Statement.CopyIn _,
+                    Statement.CopyOut _,
+                    Statement.Subscribe _,
+                    Statement.DeclareCursor _ -> false;
+            default -> true;
+        };
+    }
+}

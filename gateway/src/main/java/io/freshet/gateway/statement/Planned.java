@@ -1,0 +1,55 @@
+package io.freshet.gateway.statement;
+
+import io.freshet.core.Check;
+import io.freshet.gateway.query.CompiledQuery;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.ColumnDef;
+import io.freshet.plan.ViewDef;
+import io.freshet.sql.bound.Bound;
+import io.freshet.sql.bound.Prepared;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A statement bound to one catalog.
+ *
+ * @param compiled the SELECT that it is or holds, if any
+ */
+public record Planned(
+        Catalog catalog,
+        Prepared prepared,
+        Shape shape,
+        @Nullable CompiledQuery compiled) {
+
+    static Planned of(Catalog catalog, Prepared prepared, Predicate<ViewDef> stored) {
+        Bound.Select select = select(prepared.statement());
+        return new Planned(
+                catalog,
+                prepared,
+                new Shape(prepared.parameterTypes(), columns(prepared.statement())),
+                select == null ? null : new CompiledQuery(select, catalog, stored));
+    }
+
+    public CompiledQuery query() {
+        return Check.notNull(compiled, "the statement's query");
+    }
+
+    private static @Nullable List<ColumnDef> columns(Bound statement) {
+        return statement instanceof Bound.Rows rows
+                ? rows.columns().stream()
+                        .map(column -> ColumnDef.of(column.name(), column.type()))
+                        .toList()
+                : null;
+    }
+
+    private static Bound.@Nullable Select select(Bound statement) {
+        return switch (statement) {
+            case Bound.Select select -> select;
+            case Bound.ModifyEach modify -> modify.rows();
+            case Bound.CopyOut copy -> select(copy.rows());
+            case Bound.DeclareCursor cursor -> select(cursor.rows());
+            case Bound.Subscribe _, Bound.Modify _, Bound.Define _, Bound.CopyIn _ -> null;
+        };
+    }
+}

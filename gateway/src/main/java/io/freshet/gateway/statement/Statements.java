@@ -1,0 +1,97 @@
+package io.freshet.gateway.statement;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.expr.SqlType;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.cluster.Meters;
+import io.freshet.gateway.transaction.Transaction;
+import io.freshet.plan.Catalog;
+import io.freshet.sql.Sql;
+import io.freshet.sql.bound.Environment;
+import io.freshet.sql.bound.SystemObjects;
+import java.security.SecureRandom;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Parses and plans for one loop, and remembers the texts that were used most recently. */
+public final class Statements {
+    public static final int MAX_TEXT_CHARACTERS = 16 << 20;
+
+    /** A longer text is handled off the loop, and not kept. */
+    public static final int LIGHT_TEXT_CHARACTERS = 16 << 10;
+
+    /** Bounds the cache, in characters of text. Each entry counts for some more, since even a short one has a plan. */
+    private static final long CAPACITY = 2 << 20;
+
+    private static final int ENTRY_WEIGHT = 200;
+    private static final SecureRandom IDS = new SecureRandom();
+
+    private final SystemObjects system;
+    private final Meters meters;
+    private final LinkedHashMap<Key, List<CachedStatement>> cache = new LinkedHashMap<>(16, 0.75f, true);
+    private long weight;
+
+    private record Key(String text, List<SqlType> declared) {
+        long weight() {
+            return (long) text.length() + declared.size() + ENTRY_WEIGHT;
+        }
+    }
+
+    public Statements(SystemObjects system, Meters meters) {
+        this.system = system;
+        this.meters = meters;
+    }
+
+    /** The statements of a text. */
+    public CompletableFuture<List<CachedStatement>> parse(Job job, String text, List<SqlType> declared) {
+        if (text.length() > MAX_TEXT_CHARACTERS) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "a query of " + text.length() + " characters is over the limit of " + MAX_TEXT_CHARACTERS
+                            + ": use COPY for bulk data");
+        }
+        Key key = new Key(text, declared);
+        if (text.length() > LIGHT_TEXT_CHARACTERS) {
+            return job.offload(() -> parse(key));
+        }
+        List<CachedStatement> statements = cache.get(key);
+        if (statements == null) {
+            statements = parse(key);
+            cache.put(key, statements);
+            for (weight += key.weight(); weight > CAPACITY; ) {
+                weight -= cache.pollFirstEntry().getKey().weight();
+            }
+        }
+        return CompletableFuture.completedFuture(statements);
+    }
+
+    private static List<CachedStatement> parse(Key key) {
+        return Sql.parse(key.text).stream()
+                .map(parsed -> new CachedStatement(parsed, key.declared))
+                .toList();
+    }
+
+    /** Plans a statement that is not a command, against the catalog as the transaction sees it. */
+    @SuppressWarnings("ReferenceEquality") // Two transactions' uncommitted catalogs may have the same version.
+    public CompletableFuture<Planned> plan(Job job, CachedStatement statement, Transaction transaction) {
+        Catalog catalog = transaction.catalog();
+        Planned known = statement.planned;
+        if (known != null && known.catalog() == catalog) {
+            return CompletableFuture.completedFuture(known);
+        }
+        meters.plans().increment();
+        Environment environment = new Environment(catalog, system, () -> IDS.nextLong(1, Long.MAX_VALUE));
+        return job.compute(
+                        statement.length() > LIGHT_TEXT_CHARACTERS,
+                        () -> Planned.of(
+                                catalog,
+                                Sql.bind(statement.parsed, environment, statement.declared),
+                                transaction::isStored))
+                .thenApply(planned -> {
+                    statement.planned = statement.isDefinition() ? null : planned;
+                    return planned;
+                });
+    }
+}

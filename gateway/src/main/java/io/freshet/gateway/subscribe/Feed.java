@@ -1,0 +1,117 @@
+package io.freshet.gateway.subscribe;
+
+import io.freshet.core.Moment;
+import io.freshet.core.SqlException;
+import io.freshet.gateway.async.Done;
+import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.async.Signal;
+import io.freshet.gateway.cluster.Cluster;
+import io.freshet.mirror.Subscription;
+import io.freshet.mirror.SubscriptionRequest;
+import io.freshet.mirror.Update;
+import io.freshet.plan.ViewDef;
+import io.freshet.runtime.Timer;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One client's subscription. */
+public final class Feed implements AutoCloseable {
+    /** A little under a second, so that the checks' own period doesn't stretch it. */
+    private static final long NOTICE_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
+
+    private final Cluster cluster;
+    private final ViewDef view;
+    private final Consumer<Lag> onLag;
+    private final Consumer<Feed> onClose;
+    private final Subscription subscription;
+    private final Signal ready = new Signal();
+    private final long openedAt;
+    private long noticedAt;
+    private @Nullable Update first;
+    private @Nullable SqlException failure;
+
+    Feed(Cluster cluster, SubscriptionRequest request, Consumer<Lag> onLag, Consumer<Feed> onClose) {
+        this.cluster = cluster;
+        this.view = request.view();
+        this.onLag = onLag;
+        this.onClose = onClose;
+        this.openedAt = cluster.env().nanoTime();
+        this.noticedAt = openedAt - NOTICE_GAP_NANOS;
+        Runnable wake = ready::fire;
+        this.subscription =
+                cluster.mirror().subscribe(request, () -> cluster.env().execute(wake));
+    }
+
+    public ViewDef view() {
+        return view;
+    }
+
+    /**
+     * The next update, or null if there is none yet.
+     *
+     * @throws SqlException on every call, once the subscription has ended
+     */
+    @Nullable
+    Update poll() {
+        Update update = first != null ? first : pull();
+        first = null;
+        if (failure != null) {
+            throw failure;
+        }
+        return update;
+    }
+
+    /** After a null from {@link #poll}, completes when there may be more. */
+    CompletableFuture<Done> await(Job job) {
+        return ready.await(job);
+    }
+
+    CompletableFuture<Done> awaitFirst(Job job, Duration patience) {
+        CompletableFuture<Done> woken = ready.await(job);
+        Timer timer = cluster.env().schedule(patience, ready::fire);
+        return Futures.andFinally(woken, timer::cancel).thenApply(done -> {
+            first = pull();
+            return done;
+        });
+    }
+
+    @Nullable
+    SqlException failure() {
+        return failure;
+    }
+
+    private @Nullable Update pull() {
+        try {
+            return failure == null ? subscription.poll() : null;
+        } catch (SqlException e) {
+            failure = e;
+            return null;
+        }
+    }
+
+    void checkLag() {
+        long now = cluster.env().nanoTime();
+        if (now - noticedAt < NOTICE_GAP_NANOS || !ready.isAwaited()) {
+            return;
+        }
+        Moment latest = subscription.latest();
+        long lag = latest == null
+                ? TimeUnit.NANOSECONDS.toMillis(now - openedAt)
+                : cluster.controller().lagMillis(latest);
+        String reason = lag > Cluster.STALLED_MILLIS ? cluster.waitingFor(view, latest) : null;
+        if (reason != null) {
+            noticedAt = now;
+            onLag.accept(new Lag(view.name(), lag, reason));
+        }
+    }
+
+    @Override
+    public void close() {
+        subscription.close();
+        onClose.accept(this);
+    }
+}

@@ -1,0 +1,62 @@
+package io.freshet.gateway.subscribe;
+
+import io.freshet.core.SqlException;
+import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.cluster.Cluster;
+import io.freshet.mirror.SubscriptionRequest;
+import io.freshet.runtime.Env;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** The subscriptions of one loop. One timer watches the lag of them all. */
+public final class Feeds {
+    private static final Duration LAG_CHECK_PERIOD = Duration.ofMillis(250);
+
+    /** How long a new subscription waits for its first update, or its error, before the client is told it is running. */
+    private static final Duration FIRST_UPDATE_GRACE = Duration.ofSeconds(1);
+
+    private final Cluster cluster;
+    private final Set<Feed> open = new LinkedHashSet<>();
+
+    public Feeds(Cluster cluster) {
+        this.cluster = cluster;
+        Env env = cluster.env();
+        env.execute(() -> env.every(LAG_CHECK_PERIOD, () -> List.copyOf(open).forEach(Feed::checkLag)));
+    }
+
+    /**
+     * Subscribes. A view that is gone, or a frontier that can't be resumed, nearly always fails the future, which lets
+     * the caller refresh a stale catalog or choose an HTTP status. Otherwise the feed itself reports it.
+     *
+     * @param onLag told once a second while the view is stalled and the client is waiting for it
+     */
+    public CompletableFuture<Feed> open(Job job, SubscriptionRequest request, Consumer<Lag> onLag) {
+        Feed feed = new Feed(cluster, request, onLag, this::forget);
+        open.add(feed);
+        cluster.meters().subscriptions().incrementAndGet();
+        CompletableFuture<Feed> opened = Futures.attempt(() -> feed.awaitFirst(job, FIRST_UPDATE_GRACE))
+                .thenApply(_ -> {
+                    SqlException failure = feed.failure();
+                    if (failure != null) {
+                        throw failure;
+                    }
+                    return feed;
+                });
+        return Futures.andFinally(opened, () -> {
+            if (opened.isCompletedExceptionally()) {
+                feed.close();
+            }
+        });
+    }
+
+    private void forget(Feed feed) {
+        if (open.remove(feed)) {
+            cluster.meters().subscriptions().decrementAndGet();
+        }
+    }
+}

@@ -1,0 +1,21 @@
+package io.freshet.gateway.subscribe;
+
+import io.freshet.mirror.Update;
+
+/**
+ * How updates are written to a socket. An update is written in pieces, so that a big one is never encoded all at once.
+ */
+public interface UpdateFormat {
+    /** Equal for two formats exactly when they write the same bytes for the same update. */
+    Object key();
+
+    /**
+     * The bytes for one batch of the update's changes. The last piece also closes the frontier, and an update without
+     * changes has only that one.
+     */
+    byte[] encode(Update update, int piece);
+
+    static int pieces(Update update) {
+        return Math.max(1, update.changes().size());
+    }
+}

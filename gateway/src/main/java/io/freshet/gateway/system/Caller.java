@@ -1,0 +1,25 @@
+package io.freshet.gateway.system;
+
+import io.freshet.gateway.cluster.Cluster;
+import io.freshet.gateway.settings.Setting;
+import io.freshet.gateway.settings.Settings;
+import io.freshet.plan.Catalog;
+import java.util.function.Supplier;
+
+/**
+ * The session on whose behalf a system relation or function is computed.
+ *
+ * @param catalogs gives the catalog as the session's transaction sees it
+ */
+public record Caller(Cluster cluster, Settings settings, int processId, Supplier<Catalog> catalogs) {
+    /** The name of the only database. */
+    public static final String DATABASE = "freshet";
+
+    String user() {
+        return settings.get(Setting.SESSION_AUTHORIZATION);
+    }
+
+    Catalog catalog() {
+        return catalogs.get();
+    }
+}

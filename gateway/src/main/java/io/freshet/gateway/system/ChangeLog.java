@@ -1,0 +1,84 @@
+package io.freshet.gateway.system;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.core.row.RowBatch;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.core.row.RowReader;
+import io.freshet.expr.Datum;
+import io.freshet.expr.SqlType;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.cluster.ReplicaRows;
+import io.freshet.gateway.rows.JsonRows;
+import io.freshet.gateway.rows.RowSource;
+import io.freshet.plan.ColumnDef;
+import io.freshet.source.SourceReader.LoggedChange;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One read of {@code freshet.changes(source, after, upto)}. It streams, so a long range needs no memory. */
+final class ChangeLog {
+    static final SystemRelation RELATION = new SystemRelation(
+            "freshet.changes",
+            List.of(SqlType.TEXT, SqlType.INT8, SqlType.INT8),
+            List.of(
+                    ColumnDef.of("position", SqlType.INT8),
+                    ColumnDef.of("table_name", SqlType.TEXT),
+                    ColumnDef.of("old_row", SqlType.JSON),
+                    ColumnDef.of("new_row", SqlType.JSON)),
+            ChangeLog::open);
+
+    private final Map<Long, JsonRows> formats = new HashMap<>();
+    private final RowReader reader = new RowReader();
+    private final StringBuilder json = new StringBuilder();
+
+    private static CompletableFuture<RowSource> open(Caller caller, Job job, List<Datum> arguments) {
+        if (arguments.stream().anyMatch(Datum::isNull)) {
+            throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "the arguments of freshet.changes can't be null");
+        }
+        String source = arguments.get(0).text();
+        long after = Math.max(0, arguments.get(1).word());
+        if (!caller.catalog().sources().contains(source)) {
+            throw new SqlException(SqlState.INVALID_SCHEMA_NAME, "source \"" + source + "\" does not exist");
+        }
+        return caller.cluster().summary(job, source).thenApply(summary -> {
+            long head = summary.orElseThrow(() -> new SqlException(
+                            SqlState.CANNOT_CONNECT_NOW, "the primary of source \"" + source + "\" does not answer"))
+                    .head();
+            long upto = Math.min(head, arguments.get(2).word());
+            if (upto <= after) {
+                return RowSource.of(List.of());
+            }
+            return new ReplicaRows<List<LoggedChange>>(
+                    sink -> caller.cluster().reader(source).log(after, upto, sink),
+                    new ChangeLog()::rows,
+                    "source \"" + source + "\" no longer keeps the changes after position " + after);
+        });
+    }
+
+    private RowBatch rows(List<LoggedChange> changes) {
+        RowBatch.Builder rows = RowBatch.builder();
+        RowBuilder row = new RowBuilder();
+        for (LoggedChange change : changes) {
+            JsonRows format = formats.computeIfAbsent(
+                    change.table().id(), _ -> new JsonRows(change.table().columns()));
+            row.clear().addWord(change.position()).addText(change.table().name());
+            addJson(format, change.oldRow(), row);
+            addJson(format, change.newRow(), row);
+            rows.add(1, row);
+        }
+        return rows.build();
+    }
+
+    private void addJson(JsonRows format, byte @Nullable [] values, RowBuilder row) {
+        if (values == null) {
+            row.addNull();
+        } else {
+            json.setLength(0);
+            row.addText(format.appendTextForms(reader.wrap(values), json).toString());
+        }
+    }
+}

@@ -1,0 +1,144 @@
+package io.freshet.gateway.system;
+
+import static io.freshet.expr.SqlType.BOOLEAN;
+import static io.freshet.expr.SqlType.FLOAT8;
+import static io.freshet.expr.SqlType.INT4;
+import static io.freshet.expr.SqlType.NAME;
+import static io.freshet.expr.SqlType.TEXT;
+
+import io.freshet.core.Check;
+import io.freshet.expr.Datum;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.eval.Bindings;
+import io.freshet.expr.eval.Evaluator;
+import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.settings.Setting;
+import io.freshet.plan.Catalog;
+import io.freshet.sql.bound.SessionCall;
+import io.freshet.sql.bound.SystemObjects.SessionFunction;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The functions of {@code pg_catalog} whose values only the session knows. Each gives NULL for a NULL argument. */
+public final class SystemFunctions {
+    private static final long MAX_SLEEP_MILLIS = Duration.ofDays(365).toMillis();
+    private static final Map<String, Function> FUNCTIONS = new HashMap<>();
+
+    private record Function(SessionFunction signature, Body body) {}
+
+    @FunctionalInterface
+    private interface Body {
+        CompletableFuture<Datum> call(Caller caller, Job job, List<Datum> arguments);
+    }
+
+    static {
+        define(
+                "version",
+                List.of(),
+                TEXT,
+                (caller, _) -> "PostgreSQL " + caller.settings().get(Setting.SERVER_VERSION) + " (Freshet)");
+        for (String name : List.of("current_user", "current_role", "session_user", "user")) {
+            define(name, List.of(), NAME, (caller, _) -> caller.user());
+        }
+        define("current_database", List.of(), NAME, (_, _) -> Caller.DATABASE);
+        define("current_catalog", List.of(), NAME, (_, _) -> Caller.DATABASE);
+        define("current_schema", List.of(), NAME, (_, _) -> Catalog.VIEW_SCHEMA);
+        define(
+                "current_schemas",
+                List.of(BOOLEAN),
+                NAME.array(),
+                (_, arguments) -> isTrue(arguments.get(0))
+                        ? List.of("pg_catalog", Catalog.VIEW_SCHEMA)
+                        : List.of(Catalog.VIEW_SCHEMA));
+        define("pg_backend_pid", List.of(), INT4, (caller, _) -> caller.processId());
+        define("pg_is_in_recovery", List.of(), BOOLEAN, (_, _) -> false);
+        define(
+                "pg_client_encoding",
+                List.of(),
+                NAME,
+                (caller, _) -> caller.settings().get(Setting.CLIENT_ENCODING));
+        define("current_setting", List.of(TEXT), TEXT, (caller, arguments) -> setting(caller, arguments.get(0), false));
+        define(
+                "current_setting",
+                List.of(TEXT, BOOLEAN),
+                TEXT,
+                (caller, arguments) -> setting(caller, arguments.get(0), isTrue(arguments.get(1))));
+        define("set_config", List.of(TEXT, TEXT, BOOLEAN), TEXT, (caller, arguments) -> {
+            caller.settings().set(arguments.get(0).text(), arguments.get(1).text(), isTrue(arguments.get(2)));
+            return setting(caller, arguments.get(0), false);
+        });
+        FUNCTIONS.put("pg_sleep/1", new Function(new SessionFunction(List.of(FLOAT8), TEXT), SystemFunctions::sleep));
+    }
+
+    private SystemFunctions() {}
+
+    private static void define(
+            String name,
+            List<SqlType> parameters,
+            SqlType result,
+            BiFunction<Caller, List<Datum>, @Nullable Object> body) {
+        FUNCTIONS.put(
+                name + "/" + parameters.size(),
+                new Function(
+                        new SessionFunction(parameters, result),
+                        (caller, _, arguments) -> CompletableFuture.completedFuture(
+                                SystemRelation.datum(body.apply(caller, arguments)))));
+    }
+
+    static Optional<SessionFunction> signature(String schema, String name, int arguments) {
+        return Optional.ofNullable(schema.equals("pg_catalog") ? FUNCTIONS.get(name + "/" + arguments) : null)
+                .map(Function::signature);
+    }
+
+    /** Makes a statement's calls in order, and adds their results to its parameters. */
+    public static CompletableFuture<Bindings> answer(Caller caller, Job job, List<SessionCall> calls, Bindings given) {
+        if (calls.isEmpty()) {
+            return CompletableFuture.completedFuture(given);
+        }
+        List<Datum> values = new ArrayList<>(given.parameters());
+        Bindings bindings = new Bindings(values, given.nowMicros());
+        Iterator<SessionCall> left = calls.iterator();
+        return Futures.repeat(() -> left.hasNext()
+                        ? call(caller, job, left.next(), bindings).thenApply(values::add)
+                        : Futures.stop())
+                .thenApply(_ -> bindings);
+    }
+
+    private static CompletableFuture<Datum> call(Caller caller, Job job, SessionCall call, Bindings bindings) {
+        List<Datum> arguments = call.arguments().stream()
+                .map(argument -> Evaluator.compile(argument).value(bindings))
+                .toList();
+        if (arguments.stream().anyMatch(Datum::isNull)) {
+            return CompletableFuture.completedFuture(Datum.NULL);
+        }
+        return Check.notNull(FUNCTIONS.get(call.name() + "/" + arguments.size()), call.name())
+                .body()
+                .call(caller, job, arguments);
+    }
+
+    private static @Nullable String setting(Caller caller, Datum name, boolean missingOk) {
+        return missingOk
+                ? caller.settings().find(name.text()).orElse(null)
+                : caller.settings().get(name.text());
+    }
+
+    private static CompletableFuture<Datum> sleep(Caller caller, Job job, List<Datum> arguments) {
+        long millis =
+                (long) Math.ceil(1000 * Double.longBitsToDouble(arguments.get(0).word()));
+        return job.sleep(Duration.ofMillis(Math.clamp(millis, 0, MAX_SLEEP_MILLIS)))
+                .thenApply(_ -> Datum.of(""));
+    }
+
+    private static boolean isTrue(Datum value) {
+        return value.word() != 0;
+    }
+}

@@ -1,0 +1,100 @@
+package io.freshet.gateway.system;
+
+import io.freshet.core.row.RowBatch;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.expr.Datum;
+import io.freshet.expr.SqlType;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.rows.RowSource;
+import io.freshet.plan.ColumnDef;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A relation, or if it has parameters a table function, that the gateway computes.
+ *
+ * @param name with its schema
+ */
+record SystemRelation(String name, List<SqlType> parameters, List<ColumnDef> columns, Contents contents) {
+    @FunctionalInterface
+    interface Contents {
+        CompletableFuture<RowSource> open(Caller caller, Job job, List<Datum> arguments);
+    }
+
+    /** A relation with one row for each item that the lister gives at once. */
+    static <T> Builder<T> of(String name, Function<Caller, List<T>> lister) {
+        return new Builder<>(name, (caller, _) -> CompletableFuture.completedFuture(lister.apply(caller)));
+    }
+
+    /** A relation with one row for each item that the lister fetches. */
+    static <T> Builder<T> fetched(String name, BiFunction<Caller, Job, CompletableFuture<List<T>>> lister) {
+        return new Builder<>(name, lister);
+    }
+
+    /** Declares each column beside the way to compute it. */
+    static final class Builder<T> {
+        private final String name;
+        private final BiFunction<Caller, Job, CompletableFuture<List<T>>> lister;
+        private final List<ColumnDef> columns = new ArrayList<>();
+        private final List<Function<T, Datum>> values = new ArrayList<>();
+
+        private Builder(String name, BiFunction<Caller, Job, CompletableFuture<List<T>>> lister) {
+            this.name = name;
+            this.lister = lister;
+        }
+
+        /** @param value gives null, or a Datum, String, Boolean, Character, Integer or Long that suits the type */
+        Builder<T> column(String column, SqlType type, Function<T, @Nullable Object> value) {
+            columns.add(ColumnDef.of(column, type));
+            values.add(item -> datum(value.apply(item)));
+            return this;
+        }
+
+        /** Columns that have the same value in every row. */
+        Builder<T> fixed(SqlType type, @Nullable Object value, String... names) {
+            for (String column : names) {
+                column(column, type, _ -> value);
+            }
+            return this;
+        }
+
+        SystemRelation build() {
+            return new SystemRelation(
+                    name,
+                    List.of(),
+                    List.copyOf(columns),
+                    (caller, job, _) -> lister.apply(caller, job).thenApply(this::rows));
+        }
+
+        private RowSource rows(List<T> items) {
+            RowBatch.Builder rows = RowBatch.builder();
+            RowBuilder row = new RowBuilder();
+            for (T item : items) {
+                row.clear();
+                values.forEach(value -> value.apply(item).addTo(row));
+                rows.add(1, row);
+            }
+            return RowSource.of(List.of(rows.build()));
+        }
+    }
+
+    static Datum datum(@Nullable Object value) {
+        return switch (value) {
+            case null -> Datum.NULL;
+            case Datum datum -> datum;
+            case String text -> Datum.of(text);
+            case Boolean truth -> Datum.of(truth.booleanValue());
+            case Character letter -> Datum.of(letter.charValue());
+            case List<?> elements -> {
+                RowBuilder array = new RowBuilder();
+                elements.forEach(element -> datum(element).addTo(array));
+                yield Datum.of(array.toBytes());
+            }
+            default -> Datum.of(((Number) value).longValue());
+        };
+    }
+}

@@ -1,0 +1,82 @@
+package io.freshet.gateway.transaction;
+
+import io.freshet.core.SqlState;
+import io.freshet.gateway.async.Done;
+import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.cluster.Cluster;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.CatalogChange;
+import io.freshet.plan.TableDef;
+import io.freshet.source.Operation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The DDL of one transaction, laid over the cluster's catalog until it commits. */
+final class Definitions {
+    private final Cluster cluster;
+    private final List<CatalogChange> changes = new ArrayList<>();
+    private final List<TableDef> droppedTables = new ArrayList<>();
+    private Catalog base;
+    private Catalog overlaid;
+
+    Definitions(Cluster cluster) {
+        this.cluster = cluster;
+        this.base = cluster.catalog();
+        this.overlaid = base;
+    }
+
+    Catalog catalog() {
+        Catalog latest = cluster.catalog();
+        if (latest.version() != base.version()) {
+            overlaid = latest.apply(changes);
+            base = latest;
+        }
+        return overlaid;
+    }
+
+    void add(List<CatalogChange> more) {
+        Catalog before = catalog();
+        overlaid = before.apply(more);
+        changes.addAll(more);
+        for (CatalogChange change : more) {
+            if (change instanceof CatalogChange.DropTable(long id)) {
+                before.table(id).ifPresent(droppedTables::add);
+            }
+        }
+    }
+
+    /** Whether the transaction itself made the table or view with this id. */
+    boolean created(long id) {
+        return changes.stream()
+                .anyMatch(change -> (change instanceof CatalogChange.CreateTable(TableDef table) && table.id() == id)
+                        || (change instanceof CatalogChange.CreateView create
+                                && create.view().id() == id));
+    }
+
+    CompletableFuture<Done> commit(Job job) {
+        job.checkpoint();
+        return job.await(cluster.controller().changeCatalog(List.copyOf(changes)))
+                .exceptionally(failure -> {
+                    throw Futures.hasState(failure, SqlState.QUERY_CANCELED)
+                            ? SourceWork.unknown(Futures.toError(failure)).toException()
+                            : Futures.toError(failure).toException();
+                })
+                .thenCompose(_ -> Futures.all(
+                        droppedTables.stream().map(table -> erase(job, table)).toList()))
+                .thenApply(_ -> Done.DONE);
+    }
+
+    /**
+     * Frees a dropped table's rows, and makes its source refuse a gateway that still has the old catalog. The drop has
+     * committed, so this goes on even if the client stops waiting, and its failure is not the client's.
+     */
+    private CompletableFuture<Done> erase(Job job, TableDef table) {
+        CompletableFuture<Done> erased = new CompletableFuture<>();
+        cluster.writer(table.source())
+                .begin()
+                .commit(List.of(new Operation.Drop(table)), _ -> erased.complete(Done.DONE));
+        return Futures.attempt(() -> job.await(erased)).exceptionally(_ -> Done.DONE);
+    }
+}

@@ -1,0 +1,216 @@
+package io.freshet.gateway.transaction;
+
+import io.freshet.core.Check;
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.gateway.async.Done;
+import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.cluster.Cluster;
+import io.freshet.gateway.net.Output;
+import io.freshet.source.Operation;
+import io.freshet.source.TransactionResult;
+import io.freshet.source.TransactionResult.Effect;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What one transaction does at the sources' primaries: writes to one of them, and reads of any. */
+public final class SourceWork {
+    private static final int MAX_QUEUED_OPERATIONS = 1024;
+    private static final int MAX_QUEUED_BYTES = 1 << 20;
+
+    private final Cluster cluster;
+    private final Output output;
+    private final Map<String, io.freshet.source.Transaction> open = new TreeMap<>();
+    private @Nullable String target;
+
+    private List<Operation> queued = new ArrayList<>();
+    private List<Reply> replies = new ArrayList<>();
+    private long queuedBytes;
+    private boolean statementFailed;
+
+    /** The answer to one statement's operations, which belongs at {@code offset} in the output. */
+    private record Reply(int offset, int operations, Consumer<List<Effect>> writer) {}
+
+    SourceWork(Cluster cluster, Output output) {
+        this.cluster = cluster;
+        this.output = output;
+    }
+
+    /** The source that the transaction writes to, if it has named one. */
+    @Nullable
+    String target() {
+        return target;
+    }
+
+    void claim(String source) {
+        if (target != null && !target.equals(source)) {
+            throw new SqlException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "a transaction writes to one source: this one has written to \"" + target
+                            + "\", and can't write to \"" + source + "\"");
+        }
+        target = source;
+    }
+
+    boolean isUntouched() {
+        return target == null && open.isEmpty();
+    }
+
+    /**
+     * Queues one statement's operations.
+     *
+     * @param reply writes the statement's answer to the output, once its effects are known
+     */
+    public void queue(List<Operation> operations, Consumer<List<Effect>> reply) {
+        queued.addAll(operations);
+        replies.add(new Reply(output.size(), operations.size(), reply));
+        for (Operation operation : operations) {
+            queuedBytes += operation instanceof Operation.Change change ? change.parameters().length : 0;
+            queuedBytes +=
+                    operation instanceof Operation.Load load ? load.rows().byteSize() : 0;
+        }
+    }
+
+    boolean hasQueued() {
+        return !replies.isEmpty();
+    }
+
+    /** Whether the queue should be sent before it grows any more. */
+    boolean isFull() {
+        return hasQueued()
+                && (queued.size() >= MAX_QUEUED_OPERATIONS || queuedBytes + output.size() > MAX_QUEUED_BYTES);
+    }
+
+    /** Sends what is queued, and writes its replies. If a statement fails, the output after it is dropped. */
+    CompletableFuture<Done> settle(Job job) {
+        if (!hasQueued()) {
+            return Futures.done();
+        }
+        return call(job, transaction(written()), queued, false).thenApply(result -> {
+            deliver(result, false);
+            return Done.DONE;
+        });
+    }
+
+    /** Runs writes now, after which nothing may be queued. Several such calls may be under way. */
+    public CompletableFuture<List<Effect>> write(Job job, List<Operation> operations) {
+        return execute(job, written(), operations);
+    }
+
+    CompletableFuture<List<Effect>> execute(Job job, String source, List<Operation> operations) {
+        Check.that(!hasQueued(), "operations would overtake queued writes");
+        return call(job, transaction(source), operations, false).thenApply(SourceWork::effects);
+    }
+
+    /** Runs operations as a transaction of their own. */
+    CompletableFuture<List<Effect>> executeAlone(Job job, String source, List<Operation> operations) {
+        return call(job, cluster.writer(source).begin(), operations, true).thenApply(SourceWork::effects);
+    }
+
+    /**
+     * Commits, and gives the position.
+     *
+     * @param implicit whether the last statement's reply also stands for the commit
+     */
+    CompletableFuture<Long> commit(Job job, boolean implicit) {
+        if (target == null) {
+            return CompletableFuture.completedFuture(TransactionResult.NO_POSITION);
+        }
+        long start = cluster.env().nanoTime();
+        return call(job, transaction(target), queued, true).thenApply(result -> {
+            deliver(result, implicit);
+            cluster.meters().commits().record(cluster.env().nanoTime() - start, TimeUnit.NANOSECONDS);
+            return ((TransactionResult.Done) result).position();
+        });
+    }
+
+    /** Whether the last failure was a queued statement's, so that a COMMIT behind it counts as never run. */
+    boolean statementFailed() {
+        return statementFailed;
+    }
+
+    void abandon() {
+        open.values().forEach(io.freshet.source.Transaction::abandon);
+        open.clear();
+    }
+
+    private String written() {
+        return Check.notNull(target, "the written source");
+    }
+
+    private io.freshet.source.Transaction transaction(String source) {
+        return open.computeIfAbsent(source, name -> cluster.writer(name).begin());
+    }
+
+    private static CompletableFuture<TransactionResult> call(
+            Job job, io.freshet.source.Transaction transaction, List<Operation> operations, boolean commit) {
+        return Futures.<TransactionResult>attempt(() -> {
+                    CompletableFuture<TransactionResult> answer = job.newWait();
+                    if (commit) {
+                        transaction.commit(operations, answer::complete);
+                    } else {
+                        transaction.execute(operations, answer::complete);
+                    }
+                    return answer;
+                })
+                .exceptionally(failure -> {
+                    SqlError reason = Futures.toError(failure);
+                    // Reads are committed only when they are a transaction of their own.
+                    boolean onlyReads = !operations.isEmpty() && operations.getFirst() instanceof Operation.Read;
+                    boolean harmless = transaction.abandon() || onlyReads;
+                    return new TransactionResult.Failed(List.of(), harmless ? reason : unknown(reason));
+                });
+    }
+
+    static SqlError unknown(SqlError reason) {
+        return new SqlError(
+                SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                "the transaction may or may not have committed: " + reason.message());
+    }
+
+    private static List<Effect> effects(TransactionResult result) {
+        return switch (result) {
+            case TransactionResult.Done done -> done.effects();
+            case TransactionResult.Failed failed -> throw failed.error().toException();
+        };
+    }
+
+    private void deliver(TransactionResult result, boolean lastReplyMeansCommitted) {
+        int operations = queued.size();
+        List<Reply> due = replies;
+        queued = new ArrayList<>(0);
+        replies = new ArrayList<>(0);
+        queuedBytes = 0;
+        switch (result) {
+            case TransactionResult.Done done -> splice(due, done.effects());
+            case TransactionResult.Failed(List<Effect> effects, SqlError error) -> {
+                statementFailed = effects.size() < operations && error.state() != SqlState.STATEMENT_COMPLETION_UNKNOWN;
+                int shown = Math.min(effects.size(), Math.max(0, operations - (lastReplyMeansCommitted ? 1 : 0)));
+                splice(due, effects.subList(0, shown));
+                throw error.toException();
+            }
+        }
+    }
+
+    /** Puts each reply before the output that followed its statement, as far as there are effects for them. */
+    private void splice(List<Reply> due, List<Effect> effects) {
+        byte[][] following = new byte[due.size()][];
+        for (int i = due.size() - 1; i >= 0; i--) {
+            following[i] = output.cut(due.get(i).offset);
+        }
+        for (int i = 0, from = 0; i < due.size() && from + due.get(i).operations <= effects.size(); i++) {
+            int to = from + due.get(i).operations;
+            due.get(i).writer.accept(effects.subList(from, to));
+            output.write(following[i]);
+            from = to;
+        }
+    }
+}

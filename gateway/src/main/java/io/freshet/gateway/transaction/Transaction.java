@@ -1,0 +1,204 @@
+package io.freshet.gateway.transaction;
+
+import io.freshet.core.Check;
+import io.freshet.core.Frontier;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.core.row.RowBatch;
+import io.freshet.gateway.async.Done;
+import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.cluster.Cluster;
+import io.freshet.gateway.net.Output;
+import io.freshet.gateway.query.ReadScope;
+import io.freshet.gateway.query.Snapshot;
+import io.freshet.gateway.settings.Setting;
+import io.freshet.gateway.settings.Settings;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.CatalogChange;
+import io.freshet.plan.TableDef;
+import io.freshet.plan.ViewDef;
+import io.freshet.source.Operation;
+import io.freshet.source.TransactionResult;
+import io.freshet.sql.ast.Command.TransactionModes;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One transaction of a session: a block from BEGIN on, or the statements up to the end of a query or a Sync. */
+public final class Transaction implements ReadScope {
+    private final Cluster cluster;
+    private final Settings settings;
+    private final SourceWork sources;
+    private final long nowMicros;
+
+    private boolean explicit;
+    private boolean readOnly;
+    private String isolation;
+    private int statements;
+    private boolean endsAfterStatement;
+    private boolean wroteExistingTable;
+    private @Nullable Snapshot snapshot;
+    private @Nullable Definitions definitions;
+
+    Transaction(Cluster cluster, Settings settings, Output output) {
+        this.cluster = cluster;
+        this.settings = settings;
+        this.sources = new SourceWork(cluster, output);
+        this.nowMicros = cluster.env().wallMicros();
+        this.readOnly = settings.readOnlyByDefault();
+        this.isolation = settings.get(Setting.DEFAULT_ISOLATION);
+        showModes();
+    }
+
+    /** The value of {@code now()}. */
+    public long nowMicros() {
+        return nowMicros;
+    }
+
+    public boolean isExplicit() {
+        return explicit;
+    }
+
+    void makeExplicit() {
+        explicit = true;
+    }
+
+    TransactionModes modes() {
+        return new TransactionModes(isolation, readOnly);
+    }
+
+    public void setModes(TransactionModes modes) {
+        String level = modes.isolation() == null ? isolation : modes.isolation();
+        boolean frozen = modes.readOnly() == null ? readOnly : modes.readOnly();
+        if (statements > 0 && (!level.equals(isolation) || (readOnly && !frozen))) {
+            throw new SqlException(
+                    SqlState.ACTIVE_SQL_TRANSACTION, "a transaction's modes must be set before any query");
+        }
+        isolation = level;
+        readOnly = frozen;
+        showModes();
+    }
+
+    private void showModes() {
+        settings.record(Setting.TRANSACTION_ISOLATION, isolation);
+        settings.record(Setting.TRANSACTION_READ_ONLY, readOnly ? "on" : "off");
+    }
+
+    /** Counts a statement, which is {@code last} if the end of the query or a Sync is known to follow it. */
+    public void startStatement(boolean last) {
+        statements++;
+        endsAfterStatement = last && !explicit;
+    }
+
+    /** Whether the running statement is the whole transaction. */
+    public boolean isSingleStatement() {
+        return statements == 1 && endsAfterStatement;
+    }
+
+    public Catalog catalog() {
+        return definitions == null ? cluster.catalog() : definitions.catalog();
+    }
+
+    /** False for a view that this transaction has created, which no store has yet. */
+    public boolean isStored(ViewDef view) {
+        return definitions == null || !definitions.created(view.id());
+    }
+
+    public void checkWritable(String command) {
+        if (readOnly) {
+            throw new SqlException(
+                    SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute " + command + " in a read-only transaction");
+        }
+    }
+
+    /** Gets ready to write to a table, if this transaction may. */
+    public SourceWork write(TableDef table, String command) {
+        checkWritable(command);
+        sources.claim(table.source());
+        if (definitions == null) {
+            wroteExistingTable = true;
+        } else if (!definitions.created(table.id())) {
+            throw mixed();
+        }
+        return sources;
+    }
+
+    public void define(List<CatalogChange> changes) {
+        if (changes.isEmpty()) {
+            return;
+        }
+        if (wroteExistingTable) {
+            throw mixed();
+        }
+        if (definitions == null) {
+            definitions = new Definitions(cluster);
+        }
+        definitions.add(changes);
+    }
+
+    /** The catalog and a source can't commit as one. Rows of a new table are safe: without the table nobody sees them. */
+    private static SqlException mixed() {
+        return new SqlException(
+                SqlState.FEATURE_NOT_SUPPORTED,
+                "a transaction that changes the catalog can write only to tables that it has created");
+    }
+
+    @Override
+    public String user() {
+        return settings.get(Setting.SESSION_AUTHORIZATION);
+    }
+
+    @Override
+    public Frontier minFrontier() {
+        return settings.minFrontier();
+    }
+
+    @Override
+    public @Nullable Snapshot snapshot() {
+        if (snapshot == null && !isSingleStatement() && (readOnly || !isolation.startsWith("read "))) {
+            snapshot = new Snapshot(cluster);
+        }
+        return snapshot;
+    }
+
+    @Override
+    public boolean writable() {
+        return !readOnly;
+    }
+
+    @Override
+    public boolean writesTo(String source) {
+        return source.equals(sources.target());
+    }
+
+    @Override
+    public CompletableFuture<List<List<RowBatch>>> read(Job job, String source, List<Operation> reads) {
+        return (isSingleStatement() && sources.isUntouched()
+                        ? sources.executeAlone(job, source, reads)
+                        : sources.execute(job, source, reads))
+                .thenApply(effects ->
+                        effects.stream().map(TransactionResult.Effect::rows).toList());
+    }
+
+    SourceWork sources() {
+        return sources;
+    }
+
+    CompletableFuture<Done> commit(Job job) {
+        return sources.commit(job, !explicit).thenCompose(position -> {
+            if (position != TransactionResult.NO_POSITION) {
+                settings.record(Setting.LAST_COMMIT, Check.notNull(sources.target(), "the source") + ":" + position);
+            }
+            return definitions == null ? Futures.done() : definitions.commit(job);
+        });
+    }
+
+    /** Lets go of everything. What has not committed never will. */
+    void close() {
+        sources.abandon();
+        if (snapshot != null) {
+            snapshot.close();
+        }
+    }
+}

@@ -1,0 +1,133 @@
+package io.freshet.gateway.transaction;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.gateway.async.Done;
+import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.cluster.Cluster;
+import io.freshet.gateway.net.Output;
+import io.freshet.gateway.settings.Settings;
+import io.freshet.gateway.wire.Backend.TransactionStatus;
+import io.freshet.sql.ast.Command.TransactionModes;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a session stands between transactions.
+ *
+ * <pre>
+ * none     -- any statement --> implicit -- BEGIN --> block -- error --> failed
+ * implicit -- end of query, Sync, COMMIT, ROLLBACK or error --> none
+ * block, failed -- COMMIT or ROLLBACK --> none
+ * </pre>
+ */
+public final class Transactions {
+    private final Cluster cluster;
+    private final Settings settings;
+    private final Output output;
+    private final Consumer<Boolean> onEnd;
+    private @Nullable Transaction current;
+    private boolean failed;
+    private TransactionModes failedModes = new TransactionModes(null, null);
+
+    /** Starts outside any transaction. When one ends, {@code onEnd} is told whether it committed. */
+    public Transactions(Cluster cluster, Settings settings, Output output, Consumer<Boolean> onEnd) {
+        this.cluster = cluster;
+        this.settings = settings;
+        this.output = output;
+        this.onEnd = onEnd;
+    }
+
+    /** The open transaction, or a new implicit one. */
+    public Transaction current() {
+        if (current == null) {
+            current = new Transaction(cluster, settings, output);
+        }
+        return current;
+    }
+
+    public TransactionStatus status() {
+        if (failed) {
+            return TransactionStatus.FAILED;
+        }
+        return current != null && current.isExplicit() ? TransactionStatus.IN_BLOCK : TransactionStatus.IDLE;
+    }
+
+    public boolean inBlock() {
+        return status() != TransactionStatus.IDLE;
+    }
+
+    public void checkNotFailed() {
+        if (failed) {
+            throw new SqlException(
+                    SqlState.IN_FAILED_SQL_TRANSACTION,
+                    "current transaction is aborted, commands ignored until end of transaction block");
+        }
+    }
+
+    /** The modes of the open or failed transaction. */
+    public TransactionModes modes() {
+        return failed ? failedModes : current().modes();
+    }
+
+    /** Makes a block of the open transaction. */
+    public Transaction begin() {
+        current().makeExplicit();
+        return current();
+    }
+
+    public boolean hasQueuedWrites() {
+        return current != null && current.sources().hasQueued();
+    }
+
+    /** Runs the queued writes, and writes their replies. */
+    public CompletableFuture<Done> settle(Job job) {
+        return current == null ? Futures.done() : current.sources().settle(job);
+    }
+
+    /** Like {@link #settle}, but only if the queue is too long to take more. */
+    public CompletableFuture<Done> makeRoom(Job job) {
+        return current != null && current.sources().isFull() ? settle(job) : Futures.done();
+    }
+
+    /** Ends a query or a Sync: a block settles its writes, and an implicit transaction commits. */
+    public CompletableFuture<Done> sync(Job job) {
+        return inBlock() ? settle(job) : commit(job);
+    }
+
+    public CompletableFuture<Done> commit(Job job) {
+        Transaction committing = current;
+        if (committing == null) {
+            return Futures.done();
+        }
+        return Futures.attempt(() -> committing.commit(job)).whenComplete((_, failure) -> {
+            if (failure == null || !committing.sources().statementFailed()) {
+                end(failure == null);
+            }
+        });
+    }
+
+    public void rollback() {
+        end(false);
+    }
+
+    /** After an error: the transaction is undone, and a block then refuses everything but its end. */
+    public void abort() {
+        boolean block = inBlock();
+        failedModes = block ? modes() : failedModes;
+        end(false);
+        failed = block;
+    }
+
+    private void end(boolean committed) {
+        failed = false;
+        if (current != null) {
+            current.close();
+            current = null;
+        }
+        settings.endTransaction(committed);
+        onEnd.accept(committed);
+    }
+}
