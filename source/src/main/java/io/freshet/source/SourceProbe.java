@@ -1,6 +1,7 @@
 package io.freshet.source;
 
 import io.freshet.runtime.Env;
+import io.freshet.source.client.PrimaryProbe;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -11,7 +12,7 @@ import java.util.function.LongConsumer;
 public interface SourceProbe {
     /** A probe for one loop. It connects at once, and follows the primary by itself. */
     static SourceProbe connect(Env env, String source) {
-        throw new UnsupportedOperationException();
+        return new PrimaryProbe(env, source);
     }
 
     /**

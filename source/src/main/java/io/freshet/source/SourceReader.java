@@ -3,6 +3,7 @@ package io.freshet.source;
 import io.freshet.core.row.RowBatch;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
+import io.freshet.source.client.ReplicaReader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public interface SourceReader {
     /** A reader for one loop. It holds nothing itself: each of its streams has links of its own. */
     static SourceReader connect(Env env, String source) {
-        throw new UnsupportedOperationException();
+        return new ReplicaReader(env, source);
     }
 
     /** Opens a stream of snapshots and changes. A table that the source has never seen reads as empty. */

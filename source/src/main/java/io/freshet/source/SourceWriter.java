@@ -1,6 +1,7 @@
 package io.freshet.source;
 
 import io.freshet.runtime.Env;
+import io.freshet.source.client.PrimaryWriter;
 
 /**
  * Runs serializable transactions on a source's primary. It finds the primary by itself and rides out a failover: what
@@ -9,7 +10,7 @@ import io.freshet.runtime.Env;
 public interface SourceWriter {
     /** A writer for one loop. It connects at once. */
     static SourceWriter connect(Env env, String source) {
-        throw new UnsupportedOperationException();
+        return new PrimaryWriter(env, source);
     }
 
     /** Starts a transaction. This costs no round trip, so an autocommitted statement is {@code begin().commit(...)}. */

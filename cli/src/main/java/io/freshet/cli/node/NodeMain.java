@@ -5,6 +5,8 @@ import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.real.NodeProcess;
+import io.freshet.source.ReplicaNode;
+import io.freshet.source.SourceVoterNode;
 import io.freshet.store.StoreNode;
 import io.freshet.worker.WorkerNode;
 import java.io.IOException;
@@ -43,7 +45,9 @@ public final class NodeMain {
             case CONTROLLER -> ControllerNode.start(env);
             case STORE -> StoreNode.start(env);
             case WORKER -> WorkerNode.start(env);
-            case SOURCE, REPLICA, GATEWAY, TOOL ->
+            case SOURCE -> SourceVoterNode.start(env);
+            case REPLICA -> ReplicaNode.start(env);
+            case GATEWAY, TOOL ->
                 throw new IllegalArgumentException(
                         "no node has the role " + env.self().role());
         };

@@ -68,7 +68,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
         this.settings = Settings.of(env.config());
         this.applier = new Applier<>(env, machine, events);
         this.ledger = new Ledger(env, settings.segmentBytes(), applier::enqueue);
-        CheckpointLog checkpoints = new CheckpointLog(env, settings.segmentBytes());
+        CheckpointLog checkpoints = new CheckpointLog(env, "raft/checkpoints", settings.segmentBytes());
         this.checkpointer = new Checkpointer(env, machine, applier, checkpoints, ledger, settings.checkpointBytes());
         this.recovery = new Recovery(machine, applier, checkpoints, ledger);
         this.peers = new Peers(env, members, events);

@@ -37,10 +37,10 @@ public final class CheckpointLog {
     private long latestKey;
     private long draftBytes;
 
-    /** Opens the files. Nothing is known of them until {@link #load}. */
-    public CheckpointLog(Env env, int segmentBytes) {
+    /** Opens the files in a folder of their own. Nothing is known of them until {@link #load}. */
+    public CheckpointLog(Env env, String folder, int segmentBytes) {
         this.env = env;
-        this.log = SegmentLog.open(env, "raft/checkpoints", segmentBytes);
+        this.log = SegmentLog.open(env, folder, segmentBytes);
     }
 
     /** Finds the latest whole checkpoint and verifies every piece of it. Anything else on disk is dropped. */

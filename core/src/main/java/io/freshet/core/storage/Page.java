@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,9 @@ final class Page {
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long FREE = 0;
     private static final int MIN_SLOTS = 4;
-    private static final int MAX_ENTRIES = 768;
+    /** Just under three quarters of 1,024 slots, since a split may leave every entry on one side. */
+    private static final int MAX_ENTRIES = 752;
+
     private static final int MAX_BYTES = 128 << 10;
     /** Splitting pages of a few huge rows would deepen the directory without end. */
     private static final int MIN_ENTRIES_TO_SPLIT = 32;
@@ -120,13 +123,14 @@ final class Page {
     /** A page of the next depth with the entries whose next bit is {@code bit}. */
     Page half(int bit, long newEpoch) {
         int shift = Integer.SIZE - 1 - depth;
-        Page half = new Page(depth + 1, newEpoch, new long[slots.length], records);
-        for (long slot : slots) {
-            if (slot != FREE && (placeOf(slot) >>> shift & 1) == bit) {
-                half.occupy(slot);
-                half.count++;
-                half.liveBytes += recordLength(offsetOf(slot));
-            }
+        long[] kept = Arrays.stream(slots)
+                .filter(slot -> slot != FREE && (placeOf(slot) >>> shift & 1) == bit)
+                .toArray();
+        int slotCount = Math.max(MIN_SLOTS, Integer.highestOneBit(kept.length * 4 / 3 + 1) * 2);
+        Page half = new Page(depth + 1, newEpoch, new long[slotCount], records);
+        for (long slot : kept) {
+            half.addSlot(slot);
+            half.liveBytes += recordLength(offsetOf(slot));
         }
         half.compact(0);
         return half;
@@ -149,6 +153,15 @@ final class Page {
         if (length > records.length - end) {
             compact(length);
         }
+        addSlot(slotOf(place, end));
+        int at = putLength(putLength(end, key.length()), value.length());
+        System.arraycopy(key.data(), key.offset(), records, at, key.length());
+        System.arraycopy(value.data(), value.offset(), records, at + key.length(), value.length());
+        end += length;
+        liveBytes += length;
+    }
+
+    private void addSlot(long added) {
         if (++count > slots.length * 3 / 4) {
             long[] crowded = slots;
             slots = new long[crowded.length * 2];
@@ -158,12 +171,7 @@ final class Page {
                 }
             }
         }
-        occupy(slotOf(place, end));
-        int at = putLength(putLength(end, key.length()), value.length());
-        System.arraycopy(key.data(), key.offset(), records, at, key.length());
-        System.arraycopy(value.data(), value.offset(), records, at + key.length(), value.length());
-        end += length;
-        liveBytes += length;
+        occupy(added);
     }
 
     private void occupy(long slot) {

@@ -3,6 +3,7 @@ package io.freshet.core.storage;
 import io.freshet.core.Hashing;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
+import io.freshet.core.row.RowReader;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.util.Arrays;
 
@@ -22,6 +23,11 @@ public record Slice(byte[] data, int offset, int length) {
     /** The row that the cursor stands on. */
     public static Slice of(RowBatch.Cursor entry) {
         return new Slice(entry.data(), entry.offset(), entry.length());
+    }
+
+    /** The bytes of one value of a row, which must have bytes. */
+    public static Slice of(RowReader row, int column) {
+        return new Slice(row.data(), row.offset(column), row.length(column));
     }
 
     public boolean isEmpty() {

@@ -1,0 +1,273 @@
+package io.freshet.source.client;
+
+import io.freshet.core.Check;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.Timer;
+import io.freshet.runtime.net.Link;
+import io.freshet.source.Selection;
+import io.freshet.source.wire.ReadProtocol;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets reads answered by a replica that has replayed far enough. All of them go to one replica. When that stalls, the
+ * others are asked how far they are, and what is left of the reads moves to one that can serve it.
+ *
+ * <p>Ticks are counted rather than time, and only while reading, so that no replica is blamed for this node's pauses.
+ */
+final class Gate {
+    private static final Duration TICK = Duration.ofMillis(25);
+    /** Without a chunk for this long, the other replicas are watched. */
+    private static final int STALLED_TICKS = 2;
+    /** Several heartbeats. */
+    private static final int SILENT_TICKS = 7;
+    /** A link can stay silent for good, as when its far end loses power, so it is then made afresh. */
+    private static final int DEAD_TICKS = 80;
+
+    private static final int RECONNECT_TICKS = 4;
+    private static final long UNKNOWN = -1;
+
+    /** Takes the answer to one read. */
+    interface Receiver {
+        void onChunk(ReadProtocol.Chunk chunk);
+
+        void onNotKept();
+    }
+
+    private record Asked(ReadProtocol.Read rest, Receiver receiver) {}
+
+    private final Env env;
+    private final String source;
+    private final Selection selection;
+    private final List<Peer> peers;
+    private final Deque<Asked> asked = new ArrayDeque<>();
+    private Peer current;
+    private @Nullable Timer ticker;
+    private int stalledTicks;
+    private boolean reading = true;
+    private boolean closed;
+
+    Gate(Env env, String source, Selection selection) {
+        this.env = env;
+        this.source = source;
+        this.selection = selection;
+        this.peers = env.config().replicas(source).stream().map(Peer::new).toList();
+        Check.that(!peers.isEmpty(), "source %s has no replica", source);
+        this.current = peers.get(env.random().nextInt(peers.size()));
+    }
+
+    void ask(ReadProtocol.Read read, Receiver receiver) {
+        if (closed) {
+            return;
+        }
+        if (asked.isEmpty()) {
+            onProgress();
+            peers.forEach(peer -> peer.quietTicks = 0);
+        }
+        asked.add(new Asked(read, receiver));
+        if (current.link != null) {
+            current.link.send(read);
+        } else if (asked.size() == 1) {
+            moveTo(current);
+        }
+        if (ticker == null) {
+            ticker = env.every(TICK, this::tick);
+        }
+    }
+
+    void setReading(boolean wanted) {
+        reading = wanted;
+        if (current.link != null) {
+            current.link.setReading(wanted);
+        }
+    }
+
+    @Nullable
+    String waitingFor() {
+        if (asked.isEmpty() || stalledTicks <= STALLED_TICKS || current.canServe()) {
+            return null;
+        }
+        return "a replica of " + source + " to replay position " + needed() + ": "
+                + peers.stream().map(Peer::describe).collect(Collectors.joining(", "));
+    }
+
+    void close() {
+        closed = true;
+        asked.clear();
+        peers.forEach(Peer::disconnect);
+        stopTicking();
+    }
+
+    private long needed() {
+        return asked.getFirst().rest().upto();
+    }
+
+    private void tick() {
+        if (asked.isEmpty()) {
+            stopTicking();
+            return;
+        }
+        if (!reading) {
+            return;
+        }
+        current.quietTicks++;
+        if (++stalledTicks >= STALLED_TICKS || current.link == null) {
+            for (Peer peer : peers) {
+                peer.keepInTouch();
+            }
+            reconsider();
+        }
+    }
+
+    private void stopTicking() {
+        if (ticker != null) {
+            ticker.cancel();
+            ticker = null;
+        }
+    }
+
+    /** Moves to a replica that can serve the oldest read if the current one can't, or gives up if none ever will. */
+    private void reconsider() {
+        if (asked.isEmpty() || current.canServe() || (stalledTicks < STALLED_TICKS && current.link != null)) {
+            return;
+        }
+        for (Peer peer : peers) {
+            if (peer.canServe()) {
+                moveTo(peer);
+                return;
+            }
+        }
+        if (peers.stream().anyMatch(peer -> peer.lacksIt)
+                && peers.stream().allMatch(peer -> peer.lacksIt || peer.quietTicks >= DEAD_TICKS)) {
+            Receiver receiver = asked.getFirst().receiver();
+            close();
+            receiver.onNotKept();
+        }
+    }
+
+    private void moveTo(Peer next) {
+        if (!next.equals(current)) {
+            // The old link still carries the reads, so it has to go.
+            current.disconnect();
+            current = next;
+        }
+        Link<ReadProtocol.Request> link = next.connect();
+        link.setReading(reading);
+        link.send(new ReadProtocol.Select(selection));
+        asked.forEach(read -> link.send(read.rest()));
+    }
+
+    private void onChunk(ReadProtocol.Chunk chunk) {
+        Asked read = asked.removeFirst();
+        current.replayed = Math.max(current.replayed, read.rest().upto());
+        if (chunk.rest() != null) {
+            asked.addFirst(new Asked(chunk.rest(), read.receiver()));
+        }
+        onProgress();
+        read.receiver().onChunk(chunk);
+    }
+
+    private void onProgress() {
+        stalledTicks = 0;
+        peers.forEach(peer -> peer.lacksIt = false);
+    }
+
+    /** One replica, and what is known of it. */
+    private final class Peer implements Link.Listener<ReadProtocol.Reply> {
+        private final String name;
+        private @Nullable Link<ReadProtocol.Request> link;
+        private long replayed = UNKNOWN;
+        private long watched = UNKNOWN;
+        private int quietTicks;
+        private int ticksSinceConnecting;
+        /** Whether it said that it doesn't keep what the oldest read needs. */
+        private boolean lacksIt;
+
+        Peer(String name) {
+            this.name = name;
+        }
+
+        boolean canServe() {
+            return link != null && !lacksIt && quietTicks < SILENT_TICKS && replayed >= needed();
+        }
+
+        String describe() {
+            if (lacksIt) {
+                return name + " no longer keeps the log before it";
+            }
+            if (link == null || quietTicks >= SILENT_TICKS) {
+                return name + " does not answer";
+            }
+            return replayed == UNKNOWN ? name + " is catching up" : name + " is at " + replayed;
+        }
+
+        /** One tick of a stall. */
+        void keepInTouch() {
+            boolean isCurrent = equals(current);
+            quietTicks += isCurrent ? 0 : 1;
+            ticksSinceConnecting++;
+            if (quietTicks >= DEAD_TICKS && ticksSinceConnecting >= DEAD_TICKS) {
+                disconnect();
+            }
+            if (lacksIt || (link == null && ticksSinceConnecting < RECONNECT_TICKS && quietTicks > RECONNECT_TICKS)) {
+                return;
+            }
+            if (!isCurrent) {
+                watch();
+            } else if (link == null) {
+                moveTo(this);
+            }
+        }
+
+        /** Asks for its progress; again if it has got there and so has fallen quiet. */
+        void watch() {
+            if (watched != needed() || replayed >= watched) {
+                watched = needed();
+                connect().send(new ReadProtocol.Watch(watched));
+            }
+        }
+
+        Link<ReadProtocol.Request> connect() {
+            if (link == null) {
+                ticksSinceConnecting = 0;
+                link = env.network().connect(name, ReadProtocol.PROTOCOL, this);
+            }
+            return link;
+        }
+
+        void disconnect() {
+            if (link != null) {
+                link.close();
+                link = null;
+            }
+            replayed = UNKNOWN;
+            watched = UNKNOWN;
+        }
+
+        @Override
+        public void onMessage(ReadProtocol.Reply reply) {
+            quietTicks = 0;
+            switch (reply) {
+                case ReadProtocol.Chunk chunk -> onChunk(chunk);
+                case ReadProtocol.Progress progress -> {
+                    replayed = progress.replayed();
+                    reconsider();
+                }
+                case ReadProtocol.NotKept _ -> {
+                    lacksIt = true;
+                    disconnect();
+                    reconsider();
+                }
+            }
+        }
+
+        @Override
+        public void onClosed() {
+            disconnect();
+        }
+    }
+}

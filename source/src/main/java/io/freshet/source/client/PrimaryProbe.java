@@ -1,0 +1,141 @@
+package io.freshet.source.client;
+
+import io.freshet.consensus.client.LeaderLink;
+import io.freshet.core.Check;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.Timer;
+import io.freshet.source.SourceProbe;
+import io.freshet.source.wire.ProbeProtocol;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Asks the primary about its head. An attempt ends with its session, so both its rounds reach one leadership. */
+public final class PrimaryProbe implements SourceProbe {
+    private record Question(Consumer<Optional<Summary>> callback, Timer deadline) {}
+
+    private final Env env;
+    private final LeaderLink<ProbeProtocol.Request, ProbeProtocol.Reply> link;
+    private final Map<Long, Round> attempts = new LinkedHashMap<>();
+    private final Map<Long, Question> questions = new LinkedHashMap<>();
+    private long nextId;
+
+    public PrimaryProbe(Env env, String source) {
+        this.env = env;
+        this.link = new LeaderLink<>(env, env.config().sourceVoters(source), ProbeProtocol.PROTOCOL, new Session());
+    }
+
+    @Override
+    public Attempt begin(Duration hold, LongConsumer position) {
+        Round attempt = new Round(nextId++, position);
+        attempts.put(attempt.id, attempt);
+        attempt.inSession = link.isWritable() && link.send(new ProbeProtocol.Hold(attempt.id, hold.toNanos()));
+        return attempt;
+    }
+
+    @Override
+    public void summarize(Duration timeout, Consumer<Optional<Summary>> callback) {
+        long id = nextId++;
+        questions.put(id, new Question(callback, env.schedule(timeout, () -> answer(id, Optional.empty()))));
+        link.send(new ProbeProtocol.Summarize(id));
+    }
+
+    @Override
+    public boolean isResponsive() {
+        return link.isResponsive();
+    }
+
+    @Override
+    public void close() {
+        link.close();
+        attempts.clear();
+        questions.values().forEach(question -> question.deadline().cancel());
+        questions.clear();
+    }
+
+    private void answer(long id, Optional<Summary> summary) {
+        Question question = questions.remove(id);
+        if (question != null) {
+            question.deadline().cancel();
+            question.callback().accept(summary);
+        }
+    }
+
+    private void conclude(long id, boolean stillTheHead) {
+        Round attempt = attempts.remove(id);
+        if (attempt != null && attempt.verdict != null) {
+            attempt.verdict.accept(stillTheHead);
+        }
+    }
+
+    private final class Round implements Attempt {
+        private static final long UNANSWERED = -1;
+
+        final long id;
+        final LongConsumer onPosition;
+        long position = UNANSWERED;
+        boolean inSession;
+
+        @Nullable
+        Consumer<Boolean> verdict;
+
+        Round(long id, LongConsumer onPosition) {
+            this.id = id;
+            this.onPosition = onPosition;
+        }
+
+        @Override
+        public void confirm(Consumer<Boolean> stillTheHead) {
+            Check.that(position != UNANSWERED, "round two was started before round one was answered");
+            verdict = stillTheHead;
+            if (inSession) {
+                link.send(new ProbeProtocol.Confirm(id, position));
+            } else {
+                env.execute(() -> conclude(id, false));
+            }
+        }
+
+        @Override
+        public void abandon() {
+            if (attempts.remove(id) != null && inSession && verdict == null) {
+                link.send(new ProbeProtocol.Release(id));
+            }
+        }
+    }
+
+    private final class Session implements LeaderLink.Listener<ProbeProtocol.Reply> {
+        @Override
+        public void onConnected(String leader) {
+            questions.keySet().forEach(id -> link.send(new ProbeProtocol.Summarize(id)));
+        }
+
+        @Override
+        public void onMessage(ProbeProtocol.Reply reply) {
+            switch (reply) {
+                case ProbeProtocol.Held held -> {
+                    Round attempt = attempts.get(held.id());
+                    if (attempt != null) {
+                        attempt.position = held.position();
+                        attempt.onPosition.accept(held.position());
+                    }
+                }
+                case ProbeProtocol.Verdict verdict -> conclude(verdict.id(), verdict.stillTheHead());
+                case ProbeProtocol.Summarized summarized -> answer(summarized.id(), Optional.of(summarized.summary()));
+            }
+        }
+
+        @Override
+        public void onDisconnected() {
+            List<Round> cutShort = List.copyOf(attempts.values());
+            cutShort.forEach(attempt -> attempt.inSession = false);
+            cutShort.stream()
+                    .filter(attempt -> attempt.verdict != null)
+                    .forEach(attempt -> conclude(attempt.id, false));
+        }
+    }
+}

@@ -1,0 +1,34 @@
+package io.freshet.source.client;
+
+import io.freshet.plan.Write;
+import io.freshet.source.Operation;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An operation of a transaction, as it is kept for sending again.
+ *
+ * @param digest of the effect that the caller was given, or null if there has been none yet
+ */
+record Recorded(Operation operation, @Nullable Long digest) {
+    private static final int BYTES_PER_STEP = 128;
+    private static final int BYTES_PER_VALUE = 16;
+
+    /** About how much it takes, in memory or in a message. */
+    long byteSize() {
+        return BYTES_PER_STEP
+                + switch (operation) {
+                    case Operation.Change change ->
+                        change.parameters().length + valueCount(change.write()) * BYTES_PER_VALUE;
+                    case Operation.Load load -> load.rows().byteSize();
+                    case Operation.Read read -> read.parameters().length;
+                    case Operation.Drop _ -> 0;
+                };
+    }
+
+    /** How many expressions an INSERT lists, which is what can make a statement big. */
+    static long valueCount(Write write) {
+        return write instanceof Write.Insert insert
+                ? (long) insert.rows().size() * insert.table().columns().size()
+                : 0;
+    }
+}

@@ -1,0 +1,245 @@
+package io.freshet.source.client;
+
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlState;
+import io.freshet.source.Operation;
+import io.freshet.source.Transaction;
+import io.freshet.source.TransactionResult;
+import io.freshet.source.wire.WriterProtocol;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A transaction that remembers its operations and their answers. A short one is sent whole with every request, so the
+ * primary keeps nothing for it. A long one has a workspace there, and is sent whole only if a conflicting commit or a
+ * failover has taken that away. Either way it fails with 40001 only if an answer would now be different.
+ */
+final class RemoteTransaction implements Transaction {
+    private static final int MAX_SHORT_STEPS = 8;
+    private static final long MAX_SHORT_BYTES = 32 << 10;
+    private static final long REQUEST_BYTES = 4 << 20;
+    private static final long MAX_CALL_BYTES = 128 << 20;
+    /** A transaction that outgrows this forgets its past, and can't be run again. */
+    private static final long MAX_HISTORY_BYTES = 32 << 20;
+    /** A history that takes several requests can be spoiled between them, every time. */
+    private static final int MAX_RERUNS = 5;
+
+    private record Call(List<Operation> operations, boolean commits, Consumer<TransactionResult> callback) {}
+
+    private final PrimaryWriter writer;
+    private final long number;
+    private final Deque<Call> calls = new ArrayDeque<>(2);
+    /** The answered operations, after the first {@link #forgottenSteps}. */
+    private final List<Recorded> history = new ArrayList<>(0);
+
+    private long historyBytes;
+    private long forgottenSteps;
+    /** How many operations the primary's workspace holds. */
+    private long keptSteps;
+
+    private @Nullable Exchange inFlight;
+    private int callsInFlight;
+    private int reruns;
+    private boolean hasWrites;
+    private boolean committed;
+    private boolean abandoned;
+    private @Nullable SqlError failure;
+
+    RemoteTransaction(PrimaryWriter writer, long number) {
+        this.writer = writer;
+        this.number = number;
+    }
+
+    long number() {
+        return number;
+    }
+
+    boolean hasWrites() {
+        return hasWrites;
+    }
+
+    @Override
+    public void execute(List<Operation> operations, Consumer<TransactionResult> callback) {
+        add(new Call(operations, false, callback));
+        // Later, so that calls which are made together travel together.
+        writer.later(this::sendNext);
+    }
+
+    @Override
+    public void commit(List<Operation> operations, Consumer<TransactionResult> callback) {
+        add(new Call(operations, true, callback));
+        sendNext();
+    }
+
+    @Override
+    public boolean abandon() {
+        if (!abandoned) {
+            abandoned = true;
+            calls.clear();
+            history.clear();
+            if (inFlight != null) {
+                committed = inFlight.mayHaveCommitted();
+                writer.withdraw(inFlight);
+            }
+            if (inFlight != null || keptSteps > 0) {
+                writer.forget(number);
+            }
+        }
+        return !committed;
+    }
+
+    /** The request ran. The effects are those of the calls that it carried. */
+    void onDone(Exchange exchange, List<TransactionResult.Effect> effects, long position, boolean kept) {
+        inFlight = null;
+        keptSteps = kept ? exchange.firstStep + exchange.steps.size() : 0;
+        committed = position != TransactionResult.NO_POSITION;
+        if (callsInFlight > 0) {
+            reruns = 0;
+        }
+        List<Runnable> answers = new ArrayList<>(callsInFlight);
+        for (int i = 0, used = 0; i < callsInFlight; i++) {
+            Call call = calls.removeFirst();
+            List<TransactionResult.Effect> own =
+                    effects.subList(used, used + call.operations().size());
+            used += own.size();
+            if (exchange.then != WriterProtocol.Then.COMMIT) {
+                remember(call, own);
+            }
+            TransactionResult result =
+                    new TransactionResult.Done(own, call.commits() ? position : TransactionResult.NO_POSITION);
+            answers.add(() -> answer(call, result));
+        }
+        answers.forEach(Runnable::run);
+        sendNext();
+    }
+
+    /** The transaction has ended. The effects are those before the operation that failed. */
+    void onFailed(List<TransactionResult.Effect> effects, SqlError error) {
+        inFlight = null;
+        keptSteps = 0;
+        failure = error;
+        committed = error.state() == SqlState.STATEMENT_COMPLETION_UNKNOWN;
+        history.clear();
+        List<Call> failed = List.copyOf(calls);
+        calls.clear();
+        int used = 0;
+        boolean passed = true;
+        for (Call call : failed) {
+            int end = Math.min(effects.size(), used + call.operations().size());
+            List<TransactionResult.Effect> own = effects.subList(used, end);
+            used = end;
+            passed &= !call.commits() && own.size() == call.operations().size() && !effects.isEmpty();
+            answer(
+                    call,
+                    passed
+                            ? new TransactionResult.Done(own, TransactionResult.NO_POSITION)
+                            : new TransactionResult.Failed(own, error));
+        }
+    }
+
+    /** Nothing ran, because the primary no longer has the workspace. */
+    void onLost(SqlError reason) {
+        if (forgottenSteps > 0 || ++reruns > MAX_RERUNS) {
+            onFailed(List.of(), reason);
+        } else {
+            inFlight = null;
+            keptSteps = 0;
+            sendNext();
+        }
+    }
+
+    private void add(Call call) {
+        if (!abandoned) {
+            calls.add(call);
+            for (Operation operation : call.operations()) {
+                hasWrites |= !(operation instanceof Operation.Read);
+            }
+        }
+    }
+
+    private void sendNext() {
+        if (inFlight != null || calls.isEmpty()) {
+            return;
+        }
+        if (failure != null) {
+            failLater(failure);
+        } else if (!hasWrites
+                && calls.getFirst().commits()
+                && calls.getFirst().operations().isEmpty()) {
+            endReadOnly(calls.removeFirst());
+        } else {
+            sendSteps();
+        }
+    }
+
+    /** Its last answer vouched for all the earlier ones, so there is nothing left to check. */
+    private void endReadOnly(Call commit) {
+        if (keptSteps > 0) {
+            writer.forget(number);
+            keptSteps = 0;
+        }
+        writer.later(() -> answer(commit, new TransactionResult.Done(List.of(), TransactionResult.NO_POSITION)));
+    }
+
+    /** Sends the history that the primary lacks and, if there is room, the next calls. */
+    private void sendSteps() {
+        List<Recorded> steps = new ArrayList<>(2);
+        long bytes = 0;
+        int next = (int) (keptSteps - forgottenSteps);
+        for (; next < history.size() && bytes < REQUEST_BYTES; next++) {
+            steps.add(history.get(next));
+            bytes += history.get(next).byteSize();
+        }
+        callsInFlight = 0;
+        boolean commits = false;
+        for (Call call : calls) {
+            if (bytes >= REQUEST_BYTES) {
+                break;
+            }
+            for (Operation operation : call.operations()) {
+                steps.add(new Recorded(operation, null));
+                bytes += steps.getLast().byteSize();
+            }
+            callsInFlight++;
+            commits = call.commits();
+        }
+        if (bytes > MAX_CALL_BYTES) {
+            writer.forget(number);
+            failLater(new SqlError(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "statements that are sent together may take " + (MAX_CALL_BYTES >> 20) + " MB at most"));
+            return;
+        }
+        boolean isShort = keptSteps == 0 && steps.size() < MAX_SHORT_STEPS && bytes < MAX_SHORT_BYTES;
+        WriterProtocol.Then unlessCommitted = isShort ? WriterProtocol.Then.DISCARD : WriterProtocol.Then.KEEP;
+        inFlight = writer.send(this, keptSteps, steps, commits ? WriterProtocol.Then.COMMIT : unlessCommitted);
+    }
+
+    private void remember(Call call, List<TransactionResult.Effect> effects) {
+        for (int i = 0; i < effects.size(); i++) {
+            history.add(new Recorded(call.operations().get(i), WriterProtocol.digest(effects.get(i))));
+            historyBytes += history.getLast().byteSize();
+        }
+        if (forgottenSteps > 0 || historyBytes > MAX_HISTORY_BYTES) {
+            forgottenSteps += history.size();
+            history.clear();
+        }
+    }
+
+    private void failLater(SqlError error) {
+        failure = error;
+        List<Call> failed = List.copyOf(calls);
+        calls.clear();
+        writer.later(() -> failed.forEach(call -> answer(call, new TransactionResult.Failed(List.of(), error))));
+    }
+
+    private void answer(Call call, TransactionResult result) {
+        if (!abandoned) {
+            call.callback().accept(result);
+        }
+    }
+}

@@ -1,0 +1,30 @@
+package io.freshet.source.client;
+
+import io.freshet.core.KeyRange;
+import io.freshet.runtime.Env;
+import io.freshet.source.Selection;
+import io.freshet.source.SourceReader;
+import java.util.List;
+
+/** Reads the built-in source from its replicas. */
+public final class ReplicaReader implements SourceReader {
+    private final Env env;
+    private final String source;
+
+    public ReplicaReader(Env env, String source) {
+        this.env = env;
+        this.source = source;
+    }
+
+    @Override
+    public RowStream open(Selection selection) {
+        return new ReplicaStream(env, source, selection);
+    }
+
+    @Override
+    public Stream log(long after, long upto, Sink<List<LoggedChange>> sink) {
+        ReplicaStream stream = new ReplicaStream(env, source, new Selection(List.of(), KeyRange.ALL));
+        stream.logThenClose(after, upto, sink);
+        return stream;
+    }
+}

@@ -1,0 +1,67 @@
+package io.freshet.source.execute;
+
+import io.freshet.core.row.RowBatch;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.core.row.RowFormat;
+import io.freshet.core.row.Vector;
+import io.freshet.core.storage.Slice;
+import io.freshet.expr.eval.Bindings;
+import io.freshet.plan.Write;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** A compiled SET clause. */
+final class Assignments {
+    private static final int UNASSIGNED = -1;
+
+    private final TableShape shape;
+    private final RowExpressions values;
+    /** For each column, which of the values it gets. */
+    private final int[] valueOfColumn;
+
+    private final boolean assignsKey;
+
+    Assignments(TableShape shape, List<Write.Assignment> assignments) {
+        this.shape = shape;
+        this.values = new RowExpressions(
+                assignments.stream().map(Write.Assignment::value).toList());
+        this.valueOfColumn = new int[shape.width()];
+        Arrays.fill(valueOfColumn, UNASSIGNED);
+        for (int i = 0; i < assignments.size(); i++) {
+            valueOfColumn[assignments.get(i).column()] = i;
+        }
+        this.assignsKey =
+                shape.definition().primaryKey().stream().anyMatch(column -> valueOfColumn[column] != UNASSIGNED);
+    }
+
+    /** Gives each old row, which is the start of an input row, with the checked row that it becomes. */
+    void apply(RowBatch inputs, Bindings bindings, BiConsumer<Slice, Slice> oldAndNew) {
+        Vector[] assigned = values.evaluate(inputs, bindings);
+        RowBuilder updated = new RowBuilder();
+        byte[] data = inputs.data();
+        RowBatch.Cursor cursor = inputs.cursor();
+        for (int row = 0; cursor.next(); row++) {
+            updated.clear();
+            int at = cursor.offset();
+            for (int value : valueOfColumn) {
+                int next = RowFormat.skip(data, at);
+                if (value == UNASSIGNED) {
+                    updated.addEncoded(data, at, next - at);
+                } else {
+                    updated.add(assigned[value], row);
+                }
+                at = next;
+            }
+            oldAndNew.accept(new Slice(data, cursor.offset(), at - cursor.offset()), shape.check(Slice.of(updated)));
+        }
+    }
+
+    /** Replaces the old row. If the key changes, it only deletes the old row, and returns false. */
+    boolean writeInPlace(TableWork work, Slice oldRow, Slice newRow) {
+        Slice key = assignsKey ? shape.keyOf(oldRow).copy() : shape.keyOf(oldRow);
+        boolean sameKey = !assignsKey || key.equals(shape.keyOf(newRow));
+        work.write(key, oldRow, sameKey ? newRow : null);
+        return sameKey;
+    }
+}

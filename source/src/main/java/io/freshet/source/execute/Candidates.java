@@ -1,0 +1,90 @@
+package io.freshet.source.execute;
+
+import io.freshet.core.row.RowBatch;
+import io.freshet.core.storage.RowMapView;
+import io.freshet.core.storage.Slice;
+import io.freshet.source.state.TableView;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The rows that a statement has to look at, a few hundred at a time. */
+sealed interface Candidates {
+    boolean hasMore();
+
+    /** The next rows, which may be none. */
+    RowBatch next(Turn turn);
+
+    /** Whether they come from an image, which nothing that others commit can alter. */
+    boolean isFrozen();
+
+    /** The rows under some keys, each looked up when it is reached. */
+    final class ByKey implements Candidates {
+        private static final int BATCH_ROWS = 512;
+        private static final int BATCH_BYTES = 256 << 10;
+
+        private final Iterator<Slice> keys;
+        private final Function<Slice, @Nullable Slice> lookup;
+
+        ByKey(List<Slice> keys, Function<Slice, @Nullable Slice> lookup) {
+            this.keys = keys.iterator();
+            this.lookup = lookup;
+        }
+
+        @Override
+        public boolean hasMore() {
+            return keys.hasNext();
+        }
+
+        @Override
+        public RowBatch next(Turn turn) {
+            RowBatch.Builder rows = RowBatch.builder();
+            int count = 0;
+            for (; count < BATCH_ROWS && rows.byteSize() < BATCH_BYTES && keys.hasNext(); count++) {
+                Slice row = lookup.apply(keys.next());
+                if (row != null) {
+                    rows.add(1, row.data(), row.offset(), row.length());
+                }
+            }
+            turn.spend(count, rows.byteSize());
+            return rows.build();
+        }
+
+        @Override
+        public boolean isFrozen() {
+            return false;
+        }
+    }
+
+    /** Every row of a table. */
+    final class All implements Candidates {
+        private final RowBatch.Builder rows = RowBatch.builder();
+        private final TableView table;
+        private final boolean frozen;
+        private long place;
+
+        All(TableView table, boolean frozen) {
+            this.table = table;
+            this.frozen = frozen;
+        }
+
+        @Override
+        public boolean hasMore() {
+            return place < RowMapView.END;
+        }
+
+        @Override
+        public RowBatch next(Turn turn) {
+            place = table.scanPage(
+                    place, RowMapView.END, (_, row) -> rows.add(1, row.data(), row.offset(), row.length()));
+            turn.spend(1 + rows.size(), rows.byteSize());
+            return rows.build();
+        }
+
+        @Override
+        public boolean isFrozen() {
+            return frozen;
+        }
+    }
+}

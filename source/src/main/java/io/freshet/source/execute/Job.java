@@ -1,0 +1,120 @@
+package io.freshet.source.execute;
+
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.core.row.RowBatch;
+import io.freshet.expr.Datum;
+import io.freshet.expr.eval.Bindings;
+import io.freshet.source.TransactionResult;
+import io.freshet.source.wire.WriterProtocol;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a request's steps in a workspace. Steps that the client has been answered before must give the same answer
+ * again. If they all do, the transaction might as well have run here from its start, whatever has changed since.
+ */
+public final class Job {
+    /** The error of a transaction whose answers no longer hold. */
+    public static final SqlError CONFLICT = new SqlError(
+            SqlState.SERIALIZATION_FAILURE,
+            "could not serialize access due to read/write dependencies among transactions",
+            "Another transaction changed rows that this one had read or written. It might succeed if retried.");
+
+    private static final Logger LOG = LoggerFactory.getLogger(Job.class);
+
+    /** A step, with the statement that it names. */
+    public record Call(Statement statement, WriterProtocol.Step step) {}
+
+    private record Running(Execution execution, Output output) {}
+
+    private final Workspace workspace;
+    private final List<Call> calls;
+    private final List<TransactionResult.Effect> effects = new ArrayList<>(2);
+    private int next;
+    private @Nullable Running running;
+    private @Nullable SqlError error;
+
+    public Job(Workspace workspace, List<Call> calls) {
+        this.workspace = workspace;
+        this.calls = calls;
+    }
+
+    public Workspace workspace() {
+        return workspace;
+    }
+
+    /** The effects so far of the steps that had not been answered before. */
+    public List<TransactionResult.Effect> effects() {
+        return effects;
+    }
+
+    /** Why the job ended early, if it did. */
+    public @Nullable SqlError error() {
+        return error;
+    }
+
+    /** Whether the answer is already settled, although it is still being read from an image. */
+    public boolean onlyReadsAnImage() {
+        return next == calls.size() - 1
+                && running != null
+                && running.execution().onlyReadsAnImage();
+    }
+
+    /** Does what the turn allows, and says whether the job has ended. */
+    public boolean advance(Turn turn) {
+        try {
+            while (next < calls.size()) {
+                if (!advance(calls.get(next), turn)) {
+                    return false;
+                }
+                next++;
+            }
+        } catch (SqlException e) {
+            Call call = calls.get(next);
+            boolean answeredBefore = call.step().expected() != null;
+            boolean isOwnError = call.statement().isLoad() || e.state() == SqlState.UNDEFINED_TABLE;
+            error = answeredBefore && !isOwnError ? CONFLICT : e.error();
+        } catch (RuntimeException | StackOverflowError e) {
+            // Only the workspace was written. Stopping would let one statement, sent again, stop every voter in turn.
+            LOG.error("A statement failed unexpectedly, and its transaction was rolled back", e);
+            error = new SqlError(SqlState.INTERNAL_ERROR, "the source could not run the statement: " + e);
+        }
+        return true;
+    }
+
+    private boolean advance(Call call, Turn turn) {
+        if (running == null) {
+            running = start(call);
+            turn.spend(1, 0);
+        }
+        boolean finished = running.execution().advance(turn);
+        workspace.checkSize();
+        if (!finished) {
+            return false;
+        }
+        TransactionResult.Effect effect = running.output().finish();
+        running = null;
+        Long expected = call.step().expected();
+        if (expected == null) {
+            effects.add(effect);
+        } else if (expected != WriterProtocol.digest(effect)) {
+            throw CONFLICT.toException();
+        }
+        return true;
+    }
+
+    private Running start(Call call) {
+        WriterProtocol.Step step = call.step();
+        TableWork work = workspace.open(call.statement());
+        Bindings bindings = new Bindings(Datum.fromRow(step.parameters()), step.nowMicros());
+        Output output = call.statement().newOutput(work, bindings);
+        RowBatch rows = Objects.requireNonNullElse(step.rows(), RowBatch.EMPTY);
+        return new Running(call.statement().start(new Execution.Inputs(work, bindings, rows, output)), output);
+    }
+}

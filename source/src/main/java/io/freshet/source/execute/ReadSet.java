@@ -1,0 +1,68 @@
+package io.freshet.source.execute;
+
+import io.freshet.core.storage.RowMap;
+import io.freshet.core.storage.Slice;
+import io.freshet.expr.eval.Bindings;
+import io.freshet.source.log.LogEntry;
+import io.freshet.source.state.KeyEncoder;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a transaction has read of one table, the absence of rows included. It may say more, but never less. */
+final class ReadSet {
+    /** Every condition is tested on every change that others commit, so many of them become the whole table. */
+    private static final int MAX_CONDITIONS = 32;
+
+    private record Values(int column, KeyEncoder encoder, RowMap values) {}
+
+    private record Condition(RowFilter filter, Bindings bindings) {}
+
+    private final RowMap keys = RowMap.inMemory();
+    private final List<Values> byColumn = new ArrayList<>();
+    private final List<Condition> conditions = new ArrayList<>();
+
+    void addKey(Slice key) {
+        keys.put(key, Slice.EMPTY);
+    }
+
+    void addValue(LogEntry.IndexedColumn column, Slice value) {
+        Values known = byColumn.stream()
+                .filter(values -> values.column() == column.column())
+                .findFirst()
+                .orElse(null);
+        if (known == null) {
+            known = new Values(column.column(), KeyEncoder.of(column), RowMap.inMemory());
+            byColumn.add(known);
+        }
+        known.values().put(value, Slice.EMPTY);
+    }
+
+    void addCondition(RowFilter filter, Bindings bindings) {
+        if (conditions.size() <= MAX_CONDITIONS) {
+            conditions.add(new Condition(filter, bindings));
+        }
+    }
+
+    /** Whether the change could alter anything that was read. */
+    boolean isTouchedBy(Slice key, @Nullable Slice oldRow, @Nullable Slice newRow) {
+        return conditions.size() > MAX_CONDITIONS || keys.get(key) != null || matches(oldRow) || matches(newRow);
+    }
+
+    private boolean matches(@Nullable Slice row) {
+        if (row == null) {
+            return false;
+        }
+        for (Values read : byColumn) {
+            if (read.values().get(read.encoder().ofRow(row)) != null) {
+                return true;
+            }
+        }
+        for (Condition condition : conditions) {
+            if (condition.filter().mayMatch(row, condition.bindings())) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,140 @@
+package io.freshet.source.execute;
+
+import io.freshet.core.row.RowBatch;
+import io.freshet.core.storage.Slice;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
+import io.freshet.expr.eval.Bindings;
+import io.freshet.plan.TableDef;
+import io.freshet.source.log.LogEntry;
+import io.freshet.source.state.ColumnIndex;
+import io.freshet.source.state.KeyEncoder;
+import io.freshet.source.state.Overlay;
+import io.freshet.source.state.Table;
+import io.freshet.source.state.TableView;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the rows that pass a WHERE clause: by primary key, through an index, or else by reading the whole table. */
+final class RowFinder {
+    /** An index's keys are copied in one go, so more than this many are found by a scan. */
+    private static final int MAX_INDEX_MATCHES = 32_768;
+
+    private record Lookup(LogEntry.IndexedColumn column, Equalities values) {}
+
+    private final RowFilter filter;
+    private final @Nullable Equalities keys;
+    private final List<Lookup> lookups = new ArrayList<>();
+    private final boolean candidatesAllPass;
+
+    RowFinder(TableDef table, Expr where) {
+        filter = new RowFilter(where);
+        keys = Equalities.find(where, table.primaryKey(), KeyEncoder.ofPrimaryKey(table));
+        List<Expr> conjuncts = Exprs.conjuncts(where);
+        candidatesAllPass = keys == null
+                ? conjuncts.isEmpty()
+                : conjuncts.size() == table.primaryKey().size()
+                        && conjuncts.stream().allMatch(Expr.Compare.class::isInstance);
+        if (keys == null) {
+            Exprs.columns(where).stream().forEach(column -> addLookup(table, where, column));
+        }
+    }
+
+    /** Chooses how to find the rows, and notes the read. Returns null if that can't start in this turn. */
+    @Nullable
+    Candidates open(TableWork work, Bindings bindings, Turn turn) {
+        if (keys != null) {
+            return new Candidates.ByKey(keys.keys(bindings), work::read);
+        }
+        boolean onlyTurn = turn.kind() == Turn.Kind.ONLY;
+        Candidates indexed = lookUp(work, bindings, onlyTurn ? Turn.ROWS : MAX_INDEX_MATCHES);
+        if (indexed != null) {
+            return indexed;
+        }
+        Table table = work.table();
+        TableView live = table.view().under(work.overlay());
+        if (onlyTurn && live.entryCount() > Turn.ROWS) {
+            return null;
+        }
+        if (turn.kind() == Turn.Kind.ONE_OF_MANY_WITH_A_QUEUE && hasUnreadyIndex(table)) {
+            while (!turn.isSpent() && table.tidy()) {
+                turn.spend(Turn.ROWS_PER_PAGE, 0);
+            }
+            return null;
+        }
+        work.context()
+                .advisor()
+                .noteScan(table, lookups.stream().map(Lookup::column).toList());
+        work.noteScan(filter, bindings);
+        return onlyTurn
+                ? new Candidates.All(live, false)
+                : new Candidates.All(table.image().underImageOf(work.overlay()), true);
+    }
+
+    /** The candidates that pass. */
+    RowBatch filter(RowBatch candidates, Bindings bindings) {
+        return candidatesAllPass || candidates.isEmpty() ? candidates : filter.apply(candidates, bindings);
+    }
+
+    private void addLookup(TableDef table, Expr where, int column) {
+        LogEntry.IndexedColumn indexed =
+                new LogEntry.IndexedColumn(column, table.columns().get(column).type());
+        Equalities values = Equalities.find(where, List.of(column), KeyEncoder.of(indexed));
+        if (values != null) {
+            lookups.add(new Lookup(indexed, values));
+        }
+    }
+
+    private @Nullable Candidates lookUp(TableWork work, Bindings bindings, int maxMatches) {
+        Overlay own = work.overlay();
+        if (own.hidesTable()) {
+            return null;
+        }
+        ColumnIndex best = null;
+        List<Slice> bestValues = List.of();
+        long fewest = maxMatches - own.entries().size();
+        for (Lookup lookup : lookups) {
+            ColumnIndex index = work.table().indexOn(lookup.column().column());
+            if (index != null && work.table().isReady(index)) {
+                List<Slice> values = lookup.values().keys(bindings);
+                long matches = 0;
+                for (Slice value : values) {
+                    matches += index.count(value);
+                }
+                if (matches <= fewest) {
+                    best = index;
+                    bestValues = values;
+                    fewest = matches;
+                }
+            }
+        }
+        return best == null ? null : new Candidates.ByKey(keysIn(work, best, bestValues), work::peek);
+    }
+
+    /** The index knows nothing of the transaction's own changes, so every row that it wrote is a candidate too. */
+    private static List<Slice> keysIn(TableWork work, ColumnIndex index, List<Slice> values) {
+        Overlay own = work.overlay();
+        List<Slice> found = new ArrayList<>();
+        for (Slice value : values) {
+            work.noteLookup(index.column(), value);
+            index.forEachKey(value, key -> {
+                if (!own.covers(key)) {
+                    found.add(key.copy());
+                }
+            });
+        }
+        own.entries().forEach((key, value) -> {
+            if (Overlay.rowOf(value) != null) {
+                found.add(key.copy());
+            }
+        });
+        return found;
+    }
+
+    private boolean hasUnreadyIndex(Table table) {
+        return lookups.stream()
+                .map(lookup -> table.indexOn(lookup.column().column()))
+                .anyMatch(index -> index != null && !table.isReady(index));
+    }
+}

@@ -1,0 +1,124 @@
+package io.freshet.source.execute;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
+import io.freshet.expr.eval.Bindings;
+import io.freshet.plan.Write;
+import io.freshet.source.Operation;
+import io.freshet.source.wire.WriterProtocol;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** An operation compiled once, to be run many times on one loop. */
+public final class Statement {
+    private final WriterProtocol.Template template;
+    private final TableShape shape;
+    private @Nullable Compiled compiled;
+
+    private record Compiled(
+            Function<Execution.Inputs, Execution> start,
+            @Nullable RowExpressions returned) {}
+
+    /** Its expressions are compiled when it first runs, where a failure has a transaction to be reported to. */
+    public Statement(WriterProtocol.Template template) {
+        this.template = template;
+        this.shape = new TableShape(
+                switch (template) {
+                    case WriterProtocol.WriteTemplate write -> write.write().table();
+                    case WriterProtocol.ScanTemplate scan -> scan.scan().table();
+                    case WriterProtocol.LoadTemplate load -> load.table();
+                    case WriterProtocol.DropTemplate drop -> drop.table();
+                });
+    }
+
+    public long tableId() {
+        return shape.definition().id();
+    }
+
+    public boolean isRead() {
+        return template instanceof WriterProtocol.ScanTemplate;
+    }
+
+    public boolean isDrop() {
+        return template instanceof WriterProtocol.DropTemplate;
+    }
+
+    boolean isLoad() {
+        return template instanceof WriterProtocol.LoadTemplate;
+    }
+
+    TableShape shape() {
+        return shape;
+    }
+
+    /** What a run's results are gathered in. */
+    Output newOutput(TableWork work, Bindings bindings) {
+        return new Output(work.context(), compiled().returned(), bindings);
+    }
+
+    Execution start(Execution.Inputs inputs) {
+        if (inputs.work().table().isRetired() && !isDrop()) {
+            throw new SqlException(
+                    SqlState.UNDEFINED_TABLE, "relation \"" + shape.definition().qualifiedName() + "\" does not exist");
+        }
+        return compiled().start().apply(inputs);
+    }
+
+    private Compiled compiled() {
+        if (compiled == null) {
+            compiled = switch (template) {
+                case WriterProtocol.WriteTemplate write -> compile(write.write(), null);
+                case WriterProtocol.ScanTemplate scan -> compile(scan.scan());
+                case WriterProtocol.LoadTemplate _ -> new Compiled(NewRows::ofLoad, null);
+                case WriterProtocol.DropTemplate _ -> new Compiled(Statement::truncate, null);
+            };
+        }
+        return compiled;
+    }
+
+    private static Compiled compile(Operation.Scan scan) {
+        RowFinder finder = new RowFinder(scan.table(), scan.where());
+        return new Compiled(
+                inputs -> new MatchingRows.Select(inputs, finder, scan.limit()), new RowExpressions(scan.outputs()));
+    }
+
+    private Compiled compile(Write write, @Nullable RowExpressions returned) {
+        return switch (write) {
+            case Write.Insert insert -> {
+                List<Scalar[]> rows = compileValues(insert.rows());
+                yield new Compiled(inputs -> NewRows.ofValues(inputs, rows, NewRows.insertInto(inputs)), returned);
+            }
+            case Write.Update update -> {
+                RowFinder finder = new RowFinder(update.table(), update.where());
+                Assignments assignments = new Assignments(shape, update.assignments());
+                yield new Compiled(inputs -> new MatchingRows.Update(inputs, finder, assignments), returned);
+            }
+            case Write.Delete delete
+            when returned == null && delete.where().equals(Exprs.TRUE) -> new Compiled(Statement::deleteAll, null);
+            case Write.Delete delete -> {
+                RowFinder finder = new RowFinder(delete.table(), delete.where());
+                yield new Compiled(inputs -> new MatchingRows.Delete(inputs, finder), returned);
+            }
+            case Write.Truncate _ -> new Compiled(Statement::truncate, null);
+        };
+    }
+
+    private static List<Scalar[]> compileValues(List<List<Expr>> rows) {
+        return rows.stream()
+                .map(row -> row.stream().map(Scalar::compile).toArray(Scalar[]::new))
+                .toList();
+    }
+
+    private static Execution deleteAll(Execution.Inputs inputs) {
+        inputs.output().addCount(inputs.work().empty());
+        return _ -> true;
+    }
+
+    private static Execution truncate(Execution.Inputs inputs) {
+        inputs.work().empty();
+        return _ -> true;
+    }
+}

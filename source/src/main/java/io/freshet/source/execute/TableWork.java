@@ -1,0 +1,127 @@
+package io.freshet.source.execute;
+
+import io.freshet.core.Check;
+import io.freshet.core.storage.Slice;
+import io.freshet.expr.eval.Bindings;
+import io.freshet.source.log.LogEntry;
+import io.freshet.source.state.Overlay;
+import io.freshet.source.state.Table;
+import org.jspecify.annotations.Nullable;
+
+/** One table as one transaction sees it: with its own changes, and noting what it reads. */
+final class TableWork {
+    private final ExecutionContext context;
+    private final Table table;
+    private final TableShape shape;
+    private final @Nullable ReadSet reads;
+    private Overlay overlay = new Overlay(false);
+    private long observed;
+    private long loggedRows;
+    private long loggedBytes;
+
+    TableWork(ExecutionContext context, TableShape shape, boolean watched) {
+        this.context = context;
+        this.table = context.database().table(shape.definition().id());
+        this.shape = shape;
+        this.reads = watched ? new ReadSet() : null;
+    }
+
+    ExecutionContext context() {
+        return context;
+    }
+
+    Table table() {
+        return table;
+    }
+
+    TableShape shape() {
+        return shape;
+    }
+
+    Overlay overlay() {
+        return overlay;
+    }
+
+    /** No transaction after this position changed anything that was read. */
+    long observed() {
+        return observed;
+    }
+
+    /** At least the number of changes that committing would log. */
+    long loggedRows() {
+        return loggedRows;
+    }
+
+    /** About the size of those changes. */
+    long loggedBytes() {
+        return loggedBytes;
+    }
+
+    /** The row under a key, valid until the next write. */
+    @Nullable
+    Slice read(Slice key) {
+        observe(context.recentWrites().ofKey(table, key));
+        if (reads != null) {
+            reads.addKey(key);
+        }
+        return peek(key);
+    }
+
+    /** Like {@link #read}, for a row that is noted some other way. */
+    @Nullable
+    Slice peek(Slice key) {
+        return overlay.get(key, table);
+    }
+
+    /** Notes that the rows with this value in an indexed column are being read. */
+    void noteLookup(LogEntry.IndexedColumn column, Slice value) {
+        observe(context.recentWrites().ofValue(table, column.column(), value));
+        if (reads != null) {
+            reads.addValue(column, value);
+        }
+    }
+
+    /** Notes that the rows which pass the filter are being read. */
+    void noteScan(RowFilter filter, Bindings bindings) {
+        observe(context.recentWrites().ofTable(table));
+        if (reads != null) {
+            reads.addCondition(filter, bindings);
+        }
+    }
+
+    /** Adds a row that has been checked, or fails with 23505. A written key counts as read. */
+    void insert(Slice row) {
+        Slice key = shape.keyOf(row);
+        observe(context.recentWrites().ofKey(table, key));
+        if (peek(key) != null) {
+            throw shape.duplicateKey(row).toException();
+        }
+        write(key, null, row);
+    }
+
+    /** Replaces or deletes a row that has been read. */
+    void write(Slice key, @Nullable Slice oldRow, @Nullable Slice newRow) {
+        loggedRows++;
+        loggedBytes += key.length() + (oldRow == null ? 0 : oldRow.length()) + (newRow == null ? 0 : newRow.length());
+        overlay.write(key, oldRow != null, newRow);
+    }
+
+    /** Deletes every row, and returns how many there were. */
+    long empty() {
+        observe(context.recentWrites().ofTable(table));
+        long count = (overlay.hidesTable() ? 0 : table.rowCount()) + overlay.addedRows();
+        overlay = new Overlay(true);
+        loggedRows = table.rowCount();
+        loggedBytes = table.byteSize();
+        return count;
+    }
+
+    /** Whether another transaction's change could alter anything that this one read or wrote. */
+    boolean isTouchedBy(Slice key, @Nullable Slice oldRow, @Nullable Slice newRow) {
+        return overlay.covers(key) || Check.notNull(reads, "the read set").isTouchedBy(key, oldRow, newRow);
+    }
+
+    private void observe(long position) {
+        observed = Math.max(observed, position);
+    }
+}

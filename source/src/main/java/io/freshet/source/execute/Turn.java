@@ -1,0 +1,42 @@
+package io.freshet.source.execute;
+
+/** How much a statement may do before it gives the loop back. */
+public final class Turn {
+    /** A millisecond or two of work. */
+    static final int ROWS = 2048;
+
+    /** What a page of a table counts for. */
+    public static final int ROWS_PER_PAGE = 512;
+
+    private static final int BYTES_PER_ROW = 512;
+
+    /** What happens to work that doesn't finish in the turn. */
+    public enum Kind {
+        /** It is thrown away, so there is no point in starting anything long. */
+        ONLY,
+        /** It goes on in another turn. */
+        ONE_OF_MANY,
+        /** It goes on in another turn, and others wait behind it: an index is worth waiting for. */
+        ONE_OF_MANY_WITH_A_QUEUE
+    }
+
+    private final Kind kind;
+    private long rowsLeft = ROWS;
+
+    public Turn(Kind kind) {
+        this.kind = kind;
+    }
+
+    public boolean isSpent() {
+        return rowsLeft <= 0;
+    }
+
+    /** Counts work that was done. */
+    public void spend(long rows, long bytes) {
+        rowsLeft -= rows + bytes / BYTES_PER_ROW;
+    }
+
+    Kind kind() {
+        return kind;
+    }
+}

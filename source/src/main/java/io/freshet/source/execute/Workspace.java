@@ -1,0 +1,133 @@
+package io.freshet.source.execute;
+
+import io.freshet.core.SqlError;
+import io.freshet.core.storage.Slice;
+import io.freshet.plan.TableDef;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What one transaction has read and written so far. It stays valid only while no other commit touches any of that. */
+public final class Workspace {
+    /** A transaction within these limits is committed in one go, and a bigger one in pieces. */
+    private static final int MAX_SMALL_ROWS = Turn.ROWS;
+
+    private static final int MAX_SMALL_BYTES = 512 << 10;
+
+    private final ExecutionContext context;
+    private final boolean watched;
+    private final List<TableWork> tables = new ArrayList<>(2);
+    private boolean onlyLoads = true;
+
+    /**
+     * An empty workspace.
+     *
+     * @param watched whether it lives beyond one turn of the loop, and so must remember its reads
+     */
+    public Workspace(ExecutionContext context, boolean watched) {
+        this.context = context;
+        this.watched = watched;
+    }
+
+    /** Whether committing it takes no longer than a turn. */
+    public boolean isSmall() {
+        long rows = 0;
+        long bytes = 0;
+        for (TableWork work : tables) {
+            rows += work.loggedRows();
+            bytes += work.loggedBytes();
+        }
+        return rows <= MAX_SMALL_ROWS && bytes <= MAX_SMALL_BYTES;
+    }
+
+    /** The size of the rows that it holds. */
+    public long byteSize() {
+        long bytes = 0;
+        for (TableWork work : tables) {
+            bytes += work.overlay().entries().byteSize();
+        }
+        return bytes;
+    }
+
+    public boolean hasWrites() {
+        return tables.stream().anyMatch(work -> work.loggedRows() > 0);
+    }
+
+    /** How many more rows the tables would have; negative if they would shrink. */
+    public long addedRows() {
+        long rows = 0;
+        for (TableWork work : tables) {
+            rows += work.overlay().addedRows()
+                    - (work.overlay().hidesTable() ? work.table().rowCount() : 0);
+        }
+        return rows;
+    }
+
+    /** No transaction after this position changed anything that was read. */
+    public long observed() {
+        long observed = 0;
+        for (TableWork work : tables) {
+            observed = Math.max(observed, work.observed());
+        }
+        return observed;
+    }
+
+    /** Visits the definition of each table that was written. */
+    public void forEachWrittenTable(Consumer<TableDef> visitor) {
+        for (TableWork work : tables) {
+            if (work.loggedRows() > 0) {
+                visitor.accept(work.shape().definition());
+            }
+        }
+    }
+
+    /** The ids of the tables that were emptied. */
+    public long[] emptiedTables() {
+        return tables.stream()
+                .filter(work -> work.overlay().hidesTable())
+                .mapToLong(work -> work.table().id())
+                .toArray();
+    }
+
+    /** The net changes. Nothing may touch the workspace or what it covers until they have all been read. */
+    public NetChanges changes() {
+        return new NetChanges(tables);
+    }
+
+    /** Whether another transaction's change could alter anything that this watched workspace read or wrote. */
+    public boolean isTouchedBy(long tableId, Slice key, @Nullable Slice oldRow, @Nullable Slice newRow) {
+        TableWork work = find(tableId);
+        return work != null && work.isTouchedBy(key, oldRow, newRow);
+    }
+
+    /** Why the transaction can't go on after such a change. A lone COPY can only have lost a race for a key. */
+    public SqlError conflictWith(long tableId, @Nullable Slice newRow) {
+        TableWork work = find(tableId);
+        return onlyLoads && work != null && newRow != null ? work.shape().duplicateKey(newRow) : Job.CONFLICT;
+    }
+
+    /** The table as this transaction sees it. */
+    TableWork open(Statement statement) {
+        onlyLoads &= statement.isLoad();
+        TableWork work = find(statement.shape().definition().id());
+        if (work == null) {
+            work = new TableWork(context, statement.shape(), watched);
+            tables.add(work);
+        }
+        return work;
+    }
+
+    void checkSize() {
+        context.checkSize(byteSize(), "the transaction writes");
+    }
+
+    private @Nullable TableWork find(long tableId) {
+        for (TableWork work : tables) {
+            if (work.table().id() == tableId) {
+                return work;
+            }
+        }
+        return null;
+    }
+}

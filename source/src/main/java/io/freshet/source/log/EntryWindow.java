@@ -1,0 +1,133 @@
+package io.freshet.source.log;
+
+import io.freshet.core.Check;
+import io.freshet.runtime.Env;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The latest entries of the log, in memory. It belongs to one loop. */
+public final class EntryWindow {
+    /** Entries stay for good while they take less than this. */
+    private static final long MIN_BYTES = 8 << 20;
+
+    private static final long MAX_BYTES = 256 << 20;
+    private static final long MAX_AGE_NANOS = Duration.ofSeconds(10).toNanos();
+
+    private record Held(CommittedEntry entry, long addedNanos) {}
+
+    private final Env env;
+    private final long maxBytes;
+    private final List<@Nullable Held> entries = new ArrayList<>();
+    /** The places before this one have been let go. */
+    private int first;
+
+    private LogPoint base = LogPoint.START;
+    private LogPoint last = LogPoint.START;
+    private long bytes;
+    private int pins;
+
+    public EntryWindow(Env env) {
+        this.env = env;
+        long share = Math.min(MAX_BYTES, Runtime.getRuntime().maxMemory() / 8);
+        this.maxBytes = env.config().setting("source.window_bytes", share);
+    }
+
+    /** Forgets every entry, and goes on after this point. */
+    public void reset(LogPoint point) {
+        entries.clear();
+        first = 0;
+        bytes = 0;
+        base = point;
+        last = point;
+    }
+
+    /** The point after the latest entry. */
+    public LogPoint last() {
+        return last;
+    }
+
+    public void add(CommittedEntry entry) {
+        Check.that(entry.follows(last), "%s does not follow %s", entry.point(), last);
+        long now = env.nanoTime();
+        entries.add(new Held(entry, now));
+        last = entry.point();
+        bytes += entry.byteSize();
+        while (first < entries.size() - 1 && (bytes > maxBytes || isFirstExpired(now))) {
+            dropFirst();
+        }
+    }
+
+    /** From now on entries are dropped only for lack of room, until there has been an {@link #unpin} for each pin. */
+    public void pin() {
+        pins++;
+    }
+
+    public void unpin() {
+        pins--;
+    }
+
+    /** The entry with this sequence number, if it is in the window. */
+    public @Nullable CommittedEntry get(long sequence) {
+        return sequence > base.sequence() && sequence <= last.sequence() ? entryAt(sequence) : null;
+    }
+
+    /** Whether the log passed through this very point, and every entry since is in the window. */
+    public boolean continuesFrom(LogPoint point) {
+        CommittedEntry entry = get(point.sequence());
+        return point.equals(entry == null ? base : entry.point());
+    }
+
+    /** The entries after this sequence number, which must be in the window, up to about {@code wantedBytes}. */
+    public List<CommittedEntry> after(long sequence, int wantedBytes) {
+        List<CommittedEntry> found = new ArrayList<>();
+        long size = 0;
+        for (long next = sequence + 1; next <= last.sequence() && size < wantedBytes; next++) {
+            found.add(entryAt(next));
+            size += found.getLast().byteSize();
+        }
+        return found;
+    }
+
+    /** The last sequence number at which the head was at most this position, or -1 if that is before the window. */
+    public long sequenceAt(long position) {
+        if (base.head() > position) {
+            return -1;
+        }
+        long low = base.sequence();
+        long high = last.sequence();
+        while (low < high) {
+            long middle = (low + high + 1) >>> 1;
+            if (entryAt(middle).point().head() <= position) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return low;
+    }
+
+    private boolean isFirstExpired(long now) {
+        return pins == 0 && bytes > MIN_BYTES && now - held(first).addedNanos() > MAX_AGE_NANOS;
+    }
+
+    private CommittedEntry entryAt(long sequence) {
+        return held(first + (int) (sequence - base.sequence() - 1)).entry();
+    }
+
+    private Held held(int index) {
+        return Check.notNull(entries.get(index), "an entry of the window");
+    }
+
+    private void dropFirst() {
+        CommittedEntry dropped = held(first).entry();
+        entries.set(first++, null);
+        base = dropped.point();
+        bytes -= dropped.byteSize();
+        if (first > entries.size() / 2) {
+            entries.subList(0, first).clear();
+            first = 0;
+        }
+    }
+}

@@ -1,0 +1,64 @@
+package io.freshet.source.log;
+
+import io.freshet.expr.SqlType;
+import io.freshet.plan.TableDef;
+import java.util.List;
+
+/** One command of a source's replicated group. Only {@link Commits} and {@link Seal} take positions. */
+public sealed interface LogEntry {
+    /**
+     * Whole transactions, which take the next positions.
+     *
+     * @param ends where each transaction's changes end
+     * @param changes in the format of {@link Changes}; a transaction changes a key once, unless it empties the table
+     */
+    record Commits(int[] ends, byte[] changes, List<Receipt> receipts) implements LogEntry {}
+
+    /**
+     * Part of a big transaction, which has no effect until its {@link Seal}. There is one such transaction at a time,
+     * and no entry between its pieces changes a row that it read or wrote.
+     *
+     * @param emptiedTables tables that the transaction empties; their rows follow as deletes, for readers of the log
+     */
+    record Piece(long[] emptiedTables, byte[] changes) implements LogEntry {}
+
+    /**
+     * Commits the pieces since the last seal or discard, as one transaction.
+     *
+     * @param firstPiece the first one's sequence number
+     */
+    record Seal(long firstPiece, List<Receipt> receipts) implements LogEntry {}
+
+    /** Forgets the pieces since the last seal or discard. */
+    record Discard() implements LogEntry {}
+
+    /** Comes before a table's first change. */
+    record Define(TableDef table) implements LogEntry {}
+
+    /** The table takes no more writes. */
+    record Retire(long tableId) implements LogEntry {}
+
+    /** Every voter keeps this index from now on, so that the next primary has it too. */
+    record Index(long tableId, IndexedColumn column) implements LogEntry {}
+
+    /** A column that has an index. */
+    record IndexedColumn(int column, SqlType type) {}
+
+    /** The entry as replicas need it. */
+    default LogEntry withoutReceipts() {
+        return switch (this) {
+            case Commits commits -> new Commits(commits.ends(), commits.changes(), List.of());
+            case Seal seal -> new Seal(seal.firstPiece(), List.of());
+            case Piece _, Discard _, Define _, Retire _, Index _ -> this;
+        };
+    }
+
+    /** How many positions the entry takes. */
+    default int transactions() {
+        return switch (this) {
+            case Commits commits -> commits.ends().length;
+            case Seal _ -> 1;
+            case Piece _, Discard _, Define _, Retire _, Index _ -> 0;
+        };
+    }
+}

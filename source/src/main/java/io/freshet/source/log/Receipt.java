@@ -1,0 +1,17 @@
+package io.freshet.source.log;
+
+import io.freshet.source.TransactionResult;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Proof that a writer's request was committed, which lets any later primary answer a repeat of it.
+ *
+ * @param answeredBelow the writer will never again ask about a request with a lower number
+ * @param effects what the request's operations did, or null if that was too big to keep
+ */
+public record Receipt(
+        long writer,
+        long request,
+        long answeredBelow,
+        @Nullable List<TransactionResult.Effect> effects) {}

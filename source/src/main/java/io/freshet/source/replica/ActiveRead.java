@@ -1,0 +1,47 @@
+package io.freshet.source.replica;
+
+import io.freshet.source.wire.ReadProtocol;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** A read that is being answered, a step at a time. */
+interface ActiveRead {
+    /** Plans the next step, on the loop. */
+    Step nextStep();
+
+    /** What to do next. */
+    sealed interface Step {}
+
+    /** Nothing, until the session's {@link EntryReader} calls back. */
+    record AwaitDisk() implements Step {}
+
+    record NotKept() implements Step {}
+
+    /**
+     * Work that touches nothing of the loop's, and may give a chunk.
+     *
+     * @param heavy whether it is worth another thread
+     */
+    record Work(Supplier<Optional<ReadProtocol.Chunk>> work, boolean heavy) implements Step {
+        private static final long HEAVY_BYTES = 384 << 10;
+
+        static Work over(List<LogWalk.Span> spans, Supplier<Optional<ReadProtocol.Chunk>> work) {
+            long bytes = 0;
+            for (LogWalk.Span span : spans) {
+                bytes += span.byteSize();
+            }
+            return new Work(work, bytes >= HEAVY_BYTES);
+        }
+    }
+
+    /** The step that {@code plan} makes of the walk's next spans, if it has any or has just finished. */
+    static Step walk(LogWalk walk, Function<List<LogWalk.Span>, Step> plan) {
+        List<LogWalk.Span> spans = walk.next();
+        if (!spans.isEmpty() || walk.isFinished()) {
+            return plan.apply(spans);
+        }
+        return walk.isNotKept() ? new NotKept() : new AwaitDisk();
+    }
+}

@@ -1,0 +1,160 @@
+package io.freshet.source.replica;
+
+import io.freshet.consensus.storage.CheckpointLog;
+import io.freshet.consensus.storage.LogPosition;
+import io.freshet.core.codec.Codec;
+import io.freshet.runtime.Env;
+import io.freshet.source.state.Database;
+import io.freshet.source.state.DatabaseImage;
+import io.freshet.source.state.DatabaseLoader;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Writes a replica's checkpoints, which bound its restart, and trims the log that is no longer wanted or needed. */
+final class Checkpoints {
+    private static final Logger LOG = LoggerFactory.getLogger(Checkpoints.class);
+    private static final Codec<Preface> PREFACES = Codec.of(Preface.class);
+    private static final int SEGMENT_BYTES = 16 << 20;
+    private static final int BYTES_PER_SYNC = 2 << 20;
+    private static final long NO_CHECKPOINT = -1;
+
+    /** A checkpoint's first piece. The others are a {@link DatabaseImage}. */
+    record Preface(List<ReplicaLog.Mark> marks) {}
+
+    private final Env env;
+    private final ReplicaLog log;
+    private final CheckpointLog files;
+    private final Retention retention;
+    private final long leastLogBytes;
+    /** A restart needs the log after this. */
+    private long savedSequence;
+
+    private long logBytesAtLast;
+    private @Nullable Writer writer;
+
+    Checkpoints(Env env, ReplicaLog log) {
+        this.env = env;
+        this.log = log;
+        this.files = new CheckpointLog(env, "checkpoints", SEGMENT_BYTES);
+        this.retention = new Retention(env, log);
+        this.leastLogBytes = env.config().setting("source.replica_checkpoint_bytes", 64 << 20);
+    }
+
+    /** Gives the latest checkpoint's database and the log's marks up to it, or an empty database if there is none. */
+    void load(BiConsumer<Database, List<ReplicaLog.Mark>> done) {
+        files.load(() -> {
+            CheckpointLog.Manifest latest = files.latest();
+            if (latest == null) {
+                startEmpty(done);
+            } else {
+                new Reader(latest, done).readFrom(0);
+            }
+        });
+    }
+
+    /** The database was replaced, so no checkpoint so far leads to it. */
+    void invalidate() {
+        savedSequence = NO_CHECKPOINT;
+        if (writer != null) {
+            writer.obsolete = true;
+        }
+    }
+
+    /** Trims the log, and starts a checkpoint if that needs one or the log has grown by the size of the tables. */
+    void keepUp(Database database) {
+        ReplicaLog.Mark start = retention.firstWanted(database.point().sequence());
+        boolean inTheWay = start.sequence() > savedSequence;
+        if (savedSequence != NO_CHECKPOINT) {
+            log.discardUpTo(Math.min(start.sequence(), savedSequence));
+        }
+        long grown = log.bytesAdded() - logBytesAtLast;
+        if (writer == null && (inTheWay || grown >= Math.max(leastLogBytes, database.byteSize()))) {
+            logBytesAtLast = log.bytesAdded();
+            writer = new Writer(new DatabaseImage(database));
+            // The log must reach the checkpoint on disk, or a restart would have to throw its past away.
+            log.sync(writer::writeNext);
+        }
+    }
+
+    private void startEmpty(BiConsumer<Database, List<ReplicaLog.Mark>> done) {
+        done.accept(new Database(Database.Use.REPLICA), List.of(new ReplicaLog.Mark(0, 0, env.wallMicros())));
+    }
+
+    private final class Reader {
+        private final CheckpointLog.Manifest checkpoint;
+        private final BiConsumer<Database, List<ReplicaLog.Mark>> done;
+        private final DatabaseLoader loader = new DatabaseLoader(Database.Use.REPLICA);
+        private List<ReplicaLog.Mark> marks = List.of();
+
+        Reader(CheckpointLog.Manifest checkpoint, BiConsumer<Database, List<ReplicaLog.Mark>> done) {
+            this.checkpoint = checkpoint;
+            this.done = done;
+        }
+
+        void readFrom(long first) {
+            if (first == checkpoint.pieces()) {
+                Database database = loader.finish();
+                savedSequence = database.point().sequence();
+                done.accept(database, marks);
+                return;
+            }
+            files.read(checkpoint, first, pieces -> {
+                if (pieces == null) {
+                    LOG.warn("The checkpoint is damaged; starting without it");
+                    startEmpty(done);
+                    return;
+                }
+                if (first == 0) {
+                    marks = PREFACES.decode(pieces.getFirst()).marks();
+                }
+                pieces.stream().skip(first == 0 ? 1 : 0).forEach(loader::accept);
+                readFrom(first + pieces.size());
+            });
+        }
+    }
+
+    private final class Writer {
+        private final DatabaseImage image;
+        private long unsyncedBytes;
+        private boolean obsolete;
+
+        Writer(DatabaseImage image) {
+            this.image = image;
+            files.add(PREFACES.encode(new Preface(log.marks().stream()
+                    .filter(mark -> mark.sequence() <= image.point().sequence())
+                    .toList())));
+        }
+
+        void writeNext() {
+            if (obsolete) {
+                files.abandon();
+                writer = null;
+            } else {
+                env.<byte @Nullable []>offload(image::nextPiece, this::write);
+            }
+        }
+
+        private void write(byte @Nullable [] piece) {
+            if (piece == null) {
+                files.finish(new LogPosition(0, image.point().sequence()), this::onSaved);
+                return;
+            }
+            files.add(piece);
+            unsyncedBytes += piece.length;
+            if (unsyncedBytes < BYTES_PER_SYNC) {
+                writeNext();
+            } else {
+                unsyncedBytes = 0;
+                files.sync(this::writeNext);
+            }
+        }
+
+        private void onSaved() {
+            savedSequence = obsolete ? NO_CHECKPOINT : image.point().sequence();
+            writer = null;
+        }
+    }
+}

@@ -1,0 +1,175 @@
+package io.freshet.source.replica;
+
+import io.freshet.consensus.client.LeaderLink;
+import io.freshet.core.Check;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.Timer;
+import io.freshet.runtime.net.Link;
+import io.freshet.source.log.CommittedEntry;
+import io.freshet.source.log.LogPoint;
+import io.freshet.source.state.Database;
+import io.freshet.source.state.DatabaseLoader;
+import io.freshet.source.wire.FeedProtocol;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fetches the committed log from the primary. The primary has only its last seconds, so a replica that is further behind
+ * gets the rest from another replica, and only failing that starts over from an image, which loses its past.
+ */
+final class Follower {
+    private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
+    private static final long MAX_DISK_BACKLOG_BYTES = 32 << 20;
+    private static final Duration PEER_SILENCE = Duration.ofSeconds(1);
+
+    private final Env env;
+    private final ReplicaLog log;
+    private final Replica replica;
+    private final List<String> voters;
+    private final List<String> peers;
+    private LeaderLink<FeedProtocol.Request, FeedProtocol.Reply> primary;
+    private @Nullable Backfill backfill;
+    private @Nullable DatabaseLoader copy;
+    private boolean waitingForDisk;
+
+    Follower(Env env, ReplicaLog log, Replica replica) {
+        String source = Check.notNull(env.self().source(), "the replica's source");
+        this.env = env;
+        this.log = log;
+        this.replica = replica;
+        this.voters = env.config().sourceVoters(source);
+        this.peers = env.config().replicas(source).stream()
+                .filter(name -> !name.equals(env.self().name()))
+                .toList();
+        this.primary = new LeaderLink<>(env, voters, FeedProtocol.PROTOCOL, new FromPrimary());
+    }
+
+    /** A few words for the operator; none while it simply follows. */
+    String activity() {
+        if (backfill != null) {
+            return "catching up from " + backfill.link.peer();
+        }
+        if (copy != null) {
+            return "copying the primary's tables";
+        }
+        return primary.isResponsive() ? "" : "waiting for a primary";
+    }
+
+    /** Drops whatever is on its way, and follows from the end of the log. */
+    void restart() {
+        endBackfill();
+        primary.close();
+        primary = new LeaderLink<>(env, voters, FeedProtocol.PROTOCOL, new FromPrimary());
+    }
+
+    private void follow() {
+        copy = null;
+        primary.send(new FeedProtocol.Follow(log.received()));
+    }
+
+    private void backfillFrom(int peer) {
+        if (peer < peers.size()) {
+            backfill = new Backfill(peer);
+        } else if (primary.send(new FeedProtocol.Copy())) {
+            LOG.info(
+                    "Nobody has the log after entry {}; copying the primary's tables",
+                    log.received().sequence());
+            // The old tables go first, so that the heap need not hold both.
+            replica.replaceWith(new Database(Database.Use.REPLICA));
+            copy = new DatabaseLoader(Database.Use.REPLICA);
+        }
+    }
+
+    private void endBackfill() {
+        if (backfill != null) {
+            backfill.link.close();
+            backfill.watchdog.cancel();
+            backfill = null;
+        }
+    }
+
+    private void receive(List<CommittedEntry> entries, boolean fromPrimary) {
+        replica.receive(entries, fromPrimary);
+        if (!waitingForDisk && log.bytesWaitingForDisk() > MAX_DISK_BACKLOG_BYTES) {
+            setWaitingForDisk(true);
+            log.sync(() -> setWaitingForDisk(false));
+        }
+    }
+
+    private void setWaitingForDisk(boolean waiting) {
+        waitingForDisk = waiting;
+        primary.setReading(!waiting);
+        if (backfill != null) {
+            backfill.link.setReading(!waiting);
+        }
+    }
+
+    private final class FromPrimary implements LeaderLink.Listener<FeedProtocol.Reply> {
+        @Override
+        public void onConnected(String leader) {
+            endBackfill();
+            follow();
+        }
+
+        @Override
+        public void onMessage(FeedProtocol.Reply reply) {
+            switch (reply) {
+                case FeedProtocol.Entries entries -> receive(entries.entries(), true);
+                case FeedProtocol.Unavailable _ -> backfillFrom(0);
+                case FeedProtocol.ImagePart part ->
+                    Check.notNull(copy, "the copy").accept(part.piece());
+                case FeedProtocol.ImageEnd _ -> {
+                    replica.replaceWith(Check.notNull(copy, "the copy").finish());
+                    copy = null;
+                }
+            }
+        }
+    }
+
+    /** Takes all that one other replica has. */
+    private final class Backfill implements Link.Listener<FeedProtocol.Reply> {
+        private final int peer;
+        private final LogPoint start = log.received();
+        private final Link<FeedProtocol.Request> link;
+        private final Timer watchdog;
+        private boolean heard;
+
+        Backfill(int peer) {
+            this.peer = peer;
+            this.link = env.network().connect(peers.get(peer), FeedProtocol.PROTOCOL, this);
+            this.watchdog = env.every(PEER_SILENCE, this::checkAlive);
+            link.send(new FeedProtocol.Follow(start));
+        }
+
+        @Override
+        public void onMessage(FeedProtocol.Reply reply) {
+            heard = true;
+            if (reply instanceof FeedProtocol.Entries(List<CommittedEntry> entries)
+                    && entries.getFirst().follows(log.received())) {
+                receive(entries, false);
+            } else {
+                onClosed();
+            }
+        }
+
+        @Override
+        public void onClosed() {
+            endBackfill();
+            if (log.received().equals(start)) {
+                backfillFrom(peer + 1);
+            } else {
+                follow();
+            }
+        }
+
+        private void checkAlive() {
+            if (!heard && !waitingForDisk) {
+                onClosed();
+            }
+            heard = false;
+        }
+    }
+}

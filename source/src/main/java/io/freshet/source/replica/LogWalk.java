@@ -1,0 +1,117 @@
+package io.freshet.source.replica;
+
+import io.freshet.source.log.Changes;
+import io.freshet.source.log.CommittedEntry;
+import io.freshet.source.log.LogEntry;
+import io.freshet.source.wire.ReadProtocol;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Goes through the changes of a range of replayed positions, in their order. */
+final class LogWalk {
+    private static final int STEP_BYTES = 1 << 20;
+
+    /**
+     * The changes of consecutive transactions, or one piece of a big one.
+     *
+     * @param firstPosition that of the transaction which ends at {@code ends[from]}
+     */
+    record Span(long firstPosition, byte[] data, int[] ends, int from, int to) {
+        int start(int transaction) {
+            return transaction == 0 ? 0 : ends[transaction - 1];
+        }
+
+        Changes changes() {
+            return new Changes(data, start(from), start(to));
+        }
+
+        int byteSize() {
+            return start(to) - start(from);
+        }
+    }
+
+    private final EntryReader entries;
+    private final long upto;
+    private long position;
+    private long afterPiece;
+    /** The last entry that has been dealt with, or -1 if the range is not kept. */
+    private long sequence;
+    /** A big transaction's position comes after its pieces, so the walk goes back for them when it meets the seal. */
+    private boolean collectingPieces;
+
+    LogWalk(ReplicaLog log, EntryReader entries, ReadProtocol.LogRange range) {
+        this.entries = entries;
+        this.upto = range.upto();
+        this.position = range.after();
+        this.afterPiece = range.afterPiece();
+        long found = log.sequenceAt(position);
+        this.sequence = found < 0 ? -1 : Math.max(found, entries.sequenceAt(position));
+    }
+
+    boolean isFinished() {
+        return position >= upto;
+    }
+
+    /** Whether the rest of the range can't be read here. */
+    boolean isNotKept() {
+        return !isFinished() && (sequence < 0 || entries.isMissing());
+    }
+
+    /** What has not been returned yet. */
+    ReadProtocol.LogRange rest() {
+        return new ReadProtocol.LogRange(position, afterPiece, upto);
+    }
+
+    /** About the next megabyte. If there is nothing and the walk can go on, the reader is loading entries. */
+    List<Span> next() {
+        List<Span> spans = new ArrayList<>();
+        long bytes = 0;
+        while (!isFinished() && sequence >= 0 && bytes < STEP_BYTES) {
+            CommittedEntry next = entries.get(sequence + 1);
+            if (next == null) {
+                break;
+            }
+            Span span = take(next);
+            if (span != null) {
+                spans.add(span);
+                bytes += span.byteSize();
+            }
+        }
+        return spans;
+    }
+
+    private @Nullable Span take(CommittedEntry next) {
+        sequence++;
+        boolean isAhead = next.point().head() > position;
+        switch (next.entry()) {
+            case LogEntry.Commits commits
+            when isAhead -> {
+                long before = next.point().head() - commits.transactions();
+                long last = Math.min(upto, next.point().head());
+                Span span = new Span(position + 1, commits.changes(), commits.ends(), (int) (position - before), (int)
+                        (last - before));
+                position = last;
+                return span;
+            }
+            case LogEntry.Piece piece
+            when collectingPieces -> {
+                afterPiece = sequence;
+                return new Span(position + 1, piece.changes(), new int[] {piece.changes().length}, 0, 1);
+            }
+            case LogEntry.Seal _
+            when isAhead && collectingPieces -> {
+                collectingPieces = false;
+                afterPiece = 0;
+                position++;
+            }
+            case LogEntry.Seal seal
+            when isAhead -> {
+                collectingPieces = true;
+                sequence = Math.max(seal.firstPiece() - 1, afterPiece);
+            }
+            default -> {}
+        }
+        return null;
+    }
+}

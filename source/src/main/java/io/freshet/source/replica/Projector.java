@@ -1,0 +1,99 @@
+package io.freshet.source.replica;
+
+import io.freshet.core.row.RowBatch;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.core.row.RowReader;
+import io.freshet.core.storage.Slice;
+import io.freshet.source.Selection;
+import io.freshet.source.SourceReader;
+import io.freshet.source.log.Changes;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Cuts rows and changes down to a {@link Selection}, and gathers them by table. One thread uses it at a time. */
+final class Projector {
+    private final Selection selection;
+    private final RowBatch.Builder[] gathered;
+    /** A table's places in the selection. */
+    private final Long2ObjectMap<IntArrayList> placesOfTable = new Long2ObjectOpenHashMap<>();
+
+    private final RowReader reader = new RowReader();
+    private final RowBuilder oldColumns = new RowBuilder();
+    private final RowBuilder newColumns = new RowBuilder();
+
+    Projector(Selection selection) {
+        this.selection = selection;
+        this.gathered = new RowBatch.Builder[selection.tables().size()];
+        for (int table = 0; table < gathered.length; table++) {
+            gathered[table] = RowBatch.builder();
+            placesOfTable
+                    .computeIfAbsent(selection.tables().get(table).tableId(), _ -> new IntArrayList())
+                    .add(table);
+        }
+    }
+
+    Selection selection() {
+        return selection;
+    }
+
+    /** Whether the change that the cursor stands on is in a selected table and in the key range. */
+    boolean selects(Changes change) {
+        return placesOfTable.containsKey(change.tableId())
+                && (selection.range().count() == 1
+                        || selection.range().contains(change.key().hash()));
+    }
+
+    void addRow(int table, Slice row) {
+        gathered[table].add(1, project(table, row, newColumns));
+    }
+
+    /** Adds the selected ones among these changes. An update's two rows are adjacent. */
+    void addChanges(Changes changes) {
+        while (changes.next()) {
+            if (selects(changes)) {
+                IntArrayList places = placesOfTable.get(changes.tableId());
+                for (int i = 0; i < places.size(); i++) {
+                    addChange(places.getInt(i), changes.oldRow(), changes.newRow());
+                }
+            }
+        }
+    }
+
+    int byteSize(int table) {
+        return gathered[table].byteSize();
+    }
+
+    /** Hands over what has been gathered. */
+    List<SourceReader.TableRows> take() {
+        List<SourceReader.TableRows> rows = new ArrayList<>();
+        for (int table = 0; table < gathered.length; table++) {
+            if (!gathered[table].isEmpty()) {
+                rows.add(new SourceReader.TableRows(table, gathered[table].build()));
+            }
+        }
+        return rows;
+    }
+
+    private void addChange(int table, @Nullable Slice oldRow, @Nullable Slice newRow) {
+        RowBuilder before = oldRow == null ? null : project(table, oldRow, oldColumns);
+        RowBuilder after = newRow == null ? null : project(table, newRow, newColumns);
+        if (before != null && after != null && Slice.of(before).equals(Slice.of(after))) {
+            return;
+        }
+        if (before != null) {
+            gathered[table].add(-1, before);
+        }
+        if (after != null) {
+            gathered[table].add(1, after);
+        }
+    }
+
+    private RowBuilder project(int table, Slice row, RowBuilder out) {
+        return reader.wrap(row.data(), row.offset(), row.length())
+                .project(selection.tables().get(table).columns(), out.clear());
+    }
+}

@@ -1,0 +1,163 @@
+package io.freshet.source.replica;
+
+import io.freshet.core.Check;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.net.Link;
+import io.freshet.source.wire.ReadProtocol;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Answers one stream's reads in order, each once its position has been replayed, and as fast as the link takes them. */
+final class ReadSession implements Link.Listener<ReadProtocol.Request> {
+    private static final int STEPS_PER_TURN = 4;
+    private static final long NOT_WATCHING = -1;
+
+    private final Env env;
+    private final Link<ReadProtocol.Reply> link;
+    private final Replica replica;
+    private final ReplicaLog log;
+    private final Consumer<ReadSession> onEnded;
+    private final EntryReader entries;
+    private final Deque<ReadProtocol.Read> reads = new ArrayDeque<>();
+    private @Nullable Projector projector;
+    private @Nullable ActiveRead active;
+    private long watched = NOT_WATCHING;
+    /** Whether a step is on another thread, or the next is scheduled. */
+    private boolean busy;
+
+    private boolean refused;
+
+    ReadSession(
+            Env env, Link<ReadProtocol.Reply> link, Replica replica, ReplicaLog log, Consumer<ReadSession> onEnded) {
+        this.env = env;
+        this.link = link;
+        this.replica = replica;
+        this.log = log;
+        this.onEnded = onEnded;
+        this.entries = new EntryReader(log, this::work);
+    }
+
+    @Override
+    public void onMessage(ReadProtocol.Request request) {
+        switch (request) {
+            case ReadProtocol.Select select -> projector = new Projector(select.selection());
+            case ReadProtocol.Watch watch -> {
+                watched = watch.position();
+                reportProgress();
+            }
+            case ReadProtocol.Read read -> {
+                reads.add(read);
+                work();
+            }
+        }
+    }
+
+    @Override
+    public void onWritable() {
+        work();
+    }
+
+    @Override
+    public void onClosed() {
+        onEnded.accept(this);
+    }
+
+    void onReplayed() {
+        if (watched != NOT_WATCHING && replica.readable() >= watched) {
+            reportProgress();
+        }
+        work();
+    }
+
+    /** Shows a reader that is waiting that this replica is alive. */
+    void beat() {
+        if ((watched != NOT_WATCHING || !reads.isEmpty()) && link.isWritable()) {
+            reportProgress();
+        }
+    }
+
+    /** The reader will ask again for what it lacks. */
+    void close() {
+        link.close();
+        onClosed();
+    }
+
+    private void reportProgress() {
+        link.send(new ReadProtocol.Progress(replica.readable()));
+        if (replica.readable() >= watched) {
+            watched = NOT_WATCHING;
+        }
+    }
+
+    private void work() {
+        for (int steps = 0; canStep(); steps++) {
+            if (steps == STEPS_PER_TURN) {
+                busy = true;
+                env.schedule(Duration.ZERO, () -> resume(Optional.empty()));
+            } else if (!step()) {
+                return;
+            }
+        }
+    }
+
+    private boolean canStep() {
+        return !reads.isEmpty()
+                && reads.getFirst().upto() <= replica.readable()
+                && !busy
+                && !refused
+                && link.isWritable();
+    }
+
+    /** Returns false if the read must wait for the disk. */
+    private boolean step() {
+        if (active == null) {
+            active = start(reads.getFirst());
+        }
+        switch (active.nextStep()) {
+            case ActiveRead.AwaitDisk _ -> {
+                return false;
+            }
+            case ActiveRead.NotKept _ -> {
+                refused = true;
+                link.send(new ReadProtocol.NotKept());
+            }
+            case ActiveRead.Work work
+            when work.heavy() -> {
+                busy = true;
+                env.offload(work.work(), this::resume);
+            }
+            case ActiveRead.Work work -> work.work().get().ifPresent(this::send);
+        }
+        return true;
+    }
+
+    private void resume(Optional<ReadProtocol.Chunk> result) {
+        busy = false;
+        result.ifPresent(this::send);
+        work();
+    }
+
+    private void send(ReadProtocol.Chunk chunk) {
+        link.send(chunk);
+        if (chunk.rest() == null) {
+            reads.removeFirst();
+            active = null;
+        }
+    }
+
+    private ActiveRead start(ReadProtocol.Read read) {
+        Projector selected = Check.notNull(projector, "the stream's selection");
+        return switch (read) {
+            case ReadProtocol.ReadSnapshot snapshot ->
+                new SnapshotRead(snapshot, selected, replica.database(), log, entries);
+            case ReadProtocol.ReadChanges changes ->
+                new ChangesRead(new LogWalk(log, entries, changes.range()), selected);
+            case ReadProtocol.ReadLog whole ->
+                new LogRead(new LogWalk(log, entries, whole.range()), replica.database());
+        };
+    }
+}

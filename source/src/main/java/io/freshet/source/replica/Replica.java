@@ -1,0 +1,123 @@
+package io.freshet.source.replica;
+
+import io.freshet.core.Check;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.NodeStatus;
+import io.freshet.runtime.net.Link;
+import io.freshet.source.log.CommittedEntry;
+import io.freshet.source.state.Database;
+import io.freshet.source.state.Housekeeper;
+import io.freshet.source.wire.FeedProtocol;
+import io.freshet.source.wire.ReadProtocol;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Ties a replica's parts together, and decides when it may answer. */
+public final class Replica {
+    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+    private static final Duration UPKEEP = Duration.ofSeconds(2);
+
+    private final Env env;
+    private final Housekeeper housekeeper;
+    private final Set<ReadSession> readers = new LinkedHashSet<>();
+    private final ReplicaLog log;
+    private final Checkpoints checkpoints;
+    private final Replayer replayer;
+    private Database database = new Database(Database.Use.REPLICA);
+    private @Nullable Follower follower;
+    /** A disk may hold another history, so nothing is served until the primary has vouched for the log. */
+    private boolean vouchedFor;
+
+    public Replica(Env env) {
+        this.env = env;
+        this.housekeeper = new Housekeeper(env, () -> database);
+        this.log = new ReplicaLog(env);
+        this.checkpoints = new Checkpoints(env, log);
+        this.replayer = new Replayer(env, log, this);
+        env.network().serve(ReadProtocol.PROTOCOL, this::acceptReader);
+        env.every(ReadProtocol.HEARTBEAT, () -> readers.forEach(ReadSession::beat));
+        checkpoints.load((loaded, marks) -> {
+            database = loaded;
+            log.recover(loaded.point(), marks, this::apply, this::onRecovered);
+        });
+    }
+
+    public NodeStatus status() {
+        String detail = follower == null ? "reading its disk" : follower.activity();
+        if (detail.isEmpty() && !replayer.lag().isZero()) {
+            detail = "replaying " + replayer.lag().toMillis() + " ms late";
+        }
+        return new NodeStatus(vouchedFor, false, database.point().head(), detail);
+    }
+
+    public void setLag(Duration lag) {
+        replayer.setLag(lag);
+    }
+
+    Database database() {
+        return database;
+    }
+
+    /** The last position that may be read, or -1 if none may. */
+    long readable() {
+        return vouchedFor ? database.point().head() : -1;
+    }
+
+    /** Takes the next entries of the log. */
+    void receive(List<CommittedEntry> entries, boolean fromPrimary) {
+        entries.forEach(log::append);
+        vouchedFor |= fromPrimary;
+        replayer.onReceived();
+    }
+
+    void apply(CommittedEntry entry) {
+        database.apply(entry);
+        housekeeper.onApplied(entry.entry());
+    }
+
+    /** Lets readers go on after entries were applied. */
+    void onReplayed() {
+        readers.forEach(ReadSession::onReplayed);
+    }
+
+    /** Gives up the state and the log, which nobody can continue, and starts again from this database. */
+    void replaceWith(Database replacement) {
+        database = replacement;
+        vouchedFor = false;
+        log.reset(replacement.point());
+        forgetReadsInProgress();
+        checkpoints.invalidate();
+    }
+
+    /** Entries that were received but not replayed can't be read back, so they are fetched again. */
+    void onLogDamaged() {
+        LOG.warn(
+                "The log after entry {} is damaged; fetching it again",
+                database.point().sequence());
+        log.truncateAfter(database.point());
+        forgetReadsInProgress();
+        Check.notNull(follower, "the follower").restart();
+    }
+
+    private void forgetReadsInProgress() {
+        replayer.reset();
+        List.copyOf(readers).forEach(ReadSession::close);
+    }
+
+    private void onRecovered() {
+        follower = new Follower(env, log, this);
+        env.network().serve(FeedProtocol.PROTOCOL, link -> new PeerFeed(link, log, () -> vouchedFor));
+        env.every(UPKEEP, () -> checkpoints.keepUp(database));
+    }
+
+    private Link.Listener<ReadProtocol.Request> acceptReader(Link<ReadProtocol.Reply> link) {
+        ReadSession session = new ReadSession(env, link, this, log, readers::remove);
+        readers.add(session);
+        return session;
+    }
+}

@@ -1,0 +1,192 @@
+package io.freshet.source.replica;
+
+import io.freshet.core.Check;
+import io.freshet.core.codec.Codec;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.disk.SegmentLog;
+import io.freshet.source.log.CommittedEntry;
+import io.freshet.source.log.EntryWindow;
+import io.freshet.source.log.LogPoint;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The entries that a replica has received: all that are kept on disk, and the latest in memory too. */
+final class ReplicaLog {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaLog.class);
+    private static final Codec<Stored> RECORDS = Codec.of(Stored.class);
+    private static final int VERSION = 1;
+    private static final int SEGMENT_BYTES = 16 << 20;
+    private static final int PAGE_BYTES = 1 << 20;
+    private static final long MARK_MICROS = 1_000_000;
+    private static final long MARK_BYTES = 2 << 20;
+
+    /** A point from which the disk can be searched, and when the entry before it arrived. */
+    record Mark(long sequence, long head, long wallMicros) {}
+
+    /** One record on disk, under its entry's sequence number. */
+    record Stored(int version, long wallMicros, CommittedEntry entry) {}
+
+    private final Env env;
+    private final SegmentLog segments;
+    private final EntryWindow window;
+    /** In order, and never empty. The first is where the kept log starts. */
+    private final List<Mark> marks = new ArrayList<>();
+
+    private long bytesSinceMark;
+    private long bytesAdded;
+
+    ReplicaLog(Env env) {
+        this.env = env;
+        this.segments = SegmentLog.open(env, "log", SEGMENT_BYTES);
+        this.window = new EntryWindow(env);
+    }
+
+    /** Reads back what follows a checkpoint, as far as it is intact, and cuts off the rest. */
+    void recover(LogPoint from, List<Mark> saved, Consumer<CommittedEntry> replay, Runnable done) {
+        if (segments.baseKey() > from.sequence() || segments.lastKey() < from.sequence()) {
+            reset(from);
+            done.run();
+            return;
+        }
+        window.reset(from);
+        marks.addAll(saved);
+        recoverNextPage(replay, done);
+    }
+
+    /** The point after the last entry received. */
+    LogPoint received() {
+        return window.last();
+    }
+
+    void append(CommittedEntry entry) {
+        Stored stored = new Stored(VERSION, env.wallMicros(), entry);
+        remember(stored);
+        segments.append(entry.point().sequence(), RECORDS.encode(stored));
+    }
+
+    /** Forgets everything, and goes on after this point. */
+    void reset(LogPoint point) {
+        segments.reset(point.sequence());
+        window.reset(point);
+        marks.clear();
+        marks.add(new Mark(point.sequence(), point.head(), env.wallMicros()));
+    }
+
+    void truncateAfter(LogPoint point) {
+        segments.truncateAfter(point.sequence());
+        window.reset(point);
+        marks.removeIf(mark -> mark.sequence() > point.sequence());
+    }
+
+    /** Gives up the entries up to the last mark that is not after this sequence number. */
+    void discardUpTo(long sequence) {
+        int first = 0;
+        while (first + 1 < marks.size() && marks.get(first + 1).sequence() <= sequence) {
+            first++;
+        }
+        marks.subList(0, first).clear();
+        segments.discardUpTo(marks.getFirst().sequence());
+    }
+
+    List<Mark> marks() {
+        return Collections.unmodifiableList(marks);
+    }
+
+    /** A sequence number after which the transaction that follows this position begins, or -1 if it is not kept. */
+    long sequenceAt(long position) {
+        if (position < marks.getFirst().head()) {
+            return -1;
+        }
+        long recent = window.sequenceAt(position);
+        if (recent >= 0) {
+            return recent;
+        }
+        return marks.reversed().stream()
+                .filter(mark -> mark.head() <= position)
+                .findFirst()
+                .orElseThrow()
+                .sequence();
+    }
+
+    /** The entry with this sequence number, if it is in memory. */
+    @Nullable
+    CommittedEntry recent(long sequence) {
+        return window.get(sequence);
+    }
+
+    /** Reads some entries from this sequence number on. There are none if that one is not kept or is damaged. */
+    void load(long sequence, Consumer<List<CommittedEntry>> done) {
+        segments.read(
+                sequence - 1,
+                PAGE_BYTES,
+                page -> done.accept(decode(page).stream().map(Stored::entry).toList()));
+    }
+
+    void sync(Runnable done) {
+        segments.sync(done);
+    }
+
+    long bytesOnDisk() {
+        return segments.sizeBytes();
+    }
+
+    long bytesWaitingForDisk() {
+        return segments.backlogBytes();
+    }
+
+    /** The size of all entries that were recovered or appended since the node started. */
+    long bytesAdded() {
+        return bytesAdded;
+    }
+
+    private void recoverNextPage(Consumer<CommittedEntry> replay, Runnable done) {
+        segments.read(received().sequence(), PAGE_BYTES, page -> {
+            List<Stored> records = decode(page);
+            int taken = 0;
+            while (taken < records.size() && records.get(taken).entry().follows(received())) {
+                remember(records.get(taken));
+                replay.accept(records.get(taken++).entry());
+            }
+            if (taken > 0) {
+                recoverNextPage(replay, done);
+                return;
+            }
+            if (segments.lastKey() > received().sequence()) {
+                LOG.warn(
+                        "The log after entry {} is damaged; fetching it again",
+                        received().sequence());
+                segments.truncateAfter(received().sequence());
+            }
+            done.run();
+        });
+    }
+
+    private void remember(Stored stored) {
+        CommittedEntry entry = stored.entry();
+        window.add(entry);
+        bytesAdded += entry.byteSize();
+        bytesSinceMark += entry.byteSize();
+        if (bytesSinceMark >= MARK_BYTES
+                || Math.abs(stored.wallMicros() - marks.getLast().wallMicros()) >= MARK_MICROS) {
+            marks.add(new Mark(entry.point().sequence(), entry.point().head(), stored.wallMicros()));
+            bytesSinceMark = 0;
+        }
+    }
+
+    private static List<Stored> decode(SegmentLog.Page page) {
+        List<Stored> records = new ArrayList<>();
+        if (page instanceof SegmentLog.Page.Entries found) {
+            for (SegmentLog.Entry entry : found.entries()) {
+                Stored stored = RECORDS.decode(entry.payload());
+                Check.that(stored.version() == VERSION, "cannot read a replica's log of version %d", stored.version());
+                records.add(stored);
+            }
+        }
+        return records;
+    }
+}

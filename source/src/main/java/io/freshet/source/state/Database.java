@@ -1,0 +1,147 @@
+package io.freshet.source.state;
+
+import io.freshet.core.Check;
+import io.freshet.core.storage.Slice;
+import io.freshet.source.log.Changes;
+import io.freshet.source.log.CommittedEntry;
+import io.freshet.source.log.LogEntry;
+import io.freshet.source.log.LogPoint;
+import io.freshet.source.log.Receipt;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The state that a source's log has built: its tables, the big transaction on its way, and the writers' receipts. */
+public final class Database {
+    final Long2ObjectLinkedOpenHashMap<Table> tables = new Long2ObjectLinkedOpenHashMap<>();
+    /** The pieces so far, by table. */
+    final Long2ObjectLinkedOpenHashMap<Overlay> staged = new Long2ObjectLinkedOpenHashMap<>();
+
+    private final Receipts receipts = new Receipts();
+    private final Use use;
+    LogPoint point = LogPoint.START;
+    /** The sequence number of the first staged piece, or 0 if there is none. */
+    long firstPiece;
+
+    /** What the state is for. */
+    public enum Use {
+        /** It may have to run statements. */
+        VOTER,
+        /** It only gives snapshots, so it needs no indexes or receipts. */
+        REPLICA
+    }
+
+    public Database(Use use) {
+        this.use = use;
+    }
+
+    /** The point after the last entry applied. */
+    public LogPoint point() {
+        return point;
+    }
+
+    /** The table with this id, which is empty if it has never been written. */
+    public Table table(long id) {
+        return tables.computeIfAbsent(id, Table::new);
+    }
+
+    public Collection<Table> tables() {
+        return tables.values();
+    }
+
+    public Receipts receipts() {
+        return receipts;
+    }
+
+    /** The sequence number of the first piece of the big transaction on its way, or 0 if there is none. */
+    public long firstPiece() {
+        return firstPiece;
+    }
+
+    /** About how many bytes the rows take. */
+    public long byteSize() {
+        return tables.values().stream().mapToLong(Table::byteSize).sum();
+    }
+
+    /** Applies the next entry. */
+    public void apply(CommittedEntry next) {
+        if (next.entry() instanceof LogEntry.Commits commits) {
+            Changes.of(commits.changes()).forEach(this::write);
+        }
+        applyOwn(next);
+    }
+
+    /** Applies the next entry on the primary, which has already made the changes of {@link LogEntry.Commits}. */
+    public void applyOwn(CommittedEntry next) {
+        Check.that(next.follows(point), "%s does not follow %s", next.point(), point);
+        switch (next.entry()) {
+            case LogEntry.Commits commits -> issue(commits.receipts());
+            case LogEntry.Piece piece -> stage(piece, next.point().sequence());
+            case LogEntry.Seal seal -> publishStaged(seal);
+            case LogEntry.Discard _ -> discardStaged();
+            case LogEntry.Define define -> table(define.table().id()).define(define.table());
+            case LogEntry.Retire retire -> table(retire.tableId()).retire();
+            case LogEntry.Index index -> addIndex(index.tableId(), index.column());
+        }
+        point = next.point();
+    }
+
+    /** Makes one change to a table. */
+    public void write(long tableId, Slice key, @Nullable Slice oldRow, @Nullable Slice newRow) {
+        table(tableId).write(key, oldRow, newRow);
+    }
+
+    /** Does a page of the work that big transactions and new indexes leave. Returns false if there was none. */
+    boolean tidy() {
+        for (Table table : tables.values()) {
+            if (table.tidy()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void addIndex(long tableId, LogEntry.IndexedColumn column) {
+        if (use == Use.VOTER) {
+            table(tableId).addIndex(column);
+        }
+    }
+
+    void addReceipt(Receipts.Issued issued) {
+        if (use == Use.VOTER) {
+            receipts.add(issued);
+        }
+    }
+
+    private void issue(List<Receipt> issued) {
+        long position = point.head();
+        for (Receipt receipt : issued) {
+            addReceipt(new Receipts.Issued(receipt, ++position));
+        }
+    }
+
+    private void stage(LogEntry.Piece piece, long sequence) {
+        if (firstPiece == 0) {
+            firstPiece = sequence;
+        }
+        for (long tableId : piece.emptiedTables()) {
+            staged.put(tableId, new Overlay(true));
+        }
+        Changes.of(piece.changes())
+                .forEach((tableId, key, oldRow, newRow) ->
+                        staged.computeIfAbsent(tableId, _ -> new Overlay(false)).write(key, oldRow != null, newRow));
+    }
+
+    private void publishStaged(LogEntry.Seal seal) {
+        Check.that(seal.firstPiece() == firstPiece, "sealing pieces from %d, not %d", seal.firstPiece(), firstPiece);
+        staged.long2ObjectEntrySet().forEach(entry -> table(entry.getLongKey()).publish(entry.getValue()));
+        discardStaged();
+        issue(seal.receipts());
+    }
+
+    private void discardStaged() {
+        staged.clear();
+        firstPiece = 0;
+    }
+}

@@ -1,0 +1,46 @@
+package io.freshet.source.state;
+
+import io.freshet.runtime.Env;
+import io.freshet.source.log.LogEntry;
+import java.time.Duration;
+import java.util.function.Supplier;
+
+/** Merges big transactions and builds indexes between the loop's other events. */
+public final class Housekeeper {
+    /** About half a millisecond of work. */
+    private static final int PAGES_PER_TURN = 4;
+
+    private final Env env;
+    private final Supplier<Database> database;
+    private boolean scheduled;
+
+    public Housekeeper(Env env, Supplier<Database> database) {
+        this.env = env;
+        this.database = database;
+    }
+
+    /** To be called after each entry that is applied. */
+    public void onApplied(LogEntry entry) {
+        if (entry instanceof LogEntry.Seal || entry instanceof LogEntry.Index) {
+            wake();
+        }
+    }
+
+    /** Looks for work. */
+    public void wake() {
+        if (!scheduled) {
+            scheduled = true;
+            env.schedule(Duration.ZERO, this::work);
+        }
+    }
+
+    private void work() {
+        scheduled = false;
+        for (int page = 0; page < PAGES_PER_TURN; page++) {
+            if (!database.get().tidy()) {
+                return;
+            }
+        }
+        wake();
+    }
+}

@@ -1,0 +1,74 @@
+package io.freshet.source.state;
+
+import io.freshet.core.storage.RowMap;
+import io.freshet.core.storage.RowMapView;
+import io.freshet.core.storage.Slice;
+import org.jspecify.annotations.Nullable;
+
+/** One transaction's changes to one table, laid over the table without changing it. */
+public final class Overlay {
+    /** Stands for a deleted row. No real row is empty, since it has a key. */
+    static final Slice TOMBSTONE = Slice.EMPTY;
+
+    final RowMap entries = RowMap.inMemory();
+    private final boolean hidesTable;
+    private long addedRows;
+
+    /** An overlay with no changes yet. If it hides the table, the table is emptied first. */
+    public Overlay(boolean hidesTable) {
+        this(hidesTable, 0);
+    }
+
+    Overlay(boolean hidesTable, long addedRows) {
+        this.hidesTable = hidesTable;
+        this.addedRows = addedRows;
+    }
+
+    public boolean hidesTable() {
+        return hidesTable;
+    }
+
+    /** The rows added less the rows deleted. */
+    public long addedRows() {
+        return addedRows;
+    }
+
+    /** The changed keys. Read a value through {@link #rowOf}. */
+    public RowMapView entries() {
+        return entries;
+    }
+
+    /** The row that an entry's value stands for, or null if it was deleted. */
+    public static @Nullable Slice rowOf(Slice value) {
+        return value.isEmpty() ? null : value;
+    }
+
+    /** Whether the overlay decides what this key holds. */
+    public boolean covers(Slice key) {
+        return hidesTable || entries.get(key) != null;
+    }
+
+    /** The row under this key when the overlay lies on {@code table}. */
+    public @Nullable Slice get(Slice key, Table table) {
+        Slice value = entries.get(key);
+        if (value != null) {
+            return rowOf(value);
+        }
+        return hidesTable ? null : table.get(key);
+    }
+
+    /** Sets or deletes the row under a key, which did or did not have one until now. */
+    public void write(Slice key, boolean existed, @Nullable Slice row) {
+        if (!hidesTable) {
+            entries.put(key, row == null ? TOMBSTONE : row);
+            addedRows += (row == null ? 0 : 1) - (existed ? 1 : 0);
+            return;
+        }
+        if (row == null) {
+            entries.remove(key);
+        } else {
+            entries.put(key, row);
+        }
+        addedRows = entries.size();
+    }
+}

@@ -1,0 +1,179 @@
+package io.freshet.source.state;
+
+import io.freshet.core.Check;
+import io.freshet.core.storage.RowMap;
+import io.freshet.core.storage.RowMapView;
+import io.freshet.core.storage.Slice;
+import io.freshet.plan.TableDef;
+import io.freshet.source.log.LogEntry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of one table by primary key: a base, under the big transactions that are still being merged into it. */
+public final class Table {
+    private final long id;
+    /** The oldest first. */
+    private final List<RowMap> unmerged = new ArrayList<>(0);
+    /** They cover the base alone. */
+    private final List<ColumnIndex> indexes = new ArrayList<>(0);
+
+    private RowMap base = RowMap.inMemory();
+    private long mergedUpTo;
+    private long rowCount;
+    private @Nullable TableDef definition;
+    private boolean retired;
+
+    Table(long id) {
+        this.id = id;
+    }
+
+    public long id() {
+        return id;
+    }
+
+    public long rowCount() {
+        return rowCount;
+    }
+
+    /** About how many bytes the rows take. */
+    public long byteSize() {
+        long bytes = base.byteSize();
+        for (RowMap layer : unmerged) {
+            bytes += layer.byteSize();
+        }
+        return bytes;
+    }
+
+    /** Null until the log has defined the table. */
+    public @Nullable TableDef definition() {
+        return definition;
+    }
+
+    public boolean isRetired() {
+        return retired;
+    }
+
+    /** Marks the table as dropped. */
+    public void retire() {
+        retired = true;
+    }
+
+    /** The row under this key, valid until the table next changes. */
+    public @Nullable Slice get(Slice key) {
+        for (int i = unmerged.size() - 1; i >= 0; i--) {
+            Slice value = unmerged.get(i).get(key);
+            if (value != null) {
+                return Overlay.rowOf(value);
+            }
+        }
+        return base.get(key);
+    }
+
+    /** Applies one change. The slices may not be this table's own. */
+    public void write(Slice key, @Nullable Slice oldRow, @Nullable Slice newRow) {
+        Check.that(Objects.equals(get(key), oldRow), "a change does not start from the stored row in %s", this);
+        rowCount += (newRow == null ? 0 : 1) - (oldRow == null ? 0 : 1);
+        for (RowMap layer : unmerged) {
+            layer.remove(key);
+        }
+        writeBase(key, newRow);
+    }
+
+    /** The table itself, to be read at once. */
+    public TableView view() {
+        List<RowMapView> layers = new ArrayList<>(unmerged.reversed());
+        layers.add(base);
+        return new TableView(layers);
+    }
+
+    /** The table as it is now, for good. */
+    public TableView image() {
+        List<RowMapView> layers = new ArrayList<>();
+        unmerged.reversed().forEach(layer -> layers.add(layer.image()));
+        layers.add(base.image());
+        return new TableView(layers);
+    }
+
+    public List<ColumnIndex> indexes() {
+        return indexes;
+    }
+
+    /** The index on this column, ready or not. */
+    public @Nullable ColumnIndex indexOn(int column) {
+        for (ColumnIndex index : indexes) {
+            if (index.column().column() == column) {
+                return index;
+            }
+        }
+        return null;
+    }
+
+    /** Starts an index, unless the column has one. */
+    public void addIndex(LogEntry.IndexedColumn column) {
+        if (indexOn(column.column()) == null) {
+            indexes.add(new ColumnIndex(column));
+        }
+    }
+
+    /** Whether the index covers every row. If not, {@link #tidy} brings that closer. */
+    public boolean isReady(ColumnIndex index) {
+        return unmerged.isEmpty() && index.isBuilt();
+    }
+
+    /** Merges a page of a big transaction, or else adds one to an index. Returns false if nothing was left to do. */
+    public boolean tidy() {
+        if (!unmerged.isEmpty()) {
+            mergedUpTo =
+                    unmerged.getFirst().drainPage(mergedUpTo, (key, value) -> writeBase(key, Overlay.rowOf(value)));
+            if (mergedUpTo == RowMapView.END) {
+                unmerged.removeFirst();
+                mergedUpTo = 0;
+            }
+            return true;
+        }
+        for (ColumnIndex index : indexes) {
+            if (!index.isBuilt()) {
+                index.buildPage(base);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    @Override
+    public String toString() {
+        return definition == null ? "table " + id : definition.qualifiedName();
+    }
+
+    void define(TableDef table) {
+        definition = table;
+    }
+
+    /** Makes all of an overlay's changes at once, and takes it over. */
+    void publish(Overlay overlay) {
+        if (overlay.hidesTable() || rowCount == 0) {
+            // There was no row to delete, so the overlay has no tombstone and can be the base.
+            base = overlay.entries;
+            unmerged.clear();
+            mergedUpTo = 0;
+            rowCount = base.size();
+            indexes.replaceAll(index -> new ColumnIndex(index.column()));
+        } else {
+            unmerged.add(overlay.entries);
+            rowCount += overlay.addedRows();
+        }
+    }
+
+    private void writeBase(Slice key, @Nullable Slice row) {
+        for (ColumnIndex index : indexes) {
+            index.follow(key, base.get(key), row);
+        }
+        if (row == null) {
+            base.remove(key);
+        } else {
+            base.put(key, row);
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package io.freshet.source.state;
+
+import io.freshet.core.storage.RowMap;
+import io.freshet.core.storage.RowMapView;
+import io.freshet.core.storage.Slice;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A table as layers, in which a key's topmost entry counts. It is as fixed as its layers are: made of images, it never
+ * changes and any thread may read it.
+ *
+ * @param layers the topmost first; never empty
+ */
+public record TableView(List<RowMapView> layers) {
+    /** A table with no rows. */
+    public static TableView empty() {
+        return new TableView(List.of(RowMap.inMemory()));
+    }
+
+    /** This table under the overlay as it is now and whatever it becomes. */
+    public TableView under(Overlay overlay) {
+        return under(overlay.entries, overlay.hidesTable());
+    }
+
+    /** This table under the overlay as it is now. */
+    public TableView underImageOf(Overlay overlay) {
+        return under(overlay.entries.image(), overlay.hidesTable());
+    }
+
+    /** The number of entries in all layers, which is what a whole scan reads. */
+    public long entryCount() {
+        long count = 0;
+        for (RowMapView layer : layers) {
+            count += layer.size();
+        }
+        return count;
+    }
+
+    /** Visits the rows in the next page from {@code from}, but not beyond {@code to}, and returns where it stopped. */
+    public long scanPage(long from, long to, RowMapView.Visitor visitor) {
+        long end = to;
+        for (RowMapView layer : layers) {
+            end = Math.min(end, layer.pageEnd(from));
+        }
+        for (int depth = 0; depth < layers.size(); depth++) {
+            int layersAbove = depth;
+            layers.get(depth).scan(from, end, (key, value) -> {
+                if (Overlay.rowOf(value) != null && !isCovered(key, layersAbove)) {
+                    visitor.visit(key, value);
+                }
+            });
+        }
+        return end;
+    }
+
+    private boolean isCovered(Slice key, int layersAbove) {
+        for (int depth = 0; depth < layersAbove; depth++) {
+            if (layers.get(depth).get(key) != null) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private TableView under(RowMapView top, boolean hidesTable) {
+        List<RowMapView> stacked = new ArrayList<>();
+        stacked.add(top);
+        if (!hidesTable) {
+            stacked.addAll(layers);
+        }
+        return new TableView(stacked);
+    }
+}

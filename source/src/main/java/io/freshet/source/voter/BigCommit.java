@@ -1,0 +1,110 @@
+package io.freshet.source.voter;
+
+import io.freshet.core.row.RowBuilder;
+import io.freshet.core.storage.Slice;
+import io.freshet.source.TransactionResult;
+import io.freshet.source.execute.ExecutionContext;
+import io.freshet.source.execute.Job;
+import io.freshet.source.execute.NetChanges;
+import io.freshet.source.execute.Turn;
+import io.freshet.source.log.Changes;
+import io.freshet.source.log.LogEntry;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Commits a workspace that is too big for one entry: as pieces between other commits, and then a seal. */
+final class BigCommit {
+    private static final int PIECE_BYTES = 256 << 10;
+    /** Other commits queue behind pieces on the way to the disks, so only a few are sent ahead. */
+    private static final int MAX_PIECES_IN_FLIGHT = 3;
+
+    private final ExecutionContext context;
+    private final Proposer proposer;
+    private final KeptWorkspaces kept;
+    private final Submission submission;
+    private final Job job;
+    private final Runnable onWorkToDo;
+    private final Runnable onEnded;
+    private final NetChanges changes;
+    private final RowBuilder piece = new RowBuilder();
+    private int proposed;
+    private int inFlight;
+    private boolean sealing;
+
+    BigCommit(
+            ExecutionContext context,
+            Proposer proposer,
+            KeptWorkspaces kept,
+            Submission submission,
+            Job job,
+            Runnable onWorkToDo,
+            Runnable onEnded) {
+        this.context = context;
+        this.proposer = proposer;
+        this.kept = kept;
+        this.submission = submission;
+        this.job = job;
+        this.onWorkToDo = onWorkToDo;
+        this.onEnded = onEnded;
+        this.changes = job.workspace().changes();
+    }
+
+    boolean isSealing() {
+        return sealing;
+    }
+
+    /** Whether {@link #advance} can do anything now. If not, it waits for the disks. */
+    boolean hasWork() {
+        return !sealing && inFlight < (changes.hasMore() || piece.length() > 0 ? MAX_PIECES_IN_FLIGHT : 1);
+    }
+
+    void advance(Turn turn) {
+        if (changes.hasMore()) {
+            turn.spend(Turn.ROWS_PER_PAGE, 0);
+            changes.nextPage(this::add);
+        } else if (piece.length() > 0) {
+            proposePiece();
+        } else if (proposed > 0) {
+            seal();
+        } else {
+            proposer.whenAcknowledged(() -> submission.succeed(job.effects(), TransactionResult.NO_POSITION, false));
+            onEnded.run();
+        }
+    }
+
+    /** Gives up before the seal. */
+    void discard() {
+        proposer.propose(new LogEntry.Discard());
+    }
+
+    private void add(long tableId, Slice key, @Nullable Slice oldRow, @Nullable Slice newRow) {
+        // No kept workspace can read more before the seal, since this job has the lane.
+        kept.onChange(tableId, key, oldRow, newRow);
+        Changes.append(piece, tableId, key, oldRow, newRow);
+        if (piece.length() >= PIECE_BYTES) {
+            proposePiece();
+        }
+    }
+
+    private void proposePiece() {
+        long[] emptied = proposed++ == 0 ? job.workspace().emptiedTables() : new long[0];
+        inFlight++;
+        proposer.propose(new LogEntry.Piece(emptied, piece.toBytes()), () -> {
+            inFlight--;
+            onWorkToDo.run();
+        });
+        piece.clear();
+    }
+
+    private void seal() {
+        sealing = true;
+        List<TransactionResult.Effect> effects = job.effects();
+        proposer.seal(
+                new LogEntry.Seal(context.database().firstPiece(), List.of(submission.receipt(effects))),
+                () -> {
+                    context.recentWrites().recordEverything(proposer.head());
+                    onEnded.run();
+                },
+                position -> submission.succeed(effects, position, false));
+    }
+}

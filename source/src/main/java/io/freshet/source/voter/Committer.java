@@ -1,0 +1,139 @@
+package io.freshet.source.voter;
+
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlState;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.core.storage.Slice;
+import io.freshet.runtime.Env;
+import io.freshet.source.TransactionResult;
+import io.freshet.source.execute.ExecutionContext;
+import io.freshet.source.execute.Job;
+import io.freshet.source.execute.NetChanges;
+import io.freshet.source.execute.Workspace;
+import io.freshet.source.log.Changes;
+import io.freshet.source.log.LogEntry;
+import io.freshet.source.state.Table;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Ends jobs: commits those that are small enough for one entry, and answers each as soon as it may be answered. */
+final class Committer {
+    private static final long CAPACITY_CHECK_NANOS = Duration.ofMillis(100).toNanos();
+
+    private final Env env;
+    private final ExecutionContext context;
+    private final Proposer proposer;
+    private final Acknowledgements acknowledgements;
+    private final KeptWorkspaces kept;
+    private final long maxDataBytes;
+    private final RowBuilder changes = new RowBuilder();
+    private final LongSet definedTables = new LongOpenHashSet();
+    private long dataBytes;
+    private long measuredNanos;
+
+    /** Whoever may have to be committed before a change can be. */
+    @FunctionalInterface
+    interface Guard {
+        Guard NONE = _ -> true;
+
+        boolean allows(Changes changes);
+    }
+
+    Committer(
+            Env env,
+            ExecutionContext context,
+            Proposer proposer,
+            Acknowledgements acknowledgements,
+            KeptWorkspaces kept) {
+        this.env = env;
+        this.context = context;
+        this.proposer = proposer;
+        this.acknowledgements = acknowledgements;
+        this.kept = kept;
+        this.maxDataBytes =
+                env.config().setting("source.data_bytes", Runtime.getRuntime().maxMemory() / 2);
+        this.measuredNanos = env.nanoTime() - CAPACITY_CHECK_NANOS;
+    }
+
+    /** Answers a job that failed, or that asks to commit what the source has no room for. Returns false otherwise. */
+    boolean refuse(Submission submission, Job job) {
+        SqlError error = job.error() == null && submission.commits() ? lackOfRoom(job.workspace()) : job.error();
+        if (error != null) {
+            proposer.whenAcknowledged(() -> submission.fail(job.effects(), error));
+        }
+        return error != null;
+    }
+
+    /**
+     * Answers a job whose transaction goes on. The counts of writes need no quorum, since the commit will run or check
+     * them again, so they wait only if they could betray a transaction that is not yet acknowledged.
+     */
+    void answerOpen(Submission submission, Job job, boolean isKept) {
+        Runnable answer = () -> submission.succeed(job.effects(), TransactionResult.NO_POSITION, isKept);
+        if (!submission.reads() && job.workspace().observed() <= acknowledgements.acknowledged()) {
+            answer.run();
+        } else {
+            proposer.whenAcknowledged(answer);
+        }
+    }
+
+    /** Commits a small workspace and answers, unless the guard objects. Then it does nothing, and returns false. */
+    boolean commit(Submission submission, Job job, Guard guard) {
+        changes.clear();
+        for (NetChanges net = job.workspace().changes(); net.hasMore(); ) {
+            net.nextPage((table, key, oldRow, newRow) -> Changes.append(changes, table, key, oldRow, newRow));
+        }
+        if (changes.length() == 0) {
+            answerCommitted(submission, job, TransactionResult.NO_POSITION);
+            return true;
+        }
+        if (!guard.allows(new Changes(changes.data(), 0, changes.length()))) {
+            return false;
+        }
+        defineTables(job.workspace());
+        new Changes(changes.data(), 0, changes.length()).forEach(this::write);
+        answerCommitted(submission, job, proposer.append(changes, submission.receipt(job.effects())));
+        return true;
+    }
+
+    void answerCommitted(Submission submission, Job job, long position) {
+        List<TransactionResult.Effect> effects = job.effects();
+        proposer.whenAcknowledged(() -> submission.succeed(effects, position, false));
+    }
+
+    /** Logs the definitions of the tables that the workspace is the first to write. */
+    void defineTables(Workspace workspace) {
+        workspace.forEachWrittenTable(table -> {
+            if (definedTables.add(table.id())
+                    && context.database().table(table.id()).definition() == null) {
+                proposer.propose(new LogEntry.Define(table));
+            }
+        });
+    }
+
+    private void write(long tableId, Slice key, @Nullable Slice oldRow, @Nullable Slice newRow) {
+        Table table = context.database().table(tableId);
+        table.write(key, oldRow, newRow);
+        context.recentWrites().record(table, key, oldRow, newRow, proposer.head() + 1);
+        kept.onChange(tableId, key, oldRow, newRow);
+    }
+
+    private @Nullable SqlError lackOfRoom(Workspace workspace) {
+        if (workspace.addedRows() <= 0) {
+            return null;
+        }
+        if (!workspace.isSmall() || env.nanoTime() - measuredNanos >= CAPACITY_CHECK_NANOS) {
+            measuredNanos = env.nanoTime();
+            dataBytes = context.database().byteSize();
+        }
+        return dataBytes + workspace.byteSize() <= maxDataBytes
+                ? null
+                : new SqlError(
+                        SqlState.OUT_OF_MEMORY,
+                        "the source has no room for more rows",
+                        "Its tables may take " + (maxDataBytes >> 20) + " MB (source.data_bytes).");
+    }
+}

@@ -1,0 +1,129 @@
+package io.freshet.source.voter;
+
+import io.freshet.consensus.ReplicatedGroup;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.net.Link;
+import io.freshet.source.log.CommittedEntry;
+import io.freshet.source.log.EntryWindow;
+import io.freshet.source.log.LogPoint;
+import io.freshet.source.state.DatabaseImage;
+import io.freshet.source.wire.FeedProtocol;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Sends one replica the committed entries as they are applied, after an image of the state if it asks for one. */
+final class FeedSession implements Link.Listener<FeedProtocol.Request> {
+    private final Env env;
+    private final Link<FeedProtocol.Reply> link;
+    private final ReplicatedGroup<LogPoint> group;
+    private final EntryWindow window;
+    private final Supplier<DatabaseImage> images;
+    /** Where the replica's log will stand after what has been sent, while it is following. */
+    private @Nullable LogPoint sent;
+
+    private @Nullable DatabaseImage copying;
+    private boolean encoding;
+    private boolean closed;
+
+    FeedSession(
+            Env env,
+            Link<FeedProtocol.Reply> link,
+            ReplicatedGroup<LogPoint> group,
+            EntryWindow window,
+            Supplier<DatabaseImage> images) {
+        this.env = env;
+        this.link = link;
+        this.group = group;
+        this.window = window;
+        this.images = images;
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    @Override
+    public void onMessage(FeedProtocol.Request request) {
+        switch (request) {
+            case FeedProtocol.Follow follow -> follow(follow.from());
+            case FeedProtocol.Copy _ -> {
+                copying = images.get();
+                window.pin();
+                sendImage();
+            }
+        }
+    }
+
+    @Override
+    public void onWritable() {
+        sendImage();
+        sendEntries();
+    }
+
+    @Override
+    public void onClosed() {
+        closed = true;
+        sent = null;
+        endCopy();
+    }
+
+    void sendEntries() {
+        while (sent != null && !sent.equals(window.last()) && link.isWritable()) {
+            if (!window.continuesFrom(sent)) {
+                refuse();
+                return;
+            }
+            List<CommittedEntry> entries = window.after(sent.sequence(), FeedProtocol.MESSAGE_BYTES);
+            sent = entries.getLast().point();
+            link.send(new FeedProtocol.Entries(entries));
+        }
+    }
+
+    private void follow(LogPoint from) {
+        if (window.continuesFrom(from)) {
+            sent = from;
+            link.send(new FeedProtocol.Entries(List.of()));
+            sendEntries();
+        } else {
+            refuse();
+        }
+    }
+
+    /** A replica that is refused may give up its state, so a deposed primary, which may be behind it, must not. */
+    private void refuse() {
+        sent = null;
+        group.readBarrier(leading -> {
+            if (leading) {
+                link.send(new FeedProtocol.Unavailable());
+            }
+        });
+    }
+
+    private void sendImage() {
+        DatabaseImage image = copying;
+        if (image == null || encoding || !link.isWritable()) {
+            return;
+        }
+        encoding = true;
+        env.<Optional<byte[]>>offload(() -> Optional.ofNullable(image.nextPiece()), piece -> {
+            encoding = false;
+            if (piece.isPresent()) {
+                link.send(new FeedProtocol.ImagePart(piece.get()));
+                sendImage();
+            } else if (!closed) {
+                link.send(new FeedProtocol.ImageEnd());
+                follow(image.point());
+                endCopy();
+            }
+        });
+    }
+
+    private void endCopy() {
+        if (copying != null) {
+            copying = null;
+            window.unpin();
+        }
+    }
+}

@@ -1,0 +1,174 @@
+package io.freshet.source.voter;
+
+import io.freshet.runtime.Env;
+import io.freshet.source.execute.ExecutionContext;
+import io.freshet.source.execute.Job;
+import io.freshet.source.execute.Turn;
+import io.freshet.source.execute.Workspace;
+import io.freshet.source.log.Changes;
+import io.freshet.source.wire.WriterProtocol;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the jobs that take many turns or have a kept workspace, one at a time, between the loop's other events. While one
+ * runs, no other commit may touch what it has read or written, so it can't conflict, however long it takes. Commits that
+ * don't touch it go on as usual.
+ */
+final class Lane implements Committer.Guard {
+    private final Env env;
+    private final ExecutionContext context;
+    private final Proposer proposer;
+    private final Committer committer;
+    private final KeptWorkspaces kept;
+    private final Runnable onJobEnded;
+    private final Deque<Submission> queue = new ArrayDeque<>();
+    private @Nullable Current current;
+    /** Whether a turn is running or scheduled. */
+    private boolean awake;
+
+    private static final class Current {
+        final Submission submission;
+        final Job job;
+
+        @Nullable
+        BigCommit bigCommit;
+
+        /** Set if a commit touched the workspace while the job only read an image. */
+        boolean spoiled;
+
+        Current(Submission submission, Job job) {
+            this.submission = submission;
+            this.job = job;
+        }
+    }
+
+    Lane(
+            Env env,
+            ExecutionContext context,
+            Proposer proposer,
+            Committer committer,
+            KeptWorkspaces kept,
+            Runnable onJobEnded) {
+        this.env = env;
+        this.context = context;
+        this.proposer = proposer;
+        this.committer = committer;
+        this.kept = kept;
+        this.onJobEnded = onJobEnded;
+    }
+
+    void add(Submission submission) {
+        queue.add(submission);
+        wake();
+    }
+
+    /** Whether a big transaction's position is being committed. Nothing else may run until it is in the tables. */
+    boolean isSealing() {
+        return current != null && current.bigCommit != null && current.bigCommit.isSealing();
+    }
+
+    /** A long read holds nobody up: its answer comes from an image, and its transaction can run again if it goes on. */
+    @Override
+    public boolean allows(Changes changes) {
+        if (current == null || current.spoiled) {
+            return true;
+        }
+        Workspace workspace = current.job.workspace();
+        while (changes.next()) {
+            if (workspace.isTouchedBy(changes.tableId(), changes.key(), changes.oldRow(), changes.newRow())) {
+                current.spoiled =
+                        current.job.onlyReadsAnImage() && !(current.submission.commits() && workspace.hasWrites());
+                return current.spoiled;
+            }
+        }
+        return true;
+    }
+
+    void forget(Predicate<Submission.TransactionId> which) {
+        queue.removeIf(submission -> which.test(submission.transaction()));
+        if (current != null && which.test(current.submission.transaction()) && !isSealing()) {
+            if (current.bigCommit != null) {
+                current.bigCommit.discard();
+            }
+            endJob();
+        }
+    }
+
+    void stop() {
+        queue.clear();
+        current = null;
+    }
+
+    private void wake() {
+        if (!awake) {
+            awake = true;
+            env.schedule(Duration.ZERO, this::takeTurn);
+        }
+    }
+
+    private void takeTurn() {
+        Turn turn = new Turn(queue.size() > 1 ? Turn.Kind.ONE_OF_MANY_WITH_A_QUEUE : Turn.Kind.ONE_OF_MANY);
+        while (!turn.isSpent() && hasWork()) {
+            if (current == null) {
+                start(queue.removeFirst());
+            } else if (current.bigCommit != null) {
+                current.bigCommit.advance(turn);
+            } else if (current.job.advance(turn)) {
+                finish(current);
+            }
+        }
+        awake = false;
+        if (hasWork()) {
+            wake();
+        }
+    }
+
+    private boolean hasWork() {
+        return current == null ? !queue.isEmpty() : current.bigCommit == null || current.bigCommit.hasWork();
+    }
+
+    private void start(Submission submission) {
+        Submission.TransactionId transaction = submission.transaction();
+        Workspace workspace = submission.run().firstStep() == 0 ? new Workspace(context, true) : kept.take(transaction);
+        if (workspace == null) {
+            WriterProtocol.Lost lost = new WriterProtocol.Lost(submission.run().id(), kept.takeReason(transaction));
+            proposer.whenAcknowledged(() -> submission.session().send(lost));
+        } else {
+            current = new Current(submission, new Job(workspace, submission.calls()));
+        }
+    }
+
+    private void finish(Current finished) {
+        Submission submission = finished.submission;
+        Job job = finished.job;
+        if (committer.refuse(submission, job)) {
+            endJob();
+        } else if (!submission.commits()) {
+            if (finished.spoiled) {
+                kept.spoil(submission.transaction(), Job.CONFLICT);
+            } else {
+                kept.keep(submission.transaction(), job.workspace());
+            }
+            committer.answerOpen(submission, job, true);
+            endJob();
+        } else if (job.workspace().isSmall()) {
+            committer.commit(submission, job, Committer.Guard.NONE);
+            endJob();
+        } else {
+            committer.defineTables(job.workspace());
+            finished.bigCommit = new BigCommit(context, proposer, kept, submission, job, this::wake, this::endJob);
+        }
+    }
+
+    private void endJob() {
+        current = null;
+        onJobEnded.run();
+        if (hasWork()) {
+            wake();
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package io.freshet.source.voter;
+
+import io.freshet.consensus.ReplicatedGroup;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.net.Link;
+import io.freshet.source.log.EntryWindow;
+import io.freshet.source.log.LogEntry;
+import io.freshet.source.log.LogPoint;
+import io.freshet.source.state.Database;
+import io.freshet.source.state.DatabaseImage;
+import io.freshet.source.wire.FeedProtocol;
+import io.freshet.source.wire.ProbeProtocol;
+import io.freshet.source.wire.WriterProtocol;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One leadership of a source. Nothing in it outlives that. */
+final class Primary {
+    private final Env env;
+    private final ReplicatedGroup<LogPoint> group;
+    private final Database database;
+    private final EntryWindow window;
+    private final Acknowledgements acknowledgements;
+    private final Proposer proposer;
+    private final Scheduler scheduler;
+    private final Map<Long, WriterSession> latestSessions = new HashMap<>();
+    private final List<FeedSession> replicas = new ArrayList<>();
+
+    Primary(Env env, ReplicatedGroup<LogPoint> group, Database database, EntryWindow window) {
+        this.env = env;
+        this.group = group;
+        this.database = database;
+        this.window = window;
+        // An earlier primary may have acknowledged any entry that this one inherited.
+        this.acknowledgements = new Acknowledgements(env, database.point().head());
+        this.proposer = new Proposer(env, group, database, acknowledgements);
+        this.scheduler = new Scheduler(env, database, proposer, acknowledgements);
+        if (database.firstPiece() != 0) {
+            proposer.propose(new LogEntry.Discard());
+        }
+    }
+
+    long acknowledged() {
+        return acknowledgements.acknowledged();
+    }
+
+    Link.Listener<WriterProtocol.Request> acceptWriter(Link<WriterProtocol.Reply> link) {
+        return new WriterSession(link, scheduler, latestSessions);
+    }
+
+    Link.Listener<ProbeProtocol.Request> acceptProbe(Link<ProbeProtocol.Reply> link) {
+        return new ProbeSession(link, group, database, proposer, acknowledgements);
+    }
+
+    Link.Listener<FeedProtocol.Request> acceptReplica(Link<FeedProtocol.Reply> link) {
+        FeedSession session = new FeedSession(env, link, group, window, this::committedImage);
+        replicas.removeIf(FeedSession::isClosed);
+        replicas.add(session);
+        return session;
+    }
+
+    /** One of this primary's proposals has been applied to the database. */
+    void onApplied(LogEntry entry) {
+        proposer.onApplied(entry);
+        replicas.forEach(FeedSession::sendEntries);
+    }
+
+    /** The database without the transactions that are only proposed. */
+    DatabaseImage committedImage() {
+        proposer.undoUncommitted();
+        DatabaseImage image = new DatabaseImage(database);
+        proposer.redoUncommitted();
+        return image;
+    }
+
+    /** Leaves the database as the committed log made it. Writers learn the fate of the rest from the next primary. */
+    void stop() {
+        scheduler.stop();
+        acknowledgements.stop();
+        proposer.stop();
+        proposer.undoUncommitted();
+    }
+}

@@ -1,0 +1,86 @@
+package io.freshet.source.voter;
+
+import io.freshet.consensus.ReplicatedGroup;
+import io.freshet.runtime.net.Link;
+import io.freshet.source.SourceProbe;
+import io.freshet.source.log.LogPoint;
+import io.freshet.source.state.Database;
+import io.freshet.source.state.Table;
+import io.freshet.source.wire.ProbeProtocol;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The primary's part in finding moments. Safety rests on round two alone, so a hold may end at any time. */
+final class ProbeSession implements Link.Listener<ProbeProtocol.Request> {
+    private final Link<ProbeProtocol.Reply> link;
+    private final ReplicatedGroup<LogPoint> group;
+    private final Database database;
+    private final Proposer proposer;
+    private final Acknowledgements acknowledgements;
+    private final Map<Long, Acknowledgements.Hold> holds = new LinkedHashMap<>();
+
+    ProbeSession(
+            Link<ProbeProtocol.Reply> link,
+            ReplicatedGroup<LogPoint> group,
+            Database database,
+            Proposer proposer,
+            Acknowledgements acknowledgements) {
+        this.link = link;
+        this.group = group;
+        this.database = database;
+        this.proposer = proposer;
+        this.acknowledgements = acknowledgements;
+    }
+
+    @Override
+    public void onMessage(ProbeProtocol.Request request) {
+        switch (request) {
+            case ProbeProtocol.Hold hold -> {
+                holds.put(hold.id(), acknowledgements.hold(hold.nanos()));
+                link.send(new ProbeProtocol.Held(hold.id(), acknowledgements.acknowledged()));
+            }
+            case ProbeProtocol.Confirm confirm -> confirm(confirm);
+            case ProbeProtocol.Release release -> release(release.id());
+            case ProbeProtocol.Summarize summarize -> summarize(summarize.id());
+        }
+    }
+
+    @Override
+    public void onClosed() {
+        List.copyOf(holds.keySet()).forEach(this::release);
+    }
+
+    /**
+     * The reading is taken before the hold is let go. Writers need not wait for the quorum as well: it only has to show
+     * that no other primary could have acknowledged anything by now.
+     */
+    private void confirm(ProbeProtocol.Confirm confirm) {
+        boolean stillTheHead = acknowledgements.acknowledged() == confirm.position();
+        release(confirm.id());
+        if (stillTheHead) {
+            group.readBarrier(leading -> link.send(new ProbeProtocol.Verdict(confirm.id(), leading)));
+        } else {
+            link.send(new ProbeProtocol.Verdict(confirm.id(), false));
+        }
+    }
+
+    private void release(long id) {
+        Acknowledgements.Hold hold = holds.remove(id);
+        if (hold != null) {
+            hold.release();
+        }
+    }
+
+    private void summarize(long id) {
+        Map<Long, Long> rowCounts = new TreeMap<>();
+        for (Table table : database.tables()) {
+            if (table.rowCount() > 0) {
+                rowCounts.put(table.id(), table.rowCount());
+            }
+        }
+        SourceProbe.Summary summary = new SourceProbe.Summary(proposer.head(), rowCounts);
+        proposer.whenAcknowledged(() -> link.send(new ProbeProtocol.Summarized(id, summary)));
+    }
+}

@@ -1,0 +1,192 @@
+package io.freshet.source.voter;
+
+import io.freshet.consensus.ReplicatedGroup;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.net.Outcome;
+import io.freshet.source.log.Changes;
+import io.freshet.source.log.LogEntry;
+import io.freshet.source.log.LogPoint;
+import io.freshet.source.log.Receipt;
+import io.freshet.source.state.Database;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+
+/**
+ * Gathers transactions into entries and proposes them, in numbered rounds. A round proves that this node still led after
+ * everything in it had run: by its entry's commit or, if it changed nothing, by a read barrier.
+ */
+final class Proposer {
+    private static final int MAX_BATCH_BYTES = 1 << 20;
+    private static final long MAX_BACKLOG_BYTES = 16 << 20;
+    /** With fewer than this in a batch, the writers are probably waiting for each other's turn, not queueing. */
+    private static final int BUSY_BATCH = 3;
+
+    private final Env env;
+    private final ReplicatedGroup<LogPoint> group;
+    private final Database database;
+    private final Acknowledgements acknowledgements;
+    private final long busyIntervalNanos;
+
+    private final RowBuilder changes = new RowBuilder();
+    private final IntArrayList ends = new IntArrayList();
+    private final List<Receipt> receipts = new ArrayList<>();
+    /** The changes of each batch that has been proposed but not applied. */
+    private final Deque<byte[]> uncommitted = new ArrayDeque<>();
+
+    private long head;
+    private long round = 1;
+    private boolean roundIsAwaited;
+    private boolean flushScheduled;
+    private long nextFlushNanos;
+    private boolean stopped;
+
+    Proposer(Env env, ReplicatedGroup<LogPoint> group, Database database, Acknowledgements acknowledgements) {
+        this.env = env;
+        this.group = group;
+        this.database = database;
+        this.acknowledgements = acknowledgements;
+        this.busyIntervalNanos = TimeUnit.MICROSECONDS.toNanos(env.config().setting("source.batch_micros", 1000));
+        this.head = database.point().head();
+        this.nextFlushNanos = env.nanoTime();
+    }
+
+    /** The position of the last transaction whose changes are in the tables. */
+    long head() {
+        return head;
+    }
+
+    /** Whether so much waits for the disks that no more should be taken on. */
+    boolean isBacklogged() {
+        return group.backlogBytes() > MAX_BACKLOG_BYTES;
+    }
+
+    /** Gives the next position to a transaction whose changes the caller has made in the tables. */
+    long append(RowBuilder transaction, Receipt receipt) {
+        changes.addEncoded(transaction.data(), 0, transaction.length());
+        ends.add(changes.length());
+        receipts.add(receipt);
+        head++;
+        if (changes.length() >= MAX_BATCH_BYTES) {
+            flush();
+        }
+        return head;
+    }
+
+    /** Runs the answer once all that is in the tables now may be acknowledged, and this node is known to have led. */
+    void whenAcknowledged(Runnable answer) {
+        acknowledgements.await(head, round, answer);
+        roundIsAwaited = true;
+        scheduleFlush();
+    }
+
+    /** Proposes an entry that takes no position. It goes ahead of the transactions that are still being gathered. */
+    void propose(LogEntry entry) {
+        propose(entry, () -> {});
+    }
+
+    void propose(LogEntry entry, Runnable onCommitted) {
+        if (!stopped) {
+            // A proposal fails only when the lead is lost, which stops everything.
+            group.propose(Voter.COMMANDS.encode(entry), outcome -> {
+                if (!stopped && outcome instanceof Outcome.Done<LogPoint>) {
+                    onCommitted.run();
+                }
+            });
+        }
+    }
+
+    /**
+     * Proposes a seal after every transaction so far. Its changes reach the tables only when it is committed, so no
+     * transaction may run until {@code onCommitted} has.
+     *
+     * @param answer gets its position, once that may be acknowledged
+     */
+    void seal(LogEntry.Seal seal, Runnable onCommitted, LongConsumer answer) {
+        flush();
+        propose(seal, () -> {
+            long position = ++head;
+            acknowledgements.await(position, 0, () -> answer.accept(position));
+            onCommitted.run();
+            confirm(0);
+        });
+    }
+
+    void onApplied(LogEntry entry) {
+        if (entry instanceof LogEntry.Commits) {
+            uncommitted.removeFirst();
+        }
+    }
+
+    /** Takes the transactions that are not committed out of the tables. */
+    void undoUncommitted() {
+        gathered().forEachInverse(database::write);
+        uncommitted.reversed().forEach(batch -> Changes.of(batch).forEachInverse(database::write));
+    }
+
+    /** Puts back what {@link #undoUncommitted} took out. */
+    void redoUncommitted() {
+        uncommitted.forEach(batch -> Changes.of(batch).forEach(database::write));
+        gathered().forEach(database::write);
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    private Changes gathered() {
+        return new Changes(changes.data(), 0, changes.length());
+    }
+
+    /** One batch is in flight at a time, and under load they are spaced, since a round costs far more than a commit. */
+    private void scheduleFlush() {
+        if (flushScheduled || !roundIsAwaited || !uncommitted.isEmpty()) {
+            return;
+        }
+        flushScheduled = true;
+        Runnable task = () -> {
+            flushScheduled = false;
+            flush();
+        };
+        long wait = nextFlushNanos - env.nanoTime();
+        if (wait > 0) {
+            env.schedule(Duration.ofNanos(wait), task);
+        } else {
+            env.execute(task);
+        }
+    }
+
+    private void flush() {
+        if (stopped || (ends.isEmpty() && !roundIsAwaited)) {
+            return;
+        }
+        long flushed = round++;
+        roundIsAwaited = false;
+        if (ends.isEmpty()) {
+            group.readBarrier(confirmed -> {
+                if (confirmed && !stopped) {
+                    confirm(flushed);
+                }
+            });
+            return;
+        }
+        nextFlushNanos = env.nanoTime() + (ends.size() >= BUSY_BATCH ? busyIntervalNanos : 0);
+        LogEntry.Commits batch = new LogEntry.Commits(ends.toIntArray(), changes.toBytes(), List.copyOf(receipts));
+        changes.clear();
+        ends.clear();
+        receipts.clear();
+        uncommitted.add(batch.changes());
+        propose(batch, () -> confirm(flushed));
+    }
+
+    private void confirm(long confirmedRound) {
+        acknowledgements.onConfirmed(confirmedRound, database.point().head());
+        scheduleFlush();
+    }
+}

@@ -1,0 +1,154 @@
+package io.freshet.source.voter;
+
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlState;
+import io.freshet.runtime.Env;
+import io.freshet.source.execute.ExecutionContext;
+import io.freshet.source.execute.IndexAdvisor;
+import io.freshet.source.execute.Job;
+import io.freshet.source.execute.RecentWrites;
+import io.freshet.source.execute.Turn;
+import io.freshet.source.execute.Workspace;
+import io.freshet.source.log.LogEntry;
+import io.freshet.source.state.Database;
+import io.freshet.source.state.Receipts;
+import io.freshet.source.wire.WriterProtocol;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Orders writers' requests. Nearly all run and commit at once, within a turn of the loop. Those that can't go to the
+ * {@link Lane}, and those that would change what the lane's job has read or written wait until it has ended.
+ */
+final class Scheduler {
+    private static final SqlError RESULT_LOST = new SqlError(
+            SqlState.STATEMENT_COMPLETION_UNKNOWN,
+            "the transaction was committed, but its results were lost when the source's primary changed");
+    private static final SqlError RECEIPTS_LOST = new SqlError(
+            SqlState.STATEMENT_COMPLETION_UNKNOWN,
+            "the source's primary changed, and it is unknown whether the transaction was committed");
+
+    private final ExecutionContext context;
+    private final Proposer proposer;
+    private final KeptWorkspaces kept = new KeptWorkspaces();
+    private final Committer committer;
+    private final Lane lane;
+    private List<Submission> parked = new ArrayList<>();
+    private boolean awaitingDisks;
+
+    Scheduler(Env env, Database database, Proposer proposer, Acknowledgements acknowledgements) {
+        RecentWrites recentWrites = new RecentWrites();
+        IndexAdvisor advisor = new IndexAdvisor(index -> {
+            // Earlier changes were not recorded under the values of this column.
+            recentWrites.recordEverything(proposer.head());
+            proposer.propose(index);
+        });
+        long maxTransactionBytes = env.config()
+                .setting("source.transaction_bytes", Runtime.getRuntime().maxMemory() / 5);
+        this.context = new ExecutionContext(database, recentWrites, advisor, maxTransactionBytes);
+        this.proposer = proposer;
+        this.committer = new Committer(env, context, proposer, acknowledgements, kept);
+        this.lane = new Lane(env, context, proposer, committer, kept, this::runParked);
+    }
+
+    void submit(Submission submission) {
+        if (submission.run().repeat()) {
+            // If an earlier session's copy ran here, its receipt exists once everything so far is committed.
+            proposer.whenAcknowledged(() -> run(submission));
+        } else {
+            run(submission);
+        }
+    }
+
+    /** Drops whatever waits, runs or is kept for these transactions. A commit that has been proposed goes ahead. */
+    void forget(Predicate<Submission.TransactionId> which) {
+        parked.removeIf(submission -> which.test(submission.transaction()));
+        kept.forget(which);
+        lane.forget(which);
+    }
+
+    void stop() {
+        parked.clear();
+        lane.stop();
+    }
+
+    private void run(Submission submission) {
+        if (submission.session().isClosed()) {
+            return;
+        }
+        if (lane.isSealing()) {
+            parked.add(submission);
+        } else if (proposer.isBacklogged()) {
+            parked.add(submission);
+            awaitDisks();
+        } else if (!submission.run().repeat() || !answerFromReceipt(submission)) {
+            retireDroppedTables(submission);
+            if (submission.run().firstStep() > 0 || submission.run().then() == WriterProtocol.Then.KEEP) {
+                lane.add(submission);
+            } else {
+                runAtOnce(submission);
+            }
+        }
+    }
+
+    private void runAtOnce(Submission submission) {
+        Job job = new Job(new Workspace(context, false), submission.calls());
+        if (!job.advance(new Turn(Turn.Kind.ONLY))) {
+            lane.add(submission);
+        } else if (!committer.refuse(submission, job)) {
+            if (!submission.commits()) {
+                committer.answerOpen(submission, job, false);
+            } else if (!job.workspace().isSmall()) {
+                lane.add(submission);
+            } else if (!committer.commit(submission, job, lane)) {
+                parked.add(submission);
+            }
+        }
+    }
+
+    private boolean answerFromReceipt(Submission submission) {
+        Receipts receipts = context.database().receipts();
+        long writer = submission.session().writer();
+        Receipts.Issued issued = receipts.find(writer, submission.run().id());
+        if (issued == null && receipts.isComplete(writer)) {
+            return false;
+        }
+        proposer.whenAcknowledged(() -> {
+            if (issued != null && issued.receipt().effects() != null) {
+                submission.succeed(issued.receipt().effects(), issued.position(), false);
+            } else {
+                submission.fail(List.of(), issued == null ? RECEIPTS_LOST : RESULT_LOST);
+            }
+        });
+        return true;
+    }
+
+    /** The catalog has already dropped them, so this needs no undoing if the transaction or the leadership fails. */
+    private void retireDroppedTables(Submission submission) {
+        for (Job.Call call : submission.calls()) {
+            if (call.statement().isDrop()) {
+                context.database().table(call.statement().tableId()).retire();
+                proposer.propose(new LogEntry.Retire(call.statement().tableId()));
+            }
+        }
+    }
+
+    private void awaitDisks() {
+        if (!awaitingDisks) {
+            awaitingDisks = true;
+            proposer.whenAcknowledged(() -> {
+                awaitingDisks = false;
+                runParked();
+            });
+        }
+    }
+
+    private void runParked() {
+        if (!parked.isEmpty()) {
+            List<Submission> waiting = parked;
+            parked = new ArrayList<>();
+            waiting.forEach(this::run);
+        }
+    }
+}

@@ -1,0 +1,43 @@
+package io.freshet.source.voter;
+
+import io.freshet.core.SqlError;
+import io.freshet.source.TransactionResult;
+import io.freshet.source.execute.Job;
+import io.freshet.source.log.Receipt;
+import io.freshet.source.wire.WriterProtocol;
+import java.util.List;
+
+/** A writer's request, with its statements looked up. */
+record Submission(WriterSession session, WriterProtocol.Run run, List<Job.Call> calls) {
+    private static final long MAX_RECEIPT_BYTES = 256 << 10;
+
+    /** Names one transaction among those of all sessions. */
+    record TransactionId(WriterSession session, long number) {}
+
+    TransactionId transaction() {
+        return new TransactionId(session, run.transaction());
+    }
+
+    boolean commits() {
+        return run.then() == WriterProtocol.Then.COMMIT;
+    }
+
+    /** Whether it asks for rows that the client hasn't seen. */
+    boolean reads() {
+        return calls.stream()
+                .anyMatch(call -> call.statement().isRead() && call.step().expected() == null);
+    }
+
+    Receipt receipt(List<TransactionResult.Effect> effects) {
+        boolean small = WriterSession.rowBytes(effects) <= MAX_RECEIPT_BYTES;
+        return new Receipt(session.writer(), run.id(), run.answeredBelow(), small ? effects : null);
+    }
+
+    void succeed(List<TransactionResult.Effect> effects, long position, boolean kept) {
+        session.send(new WriterProtocol.Done(run.id(), effects, position, kept));
+    }
+
+    void fail(List<TransactionResult.Effect> effects, SqlError error) {
+        session.send(new WriterProtocol.Failed(run.id(), effects, error));
+    }
+}

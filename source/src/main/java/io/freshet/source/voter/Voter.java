@@ -1,0 +1,109 @@
+package io.freshet.source.voter;
+
+import io.freshet.consensus.Checkpoint;
+import io.freshet.consensus.ReplicatedGroup;
+import io.freshet.consensus.Restore;
+import io.freshet.consensus.StateMachine;
+import io.freshet.core.Check;
+import io.freshet.core.codec.Codec;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.NodeStatus;
+import io.freshet.source.log.CommittedEntry;
+import io.freshet.source.log.EntryWindow;
+import io.freshet.source.log.LogEntry;
+import io.freshet.source.log.LogPoint;
+import io.freshet.source.state.Database;
+import io.freshet.source.state.DatabaseImage;
+import io.freshet.source.state.DatabaseLoader;
+import io.freshet.source.state.Housekeeper;
+import io.freshet.source.wire.FeedProtocol;
+import io.freshet.source.wire.ProbeProtocol;
+import io.freshet.source.wire.WriterProtocol;
+import org.jspecify.annotations.Nullable;
+
+/** A source's state machine, and the primary on top of it during each leadership. */
+public final class Voter implements StateMachine<LogPoint> {
+    static final Codec<LogEntry> COMMANDS = Codec.of(LogEntry.class);
+
+    private final Env env;
+    private final ReplicatedGroup<LogPoint> group;
+    private final EntryWindow window;
+    private final Housekeeper housekeeper;
+    private Database database = new Database(Database.Use.VOTER);
+    private @Nullable Primary primary;
+
+    /** Joins the group, and serves writers, probes and replicas whenever it leads. */
+    public Voter(Env env) {
+        this.env = env;
+        this.window = new EntryWindow(env);
+        this.housekeeper = new Housekeeper(env, () -> database);
+        this.group = ReplicatedGroup.start(env, this);
+        group.serve(WriterProtocol.PROTOCOL, link -> primary().acceptWriter(link));
+        group.serve(ProbeProtocol.PROTOCOL, link -> primary().acceptProbe(link));
+        group.serve(FeedProtocol.PROTOCOL, link -> primary().acceptReplica(link));
+    }
+
+    public NodeStatus status() {
+        return group.status(primary == null ? database.point().head() : primary.acknowledged());
+    }
+
+    @Override
+    public LogPoint apply(byte[] command) {
+        LogEntry entry = COMMANDS.decode(command);
+        LogPoint before = database.point();
+        CommittedEntry committed = new CommittedEntry(before.lineage(), before.after(entry, command), entry);
+        window.add(committed.withoutReceipts());
+        if (primary == null) {
+            database.apply(committed);
+        } else {
+            database.applyOwn(committed);
+            primary.onApplied(entry);
+        }
+        housekeeper.onApplied(entry);
+        return committed.point();
+    }
+
+    @Override
+    public Checkpoint checkpoint() {
+        return primary == null ? new DatabaseImage(database) : primary.committedImage();
+    }
+
+    @Override
+    public Restore restore() {
+        // The old tables go first, so that the heap need not hold both.
+        install(new Database(Database.Use.VOTER));
+        DatabaseLoader loader = new DatabaseLoader(Database.Use.VOTER);
+        return new Restore() {
+            @Override
+            public void accept(byte[] piece) {
+                loader.accept(piece);
+            }
+
+            @Override
+            public void finish() {
+                install(loader.finish());
+            }
+        };
+    }
+
+    @Override
+    public void onLeadershipGained(long term) {
+        primary = new Primary(env, group, database, window);
+    }
+
+    @Override
+    public void onLeadershipLost() {
+        primary().stop();
+        primary = null;
+    }
+
+    private void install(Database restored) {
+        database = restored;
+        window.reset(restored.point());
+        housekeeper.wake();
+    }
+
+    private Primary primary() {
+        return Check.notNull(primary, "the primary");
+    }
+}

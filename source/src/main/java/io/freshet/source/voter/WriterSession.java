@@ -1,0 +1,141 @@
+package io.freshet.source.voter;
+
+import io.freshet.core.Check;
+import io.freshet.core.row.RowBatch;
+import io.freshet.runtime.net.Link;
+import io.freshet.source.TransactionResult;
+import io.freshet.source.execute.Job;
+import io.freshet.source.execute.Statement;
+import io.freshet.source.wire.WriterProtocol;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The primary's end of one writer's session. */
+final class WriterSession implements Link.Listener<WriterProtocol.Request> {
+    private static final long MAX_REPLY_BYTES = 256 << 10;
+
+    private final Link<WriterProtocol.Reply> link;
+    private final Scheduler scheduler;
+    private final Map<Long, WriterSession> latestSessions;
+    private final Int2ObjectMap<Statement> slots = new Int2ObjectOpenHashMap<>();
+    /** Big results go out as the link has room, and small replies overtake them. */
+    private final Deque<WriterProtocol.Reply> bulk = new ArrayDeque<>();
+
+    private WriterProtocol.@Nullable Hello hello;
+    private boolean closed;
+
+    /** A session that will register in {@code latestSessions}, which has the last one of each writer. */
+    WriterSession(Link<WriterProtocol.Reply> link, Scheduler scheduler, Map<Long, WriterSession> latestSessions) {
+        this.link = link;
+        this.scheduler = scheduler;
+        this.latestSessions = latestSessions;
+    }
+
+    static long rowBytes(List<TransactionResult.Effect> effects) {
+        long bytes = 0;
+        for (TransactionResult.Effect effect : effects) {
+            for (RowBatch rows : effect.rows()) {
+                bytes += rows.byteSize();
+            }
+        }
+        return bytes;
+    }
+
+    long writer() {
+        return hello().writer();
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    @Override
+    public void onMessage(WriterProtocol.Request request) {
+        switch (request) {
+            case WriterProtocol.Hello greeting -> register(greeting);
+            case WriterProtocol.Run run -> scheduler.submit(new Submission(this, run, resolve(run.steps())));
+            case WriterProtocol.Forget forget ->
+                scheduler.forget(new Submission.TransactionId(this, forget.transaction())::equals);
+        }
+    }
+
+    @Override
+    public void onWritable() {
+        while (!bulk.isEmpty() && link.isWritable()) {
+            link.send(bulk.removeFirst());
+        }
+    }
+
+    @Override
+    public void onClosed() {
+        closed = true;
+        slots.clear();
+        bulk.clear();
+        scheduler.forget(transaction -> transaction.session().equals(this));
+    }
+
+    void send(WriterProtocol.Reply reply) {
+        switch (reply) {
+            case WriterProtocol.Done done
+            when rowBytes(done.effects()) > MAX_REPLY_BYTES ->
+                bulk.add(new WriterProtocol.Done(
+                        done.id(), queueRows(done.id(), done.effects()), done.position(), done.kept()));
+            case WriterProtocol.Failed failed
+            when rowBytes(failed.effects()) > MAX_REPLY_BYTES ->
+                bulk.add(new WriterProtocol.Failed(
+                        failed.id(), queueRows(failed.id(), failed.effects()), failed.error()));
+            default -> link.send(reply);
+        }
+        onWritable();
+    }
+
+    /** Queues the effects' rows, and returns the effects without them. */
+    private List<TransactionResult.Effect> queueRows(long id, List<TransactionResult.Effect> effects) {
+        List<TransactionResult.Effect> counts = new ArrayList<>();
+        for (TransactionResult.Effect effect : effects) {
+            effect.rows().forEach(rows -> bulk.add(new WriterProtocol.Rows(id, counts.size(), rows)));
+            counts.add(new TransactionResult.Effect(effect.count(), List.of()));
+        }
+        return counts;
+    }
+
+    private void register(WriterProtocol.Hello greeting) {
+        hello = greeting;
+        WriterSession other = latestSessions.get(greeting.writer());
+        if (other != null && other.hello().session() > greeting.session()) {
+            close();
+            return;
+        }
+        if (other != null) {
+            other.close();
+        }
+        latestSessions.put(greeting.writer(), this);
+    }
+
+    private List<Job.Call> resolve(List<WriterProtocol.Step> steps) {
+        List<Job.Call> calls = new ArrayList<>(steps.size());
+        for (WriterProtocol.Step step : steps) {
+            Statement statement = step.template() == null ? slots.get(step.slot()) : new Statement(step.template());
+            if (step.template() != null && step.slot() != WriterProtocol.NO_SLOT) {
+                slots.put(step.slot(), statement);
+            }
+            calls.add(new Job.Call(Check.notNull(statement, "a writer's statement"), step));
+        }
+        return calls;
+    }
+
+    private void close() {
+        link.close();
+        onClosed();
+    }
+
+    private WriterProtocol.Hello hello() {
+        return Check.notNull(hello, "the writer's greeting");
+    }
+}

@@ -1,0 +1,38 @@
+package io.freshet.source.wire;
+
+import io.freshet.runtime.net.Protocol;
+import io.freshet.source.log.CommittedEntry;
+import io.freshet.source.log.LogPoint;
+import java.util.List;
+
+/** Between a replica and whoever gives it the committed log: the primary, or another replica. */
+public final class FeedProtocol {
+    public static final Protocol<Request, Reply> PROTOCOL = Protocol.of("source-feed", 1, Request.class, Reply.class);
+
+    /** About the size of one message of entries. */
+    public static final int MESSAGE_BYTES = 512 << 10;
+
+    private FeedProtocol() {}
+
+    /** What a replica sends. */
+    public sealed interface Request {}
+
+    /** Asks for the entries after this point. The primary sends them for ever, and a replica until it has no more. */
+    public record Follow(LogPoint from) implements Request {}
+
+    /** Asks the primary for an image of its state, and then the entries after that. */
+    public record Copy() implements Request {}
+
+    /** What a feeder sends. */
+    public sealed interface Reply {}
+
+    /** The next entries. From the primary, even none say that the replica's log is of the current history. */
+    public record Entries(List<CommittedEntry> entries) implements Reply {}
+
+    /** The feeder does not have what follows: it is too old, too new, or of another history. */
+    public record Unavailable() implements Reply {}
+
+    public record ImagePart(byte[] piece) implements Reply {}
+
+    public record ImageEnd() implements Reply {}
+}

@@ -1,0 +1,34 @@
+package io.freshet.source.wire;
+
+import io.freshet.runtime.net.Protocol;
+import io.freshet.source.SourceProbe;
+
+/** Between a probe and the primary. An attempt lives within one session, and so within one leadership. */
+public final class ProbeProtocol {
+    public static final Protocol<Request, Reply> PROTOCOL = Protocol.of("source-probe", 1, Request.class, Reply.class);
+
+    private ProbeProtocol() {}
+
+    /** What a probe sends. */
+    public sealed interface Request {}
+
+    /** Round one. */
+    public record Hold(long id, long nanos) implements Request {}
+
+    /** Round two. */
+    public record Confirm(long id, long position) implements Request {}
+
+    /** Ends a hold without a round two. */
+    public record Release(long id) implements Request {}
+
+    public record Summarize(long id) implements Request {}
+
+    /** What the primary sends. */
+    public sealed interface Reply {}
+
+    public record Held(long id, long position) implements Reply {}
+
+    public record Verdict(long id, boolean stillTheHead) implements Reply {}
+
+    public record Summarized(long id, SourceProbe.Summary summary) implements Reply {}
+}

@@ -1,0 +1,90 @@
+package io.freshet.source.wire;
+
+import io.freshet.plan.TableDef;
+import io.freshet.runtime.net.Protocol;
+import io.freshet.source.Selection;
+import io.freshet.source.SourceReader;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Between a reader's stream and a replica. Reads are answered in order. Every chunk says what is left of its read, in
+ * terms that hold on every replica, so the rest can be asked of another.
+ */
+public final class ReadProtocol {
+    public static final Protocol<Request, Reply> PROTOCOL = Protocol.of("source-read", 1, Request.class, Reply.class);
+
+    /** How often a replica shows that it is alive while a reader waits for it. */
+    public static final Duration HEARTBEAT = Duration.ofMillis(50);
+
+    private ReadProtocol() {}
+
+    /** What a stream sends. */
+    public sealed interface Request {}
+
+    /** Sets what the link's snapshots and changes are about. */
+    public record Select(Selection selection) implements Request {}
+
+    /** Asks for {@link Progress} until this position has been replayed. It replaces an earlier watch. */
+    public record Watch(long position) implements Request {}
+
+    /** A read, or what is left of one. */
+    public sealed interface Read extends Request {
+        /** The position that the replica must have replayed. */
+        long upto();
+    }
+
+    /** The rows at a position, from this place in this table of the selection on. */
+    public record ReadSnapshot(long upto, int table, long place) implements Read {}
+
+    /** The selected changes in a range. */
+    public record ReadChanges(LogRange range) implements Read {
+        @Override
+        public long upto() {
+            return range.upto();
+        }
+    }
+
+    /** The whole rows that changed in a range. */
+    public record ReadLog(LogRange range) implements Read {
+        @Override
+        public long upto() {
+            return range.upto();
+        }
+    }
+
+    /**
+     * The transactions in {@code (after, upto]}.
+     *
+     * @param afterPiece if the first is a big one, its pieces up to this sequence number are left out
+     */
+    public record LogRange(long after, long afterPiece, long upto) {}
+
+    /** What a replica sends. */
+    public sealed interface Reply {}
+
+    public record Progress(long replayed) implements Reply {}
+
+    /** Part of the oldest unfinished read. */
+    public sealed interface Chunk extends Reply {
+        /** What is left of the read, or null if this chunk completes it. */
+        @Nullable
+        Read rest();
+    }
+
+    public record RowChunk(
+            List<SourceReader.TableRows> rows, @Nullable Read rest) implements Chunk {}
+
+    /** Changes, with the definitions of their tables. */
+    public record LogChunk(
+            List<TableDef> tables,
+            List<Logged> transactions,
+            @Nullable Read rest) implements Chunk {}
+
+    /** A transaction's changes, or some of them. */
+    public record Logged(long position, byte[] changes) {}
+
+    /** The oldest unfinished read needs entries that this replica doesn't have. It answers no later read. */
+    public record NotKept() implements Reply {}
+}

@@ -1,0 +1,113 @@
+package io.freshet.source.wire;
+
+import io.freshet.core.Hashing;
+import io.freshet.core.SqlError;
+import io.freshet.core.row.RowBatch;
+import io.freshet.plan.TableDef;
+import io.freshet.plan.Write;
+import io.freshet.runtime.net.Protocol;
+import io.freshet.source.Operation;
+import io.freshet.source.TransactionResult;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Between a writer and the primary. A session lasts for one leadership at most, and starts with {@link Hello}. */
+public final class WriterProtocol {
+    public static final Protocol<Request, Reply> PROTOCOL = Protocol.of("source-writer", 1, Request.class, Reply.class);
+
+    /** How many compiled statements the primary keeps for a session. */
+    public static final int SLOTS = 1024;
+
+    /** The slot of a statement that is not worth keeping. */
+    public static final int NO_SLOT = -1;
+
+    private WriterProtocol() {}
+
+    /** What a writer sends. */
+    public sealed interface Request {}
+
+    /** Ends the writer's sessions with lower numbers, so that nothing still on its way in them can run later. */
+    public record Hello(long writer, long session) implements Request {}
+
+    /**
+     * Runs steps of a transaction. From step 0 they run afresh. Otherwise they go on in the workspace that the primary
+     * has kept, or the answer is {@link Lost}.
+     *
+     * @param answeredBelow the writer will never again send a request with a lower id
+     * @param repeat whether the same request was sent in an earlier session, and may have been committed
+     */
+    public record Run(
+            long id, long transaction, long firstStep, List<Step> steps, Then then, long answeredBelow, boolean repeat)
+            implements Request {}
+
+    /** Stops the transaction if that is still possible, and frees what is kept for it. */
+    public record Forget(long transaction) implements Request {}
+
+    /** What becomes of the workspace after a {@link Run}'s steps. */
+    public enum Then {
+        COMMIT,
+        KEEP,
+        /** The writer will send the steps again, which for a short transaction is cheaper than watching its reads. */
+        DISCARD
+    }
+
+    /**
+     * One operation.
+     *
+     * @param slot where the session keeps the statement
+     * @param template the statement, unless the slot already has it
+     * @param rows what a load inserts
+     * @param expected for a step that has been answered before, the {@link #digest} that it must have again
+     */
+    public record Step(
+            int slot,
+            @Nullable Template template,
+            byte[] parameters,
+            long nowMicros,
+            @Nullable RowBatch rows,
+            @Nullable Long expected) {}
+
+    /** An operation without its arguments. */
+    public sealed interface Template {}
+
+    public record WriteTemplate(Write write) implements Template {}
+
+    public record ScanTemplate(Operation.Scan scan) implements Template {}
+
+    public record LoadTemplate(TableDef table) implements Template {}
+
+    public record DropTemplate(TableDef table) implements Template {}
+
+    /** What the primary sends about a {@link Run}: any number of {@link Rows}, and then one of the others. */
+    public sealed interface Reply {
+        long id();
+    }
+
+    /** Rows of an effect that was too big for one message. The effect itself then has none. */
+    public record Rows(long id, int effect, RowBatch rows) implements Reply {}
+
+    /**
+     * Every step ran.
+     *
+     * @param effects those of the steps that had no expectation
+     * @param kept whether the primary keeps the workspace
+     */
+    public record Done(long id, List<TransactionResult.Effect> effects, long position, boolean kept) implements Reply {}
+
+    /** The transaction has ended. The effects are those before the step that failed. */
+    public record Failed(long id, List<TransactionResult.Effect> effects, SqlError error) implements Reply {}
+
+    /** Nothing ran, because the workspace is gone. The error is for a writer that can't send the steps again. */
+    public record Lost(long id, SqlError error) implements Reply {}
+
+    /** A hash of all that a client learns from an effect, whatever the order of its rows. */
+    public static long digest(TransactionResult.Effect effect) {
+        long sum = 0;
+        for (RowBatch batch : effect.rows()) {
+            for (RowBatch.Cursor row = batch.cursor(); row.next(); ) {
+                sum += Hashing.hash(row.data(), row.offset(), row.length());
+            }
+        }
+        return Hashing.combine(sum, effect.count());
+    }
+}

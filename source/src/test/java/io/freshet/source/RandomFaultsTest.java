@@ -1,0 +1,279 @@
+package io.freshet.source;
+
+import static io.freshet.source.SimulatedSource.REPLICAS;
+import static io.freshet.source.SimulatedSource.VOTERS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.core.KeyRange;
+import io.freshet.sim.FaultInjector;
+import io.freshet.sim.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Random transactions, probes and readers under random faults. Afterwards a model runs the acknowledged transactions in
+ * the order of their positions, and must agree with all that any client was told. Run more seeds with {@code
+ * -Dsource.seeds=N}, and from {@code -Dsource.firstSeed=S}.
+ */
+class RandomFaultsTest {
+    /** More than a turn's work, so that wide statements take the lane and commit in pieces. */
+    private static final int ROWS = 2500;
+
+    private static final int SESSIONS = 5;
+    private static final int RANGES = 2;
+
+    static LongStream seeds() {
+        long first = Long.getLong("source.firstSeed", 1);
+        return LongStream.range(first, first + Long.getLong("source.seeds", 12));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void everyAnswerFitsOneSerialHistory(long seed) {
+        new Run(seed).runAndCheck();
+    }
+
+    @Test
+    void aSeedReplaysExactly() {
+        assertThat(new Run(99).runAndCheck()).isEqualTo(new Run(99).runAndCheck());
+    }
+
+    /** A transaction, the digests that it was answered, and the newest position acknowledged before it began. */
+    private record Finished(List<Ledger.Step> steps, List<Long> digests, long notBefore) {}
+
+    private static final class Run {
+        private final SimulatedSource source;
+        private final Simulation sim;
+        private final TreeMap<Long, Finished> committed = new TreeMap<>();
+
+        private final List<Finished> positionless = new ArrayList<>();
+
+        private final TreeMap<Long, Integer> contentsSeen = new TreeMap<>();
+        private long lastAcknowledged;
+        private long lastMoment;
+        private int busySessions;
+        private boolean stopped;
+
+        Run(long seed) {
+            source = new SimulatedSource(
+                    seed,
+                    Ledger.SCHEMA,
+                    "consensus.checkpoint_bytes",
+                    20_000,
+                    "source.replica_checkpoint_bytes",
+                    20_000,
+                    "source.window_bytes",
+                    seed % 2 == 0 ? 30_000 : 3_000_000);
+            sim = source.sim;
+        }
+
+        long runAndCheck() {
+            sim.network().setWindow(8 << sim.random().nextInt(8, 18));
+            new Session(source.writer, List.of(Ledger.load(source.sql, 0, ROWS)), false).proceed();
+            sim.runUntil(() -> lastAcknowledged == 1);
+            SourceWriter second = SourceWriter.connect(sim.tool("other"), SimulatedSource.NAME);
+            for (int i = 1; i < SESSIONS; i++) {
+                startSession(second);
+            }
+            source.client.every(Duration.ofMillis(25), this::findMoment);
+            Watcher watcher = new Watcher();
+            List<String> nodes = new ArrayList<>(VOTERS);
+            nodes.addAll(REPLICAS);
+            FaultInjector faults = new FaultInjector(sim, nodes, List.of("client", "other"));
+            faults.start(Duration.ofMillis(500));
+            sim.runFor(Duration.ofSeconds(5));
+            faults.stop();
+            sim.runFor(Duration.ofSeconds(1));
+            stopped = true;
+            sim.runUntil(() -> busySessions == 0);
+            long head = source.head();
+            sim.runUntil(() -> watcher.position == head);
+            sim.runUntil(
+                    () -> nodes.stream().allMatch(node -> source.status(node).position() == head));
+            checkHistory(head);
+            return sim.fingerprint();
+        }
+
+        private void checkHistory(long head) {
+            assertThat(committed.keySet())
+                    .containsExactlyElementsOf(
+                            LongStream.rangeClosed(1, head).boxed().toList());
+            Ledger ledger = new Ledger();
+            committed.forEach((position, transaction) -> {
+                assertThat(position).isGreaterThan(transaction.notBefore());
+                assertThat(transaction.digests())
+                        .as(() -> "position " + position + ": " + describe(transaction))
+                        .isEqualTo(replay(transaction, ledger));
+                if (contentsSeen.containsKey(position)) {
+                    assertThat(contentsSeen.get(position))
+                            .as("what the reader had at %d", position)
+                            .isEqualTo(ledger.rows().hashCode());
+                }
+                positionless.removeIf(other ->
+                        other.notBefore() <= position && other.digests().equals(replay(other, ledger.copy())));
+            });
+            assertThat(positionless.stream().map(Run::describe))
+                    .as("answers that no state since they began explains")
+                    .isEmpty();
+        }
+
+        private static List<Long> replay(Finished transaction, Ledger ledger) {
+            return transaction.steps().stream()
+                    .limit(transaction.digests().size())
+                    .map(step -> step.model().apply(ledger))
+                    .toList();
+        }
+
+        private static String describe(Finished transaction) {
+            return transaction.steps().stream().map(Ledger.Step::text).toList() + " -> " + transaction.digests();
+        }
+
+        private void findMoment() {
+            long before = lastAcknowledged;
+            SourceProbe.Attempt[] attempt = new SourceProbe.Attempt[1];
+            attempt[0] = source.probe.begin(Duration.ofMillis(10), position -> {
+                long betweenRounds = lastAcknowledged;
+                attempt[0].confirm(confirmed -> {
+                    if (confirmed) {
+                        assertThat(position).isGreaterThanOrEqualTo(Math.max(before, betweenRounds));
+                        lastMoment = Math.max(lastMoment, position);
+                    }
+                });
+            });
+            source.client.schedule(Duration.ofSeconds(1), attempt[0]::abandon);
+        }
+
+        private void startSession(SourceWriter writer) {
+            RandomGenerator random = sim.random();
+            int length = random.nextInt(12) == 0 ? 12 : random.nextInt(1, 4);
+            List<Ledger.Step> steps = IntStream.range(0, length)
+                    .mapToObj(_ -> Ledger.randomStep(source.sql, random, ROWS))
+                    .toList();
+            new Session(writer, steps, random.nextBoolean()).proceed();
+        }
+
+        /** One transaction, which starts another when it ends. */
+        private final class Session {
+            private final SourceWriter writer;
+            private final Transaction transaction;
+            private final Finished record;
+            private final boolean interactive;
+
+            Session(SourceWriter writer, List<Ledger.Step> steps, boolean interactive) {
+                this.writer = writer;
+                this.transaction = writer.begin();
+                this.record = new Finished(steps, new ArrayList<>(), lastAcknowledged);
+                this.interactive = interactive;
+                busySessions++;
+            }
+
+            void proceed() {
+                List<Operation> rest = record.steps().stream()
+                        .skip(record.digests().size())
+                        .map(Ledger.Step::operation)
+                        .toList();
+                boolean commits = !interactive || rest.isEmpty();
+                Consumer<TransactionResult> next = result -> sim.after(Duration.ZERO, () -> onResult(result, commits));
+                if (commits) {
+                    transaction.commit(rest, next);
+                } else {
+                    transaction.execute(rest.subList(0, 1), next);
+                }
+            }
+
+            private void onResult(TransactionResult result, boolean wasCommit) {
+                switch (result) {
+                    case TransactionResult.Done done -> {
+                        done.effects().forEach(effect -> record.digests().add(Ledger.digest(effect)));
+                        if (!wasCommit) {
+                            proceed();
+                            return;
+                        }
+                        onCommitted(done.position());
+                    }
+                    case TransactionResult.Failed failed -> onFailed(failed);
+                }
+                busySessions--;
+                sim.after(Duration.ofMillis(sim.random().nextInt(60)), () -> {
+                    if (!stopped) {
+                        startSession(writer);
+                    }
+                });
+            }
+
+            private void onCommitted(long position) {
+                if (position == TransactionResult.NO_POSITION) {
+                    positionless.add(record);
+                } else {
+                    assertThat(committed.put(position, record)).isNull();
+                    lastAcknowledged = Math.max(lastAcknowledged, position);
+                }
+            }
+
+            private void onFailed(TransactionResult.Failed failed) {
+                if (interactive) {
+                    assertThat(SimulatedSource.state(failed)).isIn("23505", "40001");
+                    return;
+                }
+                assertThat(SimulatedSource.state(failed)).isEqualTo("23505");
+                failed.effects().forEach(effect -> record.digests().add(Ledger.digest(effect)));
+                record.digests().add(Ledger.DUPLICATE_KEY);
+                positionless.add(record);
+            }
+        }
+
+        /** Does what workers do: fills each key range from a snapshot, and then steps from moment to moment. */
+        private final class Watcher {
+            private final List<SourceReader.RowStream> streams = new ArrayList<>();
+            private Collected contents = new Collected();
+            private long position = -1;
+            private long target = -1;
+
+            Watcher() {
+                source.client.every(Duration.ofMillis(40), this::step);
+            }
+
+            private void step() {
+                streams.forEach(stream -> stream.setReading(sim.random().nextInt(4) > 0));
+                boolean arrived = contents.completed == streams.size();
+                if (arrived && target > position) {
+                    position = target;
+                    Integer earlier = contentsSeen.put(position, contents.rows.hashCode());
+                    assertThat(earlier).isIn(null, contents.rows.hashCode());
+                }
+                if (contents.notKept
+                        || streams.isEmpty()
+                        || (!stopped && sim.random().nextInt(40) == 0)) {
+                    refill();
+                } else if (arrived && lastMoment > position) {
+                    target = lastMoment;
+                    contents.completed = 0;
+                    streams.forEach(stream -> stream.changes(position, target, contents));
+                }
+            }
+
+            private void refill() {
+                streams.forEach(SourceReader.Stream::close);
+                streams.clear();
+                target = contents.notKept ? lastMoment : sim.random().nextLong(lastMoment + 1);
+                position = -1;
+                contents = new Collected();
+                Selection.TableColumns columns =
+                        new Selection.TableColumns(source.sql.table("accounts").id(), new int[] {0, 1, 2});
+                for (int range = 0; range < RANGES; range++) {
+                    streams.add(source.reader.open(new Selection(List.of(columns), new KeyRange(range, RANGES))));
+                    streams.getLast().snapshot(target, contents);
+                }
+            }
+        }
+    }
+}
