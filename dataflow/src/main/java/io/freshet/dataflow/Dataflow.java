@@ -33,6 +33,8 @@ public final class Dataflow {
     }
 
     /**
+     * Compiles a group to run as this many key ranges.
+     *
      * @param views the views to give output for
      * @param definitions every view that they read, directly or not, in any order; others are ignored
      * @param tableRows rough row counts by table id, for any of the tables; they affect cost, never answers

@@ -22,6 +22,8 @@ public final class OneShot {
     private OneShot() {}
 
     /**
+     * Computes a plan.
+     *
      * @param plan a plan whose parameters and {@code now()} have been replaced by literals
      * @param inputs the rows, with all their columns, of each distinct table, view or system scan
      * @return the rows with their counts, in no particular order

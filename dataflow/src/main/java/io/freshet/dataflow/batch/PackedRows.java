@@ -54,6 +54,11 @@ public final class PackedRows {
         return starts[row];
     }
 
+    /** Where each row starts, and after them where the last one ends. */
+    public int[] starts() {
+        return starts;
+    }
+
     public int length(int row) {
         return starts[row + 1] - starts[row];
     }

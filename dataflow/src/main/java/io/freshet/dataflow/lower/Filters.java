@@ -64,17 +64,15 @@ final class Filters {
     private Node pushInto(Node node, List<Condition> all, List<Condition> staying) {
         List<Condition> conditions = new ArrayList<>();
         all.forEach(condition -> (condition.mode() == Mode.EVALUATES ? staying : conditions).add(condition));
-        switch (node.op()) {
-            case Op.Project project -> {
-                return graph.project(push(node.input(), inline(project, conditions, staying)), project.outputs());
-            }
-            case Op.Union union -> {
-                return graph.add(
+        return switch (node.op()) {
+            case Op.Project project ->
+                graph.project(push(node.input(), inline(project, conditions, staying)), project.outputs());
+            case Op.Union union ->
+                graph.add(
                         union,
                         node.inputs().stream()
                                 .map(branch -> push(branch, conditions))
                                 .toList());
-            }
             default -> {
                 List<Node> inputs = new ArrayList<>();
                 for (int side = 0; side < node.inputs().size(); side++) {
@@ -82,9 +80,9 @@ final class Filters {
                     inputs.add(push(node.inputs().get(side), moved));
                 }
                 staying.addAll(conditions);
-                return graph.add(node.op(), inputs);
+                yield graph.add(node.op(), inputs);
             }
-        }
+        };
     }
 
     /** Where each column is in one input, if filtering that input by it is the same as filtering the node. */

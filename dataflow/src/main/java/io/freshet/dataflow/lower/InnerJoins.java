@@ -60,32 +60,32 @@ final class InnerJoins {
 
     /** Collects relations and conjuncts, and returns the plan's columns. */
     private List<Expr> flatten(Plan plan) {
-        switch (plan) {
-            case Plan.Filter filter -> {
-                return restrict(flatten(filter.input()), filter.predicate());
-            }
+        return switch (plan) {
+            case Plan.Filter filter -> restrict(flatten(filter.input()), filter.predicate());
             case Plan.Join join
             when join.kind() == JoinKind.INNER -> {
                 List<Expr> left = flatten(join.left());
                 List<Expr> right = flatten(join.right());
-                return restrict(Stream.concat(left.stream(), right.stream()).toList(), join.condition());
+                yield restrict(Stream.concat(left.stream(), right.stream()).toList(), join.condition());
             }
             case Plan.Project project
             when project.outputs().stream().allMatch(Expr.Column.class::isInstance) -> {
                 List<Expr> columns = flatten(project.input());
-                return project.outputs().stream()
+                yield project.outputs().stream()
                         .map(output -> Exprs.substitute(output, columns))
                         .toList();
             }
-            default -> {
-                Relation relation = new Relation(lowering.apply(plan), width);
-                waiting.add(relation);
-                width += relation.node.width();
-                return relation.node.columns().stream()
-                        .map(column -> Exprs.shiftColumns(column, relation.first))
-                        .toList();
-            }
-        }
+            default -> enlist(lowering.apply(plan));
+        };
+    }
+
+    private List<Expr> enlist(Node node) {
+        int first = width;
+        waiting.add(new Relation(node, first));
+        width += node.width();
+        return node.columns().stream()
+                .map(column -> Exprs.shiftColumns(column, first))
+                .toList();
     }
 
     private List<Expr> restrict(List<Expr> columns, Expr condition) {

@@ -45,7 +45,7 @@ public final class Lowering {
         return result;
     }
 
-    /** @throws SqlException if the plan can't be computed incrementally */
+    /** The plan's node. It throws a {@link SqlException} if the plan can't be computed incrementally. */
     public Node lower(Plan plan) {
         Node node = lowered.get(plan);
         if (node == null) {
@@ -57,10 +57,8 @@ public final class Lowering {
 
     private Node build(Plan plan) {
         return switch (plan) {
-            case Plan.ViewScan scan
-            when views.get(scan.viewId()) instanceof Node view ->
-                graph.add(new Op.Boundary(!isConsolidated(view)), view);
-            case Plan.TableScan _, Plan.ViewScan _, Plan.SystemScan _ -> graph.add(new Op.Source(plan));
+            case Plan.ViewScan scan -> read(scan);
+            case Plan.TableScan _, Plan.SystemScan _ -> graph.add(new Op.Source(plan));
             case Plan.Values values -> constant(values);
             case Plan.Project project -> graph.project(lower(project.input()), project.outputs());
             case Plan.Join join
@@ -77,6 +75,11 @@ public final class Lowering {
             case Plan.Window _ -> throw SqlException.unsupported("this window function");
             case Plan.Recursive _, Plan.RecursiveScan _ -> throw SqlException.unsupported("WITH RECURSIVE");
         };
+    }
+
+    private Node read(Plan.ViewScan scan) {
+        Node view = views.get(scan.viewId());
+        return view == null ? graph.add(new Op.Source(scan)) : graph.add(new Op.Boundary(!isConsolidated(view)), view);
     }
 
     private static boolean isConsolidated(Node view) {

@@ -148,7 +148,7 @@ public final class TopKOperator extends Operator {
         while (TreeKeys.seekFirst(inTouched, partition, key)) {
             inTouched.copyKey(key);
             touched.add(key, -inTouched.count());
-            show(partition, all.add(key, 0) - shown.add(key, 0));
+            show(partition, all.count(key) - shown.count(key));
         }
         while (missing(partition) < 0 && TreeKeys.seekLast(inShown, partition, key)) {
             inShown.copyKey(key);
@@ -162,7 +162,7 @@ public final class TopKOperator extends Operator {
         // The last shown row may have further copies, so the search starts at it rather than after it.
         for (boolean more = inAll.seek(key); more && missing(partition) > 0; more = inAll.next()) {
             inAll.copyKey(key);
-            show(partition, Math.min(missing(partition), inAll.count() - shown.add(key, 0)));
+            show(partition, Math.min(missing(partition), inAll.count() - shown.count(key)));
         }
     }
 

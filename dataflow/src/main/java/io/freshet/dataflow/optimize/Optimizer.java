@@ -12,6 +12,8 @@ public final class Optimizer {
     private Optimizer() {}
 
     /**
+     * Plans a group for this many key ranges.
+     *
      * @param views each view's lowered result
      * @param tableRows hints, by table id
      */

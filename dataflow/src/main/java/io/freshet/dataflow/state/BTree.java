@@ -6,48 +6,107 @@ import static io.freshet.dataflow.state.TreePage.HIGH;
 import static io.freshet.dataflow.state.TreePage.LOW;
 
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A B+ tree whose pages hold the first sixteen bytes of each key, so that most comparisons are of two words. The rest
  * of a longer key lies in an arena. Sparse leaves are merged; branches are only removed once empty.
+ *
+ * <p>A big tree is rarely in the cache, so changes to it wait for each other and go down the tree together, a level at a
+ * time. Their cache misses then overlap.
  */
 final class BTree implements SortedBag {
-    private static final VarHandle BIG_ENDIAN =
-            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
-    private static final int HEAD_BYTES = 2 * Long.BYTES;
+    private static final int BATCH = 32;
+    /** Trees of fewer pages take each change at once. */
+    private static final int CACHED_PAGES = 256;
 
     private final HeapStore store;
     private final Arena tails;
+    private final TreeKey sought;
     private TreePage root;
+    private int pages;
+    /** Counts splits and merges, after which a leaf that was found before may be the wrong one. */
+    private int reshapes;
 
-    // The key being sought. Its words have their sign flipped, so that signed order is the bytes' order.
-    private long high;
-    private long low;
-    private byte[] key = ByteArrays.EMPTY_ARRAY;
-    private int length;
+    private TreeKey[] waitingKeys = {};
+    private final long[] waitingDiffs = new long[BATCH];
+    private final TreePage[] waitingPages = new TreePage[BATCH];
+    private int waiting;
 
-    /** The count that the last {@link #add} left. */
-    private long sum;
+    /** Keeps the compiler from dropping loads that only warm the cache. */
+    @SuppressWarnings("UnusedVariable")
+    private long touched;
 
     BTree(HeapStore store) {
         this.store = store;
         this.tails = new Arena(store);
+        this.sought = new TreeKey(tails);
         this.root = newPage(true);
     }
 
     @Override
-    public long add(ByteArrayList added, long diff) {
-        if (diff == 0) {
-            return countOf(added);
+    public void add(ByteArrayList key, long diff) {
+        if (pages < CACHED_PAGES) {
+            addFromRoot(sought.load(key), diff);
+            return;
         }
-        load(added);
-        add(root, diff);
+        if (waitingKeys.length == 0) {
+            waitingKeys = new TreeKey[BATCH];
+            Arrays.setAll(waitingKeys, _ -> new TreeKey(tails));
+        }
+        waitingKeys[waiting].load(key);
+        waitingDiffs[waiting++] = diff;
+        if (waiting == BATCH) {
+            addWaiting();
+        }
+    }
+
+    @Override
+    public long count(ByteArrayList key) {
+        TreePage leaf = leafFor(key);
+        int cell = sought.cellIn(leaf);
+        return cell >= 0 ? leaf.get(cell, COUNT) : 0;
+    }
+
+    @Override
+    public Cursor cursor() {
+        return new LeafCursor();
+    }
+
+    private void addWaiting() {
+        findWaitingLeaves();
+        int shape = reshapes;
+        for (int i = 0; i < waiting; i++) {
+            TreePage leaf = waitingPages[i];
+            if (shape == reshapes && leaf.size > CAPACITY / 4 && leaf.size < CAPACITY - 1) {
+                addToLeaf(leaf, waitingKeys[i], waitingDiffs[i]);
+            } else {
+                addFromRoot(waitingKeys[i], waitingDiffs[i]);
+            }
+        }
+        waiting = 0;
+    }
+
+    private void findWaitingLeaves() {
+        Arrays.fill(waitingPages, root);
+        long sum = 0;
+        while (!waitingPages[0].isLeaf()) {
+            for (int i = 0; i < waiting; i++) {
+                waitingPages[i] = waitingPages[i].children[waitingKeys[i].childIn(waitingPages[i])];
+            }
+            for (int i = 0; i < waiting; i++) {
+                sum += waitingPages[i].size;
+            }
+            for (int i = 0; i < waiting; i++) {
+                sum += waitingPages[i].touch();
+            }
+        }
+        touched = sum;
+    }
+
+    private void addFromRoot(TreeKey key, long diff) {
+        add(root, key, diff);
         if (root.size == CAPACITY) {
             TreePage parent = newPage(false);
             parent.size = 1;
@@ -56,31 +115,19 @@ final class BTree implements SortedBag {
             split(parent, 0);
         }
         while (!root.isLeaf() && root.size == 1) {
-            store.account(-TreePage.BYTES);
+            forget(root);
             root = root.children[0];
         }
-        return sum;
     }
 
-    @Override
-    public Cursor cursor() {
-        return new LeafCursor();
-    }
-
-    private long countOf(ByteArrayList sought) {
-        TreePage leaf = leafFor(sought);
-        int cell = search(leaf, 0);
-        return cell >= 0 ? leaf.get(cell, COUNT) : 0;
-    }
-
-    private void add(TreePage page, long diff) {
+    private void add(TreePage page, TreeKey key, long diff) {
         if (page.isLeaf()) {
-            addToLeaf(page, diff);
+            addToLeaf(page, key, diff);
             return;
         }
-        int cell = childFor(page);
+        int cell = key.childIn(page);
         TreePage child = page.children[cell];
-        add(child, diff);
+        add(child, key, diff);
         if (child.size == CAPACITY) {
             split(page, cell);
         } else if (child.size == 0) {
@@ -90,20 +137,18 @@ final class BTree implements SortedBag {
         }
     }
 
-    private void addToLeaf(TreePage leaf, long diff) {
-        int cell = search(leaf, 0);
+    private void addToLeaf(TreePage leaf, TreeKey key, long diff) {
+        int cell = key.cellIn(leaf);
         if (cell < 0) {
             cell = ~cell;
             leaf.open(cell);
-            leaf.set(cell, HIGH, high);
-            leaf.set(cell, LOW, low);
+            key.store(leaf, cell);
             leaf.set(cell, COUNT, 0);
-            leaf.setTail(cell, storeTail(key, HEAD_BYTES, length), length);
         }
-        sum = leaf.get(cell, COUNT) + diff;
+        long sum = leaf.get(cell, COUNT) + diff;
         leaf.set(cell, COUNT, sum);
         if (sum == 0) {
-            freeTail(leaf, cell);
+            leaf.freeTail(cell, tails);
             leaf.close(cell);
         }
     }
@@ -117,12 +162,11 @@ final class BTree implements SortedBag {
         parent.set(cell + 1, HIGH, right.get(0, HIGH));
         parent.set(cell + 1, LOW, right.get(0, LOW));
         int tail = right.tailRecord(0);
-        int keyLength = right.keyLength(0);
-        parent.setTail(cell + 1, storeTail(tails.page(tail), Arena.offset(tail), keyLength), keyLength);
+        parent.setTail(cell + 1, tails, tails.page(tail), Arena.offset(tail), right.keyLength(0));
         if (left.isLeaf()) {
             right.linkAfter(left);
         } else {
-            freeTail(right, 0);
+            right.freeTail(0, tails);
         }
     }
 
@@ -137,103 +181,39 @@ final class BTree implements SortedBag {
     }
 
     private void removeChild(TreePage parent, int cell) {
-        store.account(-TreePage.BYTES);
-        parent.children[cell].unlink();
-        freeTail(parent, cell);
+        forget(parent.children[cell]);
+        parent.freeTail(cell, tails);
         parent.close(cell);
         if (cell == 0 && parent.size > 0) {
-            freeTail(parent, 0);
+            parent.freeTail(0, tails);
         }
-    }
-
-    private int storeTail(byte[] bytes, int offset, int keyLength) {
-        if (keyLength <= HEAD_BYTES) {
-            return StateStore.NONE;
-        }
-        int record = tails.allocate(keyLength - HEAD_BYTES);
-        tails.putBytes(record, 0, bytes, offset, keyLength - HEAD_BYTES);
-        return record;
-    }
-
-    private void freeTail(TreePage page, int cell) {
-        if (page.keyLength(cell) > HEAD_BYTES) {
-            tails.free(page.tailRecord(cell), page.keyLength(cell) - HEAD_BYTES);
-        }
-        page.setTail(cell, StateStore.NONE, 0);
     }
 
     private TreePage newPage(boolean leaf) {
         store.account(TreePage.BYTES);
+        pages++;
+        reshapes++;
         return new TreePage(leaf);
     }
 
-    private void load(ByteArrayList sought) {
-        sought.ensureCapacity(HEAD_BYTES);
-        key = sought.elements();
-        length = sought.size();
-        high = headWord(0);
-        low = headWord(Long.BYTES);
+    private void forget(TreePage page) {
+        store.account(-TreePage.BYTES);
+        pages--;
+        reshapes++;
+        page.unlink();
     }
 
-    private long headWord(int at) {
-        int missing = Math.clamp((long) at + Long.BYTES - length, 0, Long.BYTES);
-        long word = missing == Long.BYTES ? 0 : (long) BIG_ENDIAN.get(key, at) & -1L << (Byte.SIZE * missing);
-        return word ^ Long.MIN_VALUE;
-    }
-
-    private TreePage leafFor(ByteArrayList sought) {
-        load(sought);
+    /** The leaf that holds a key's place, after every waiting change. It leaves the key in {@link #sought}. */
+    private TreePage leafFor(ByteArrayList key) {
+        if (waiting > 0) {
+            addWaiting();
+        }
+        sought.load(key);
         TreePage page = root;
         while (!page.isLeaf()) {
-            page = page.children[childFor(page)];
+            page = page.children[sought.childIn(page)];
         }
         return page;
-    }
-
-    private int childFor(TreePage branch) {
-        int cell = search(branch, 1);
-        return cell >= 0 ? cell : ~cell - 1;
-    }
-
-    /**
-     * The sought key's cell, or the complement of where it belongs. Scanning the first words in order beats a binary
-     * search here, because the page's cache lines then load together.
-     */
-    private int search(TreePage page, int first) {
-        long[] cells = page.cells;
-        int from = first;
-        int to = first;
-        for (int cell = first; cell < page.size; cell++) {
-            long word = cells[cell * TreePage.WORDS];
-            from += word < high ? 1 : 0;
-            to += word <= high ? 1 : 0;
-        }
-        while (from < to) {
-            int middle = (from + to) >>> 1;
-            int order = compareAfterHigh(page, middle);
-            if (order == 0) {
-                return middle;
-            } else if (order < 0) {
-                from = middle + 1;
-            } else {
-                to = middle;
-            }
-        }
-        return ~from;
-    }
-
-    private int compareAfterHigh(TreePage page, int cell) {
-        if (page.get(cell, LOW) != low) {
-            return Long.compare(page.get(cell, LOW), low);
-        }
-        int cellLength = page.keyLength(cell);
-        if (cellLength <= HEAD_BYTES || length <= HEAD_BYTES) {
-            return Integer.compare(cellLength, length);
-        }
-        int tail = page.tailRecord(cell);
-        int start = Arena.offset(tail);
-        return Arrays.compareUnsigned(
-                tails.page(tail), start, start + cellLength - HEAD_BYTES, key, HEAD_BYTES, length);
     }
 
     private final class LeafCursor implements Cursor {
@@ -241,15 +221,15 @@ final class BTree implements SortedBag {
         private int cell;
 
         @Override
-        public boolean seek(ByteArrayList sought) {
-            standAt(sought);
+        public boolean seek(ByteArrayList key) {
+            standAt(key);
             cell--;
             return next();
         }
 
         @Override
-        public boolean seekBefore(ByteArrayList sought) {
-            standAt(sought);
+        public boolean seekBefore(ByteArrayList key) {
+            standAt(key);
             return previous();
         }
 
@@ -287,21 +267,12 @@ final class BTree implements SortedBag {
 
         @Override
         public void copyKey(ByteArrayList out) {
-            int keyLength = leaf.keyLength(cell);
-            out.ensureCapacity(HEAD_BYTES);
-            out.size(keyLength);
-            BIG_ENDIAN.set(out.elements(), 0, leaf.get(cell, HIGH) ^ Long.MIN_VALUE);
-            BIG_ENDIAN.set(out.elements(), Long.BYTES, leaf.get(cell, LOW) ^ Long.MIN_VALUE);
-            if (keyLength > HEAD_BYTES) {
-                int tail = leaf.tailRecord(cell);
-                System.arraycopy(
-                        tails.page(tail), Arena.offset(tail), out.elements(), HEAD_BYTES, keyLength - HEAD_BYTES);
-            }
+            sought.copy(leaf, cell, out);
         }
 
-        private void standAt(ByteArrayList sought) {
-            leaf = leafFor(sought);
-            int found = search(leaf, 0);
+        private void standAt(ByteArrayList key) {
+            leaf = leafFor(key);
+            int found = sought.cellIn(leaf);
             cell = found >= 0 ? found : ~found;
         }
 

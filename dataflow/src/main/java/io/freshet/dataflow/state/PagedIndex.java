@@ -32,6 +32,18 @@ final class PagedIndex implements RowIndex {
     }
 
     @Override
+    public void prefetchRows(byte[] rows, int[] starts, int count) {
+        if (followers.isCached()) {
+            return;
+        }
+        long[] hashes = new long[count];
+        for (int i = 0; i < count; i++) {
+            hashes[i] = Hashing.hash(rows, starts[i], starts[i + 1] - starts[i]);
+        }
+        followers.prefetch(hashes, count);
+    }
+
+    @Override
     public KeyChange add(byte[] row, int offset, int keyLength, int rowLength, int keyHash, long diff) {
         int head = heads.find(row, offset, keyLength, keyHash);
         if (head == NONE) {

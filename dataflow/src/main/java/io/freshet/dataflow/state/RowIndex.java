@@ -17,6 +17,9 @@ public interface RowIndex {
     /** Hints that the first {@code count} of these hashes are about to be looked up. */
     void prefetch(long[] hashes, int count);
 
+    /** Hints that these rows are about to be added. Row i lies from {@code starts[i]} to {@code starts[i + 1]}. */
+    void prefetchRows(byte[] rows, int[] starts, int count);
+
     KeyChange add(byte[] row, int offset, int keyLength, int rowLength, int keyHash, long diff);
 
     /** The first of the key's entries, or {@link StateStore#NONE}. */

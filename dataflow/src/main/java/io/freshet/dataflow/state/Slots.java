@@ -32,9 +32,13 @@ final class Slots {
         return size == 0;
     }
 
+    boolean isCached() {
+        return slots.length < CACHED_CAPACITY;
+    }
+
     /** Loads slots and then records in loops without dependencies, so that their cache misses overlap. */
     void prefetch(long[] hashes, int count) {
-        if (slots.length < CACHED_CAPACITY) {
+        if (isCached()) {
             return;
         }
         int mask = slots.length - 1;
@@ -49,7 +53,7 @@ final class Slots {
                 at = (at + 1) & mask;
             }
             if (slots[at] != 0) {
-                sum += arena.getInt((int) slots[at], keyAt - Integer.BYTES);
+                sum += arena.getInt((int) slots[at], 0) + arena.getInt((int) slots[at], keyAt - Integer.BYTES);
             }
         }
         touched = sum;

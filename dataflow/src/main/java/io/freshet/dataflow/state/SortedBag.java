@@ -4,8 +4,10 @@ import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 
 /** Counted strings of bytes in unsigned order. A string whose count reaches zero is gone. */
 public interface SortedBag {
-    /** Adds to the key's count, and returns the sum. It invalidates the places of all cursors. */
-    long add(ByteArrayList key, long diff);
+    /** Adds to the key's count. It invalidates the places of all cursors. */
+    void add(ByteArrayList key, long diff);
+
+    long count(ByteArrayList key);
 
     Cursor cursor();
 

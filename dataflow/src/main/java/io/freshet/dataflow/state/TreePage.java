@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TreePage {
     static final int CAPACITY = 32;
+    static final int HEAD_BYTES = 2 * Long.BYTES;
     static final int WORDS = 4;
     static final int BYTES = CAPACITY * WORDS * Long.BYTES + 64;
 
@@ -33,7 +34,7 @@ final class TreePage {
     }
 
     boolean isLeaf() {
-        return children.length == 0;
+        return children == NO_CHILDREN;
     }
 
     long get(int cell, int word) {
@@ -52,8 +53,30 @@ final class TreePage {
         return (int) (get(cell, TAIL) >>> Integer.SIZE);
     }
 
-    void setTail(int cell, int record, int keyLength) {
+    /** Notes a key's length, and copies to the arena what lies beyond its head, which starts at {@code offset}. */
+    void setTail(int cell, Arena tails, byte[] tail, int offset, int keyLength) {
+        int record = StateStore.NONE;
+        if (keyLength > HEAD_BYTES) {
+            record = tails.allocate(keyLength - HEAD_BYTES);
+            tails.putBytes(record, 0, tail, offset, keyLength - HEAD_BYTES);
+        }
         set(cell, TAIL, (long) record << Integer.SIZE | keyLength);
+    }
+
+    void freeTail(int cell, Arena tails) {
+        if (keyLength(cell) > HEAD_BYTES) {
+            tails.free(tailRecord(cell), keyLength(cell) - HEAD_BYTES);
+        }
+        set(cell, TAIL, 0);
+    }
+
+    /** Loads a word from every fourth cell, which brings the page into the cache. */
+    long touch() {
+        long sum = 0;
+        for (int cell = 0; cell < CAPACITY; cell += 4) {
+            sum += get(cell, HIGH);
+        }
+        return sum;
     }
 
     /** Makes room for a cell. */

@@ -19,9 +19,9 @@ class BTreeTest {
     @Property(tries = 5)
     void behavesAsASortedMapWhileItGrowsAndEmpties(@ForAll long seed) {
         Random random = new Random(seed);
-        for (int i = 0; i < 20_000; i++) {
+        for (int i = 0; i < 60_000; i++) {
             add(key(random), random.nextInt(5) - 2);
-            checkSeeks(key(random));
+            sometimesCheckSeeks(random);
         }
         checkScan();
         long grown = store.bytes();
@@ -29,7 +29,7 @@ class BTreeTest {
             Map.Entry<byte[], Long> near = model.ceilingEntry(key(random));
             Map.Entry<byte[], Long> entry = near == null ? model.firstEntry() : near;
             add(entry.getKey(), -entry.getValue());
-            checkSeeks(key(random));
+            sometimesCheckSeeks(random);
         }
         assertThat(store.bytes()).isLessThan(grown / 2);
     }
@@ -37,10 +37,16 @@ class BTreeTest {
     private void add(byte[] key, long diff) {
         long sum = model.getOrDefault(key, 0L) + diff;
         model.compute(key, (_, _) -> sum == 0 ? null : sum);
-        assertThat(bag.add(new ByteArrayList(key), diff)).isEqualTo(sum);
+        bag.add(new ByteArrayList(key), diff);
     }
 
-    private void checkSeeks(byte[] key) {
+    /** Only sometimes, because a search ends the batching of changes. */
+    private void sometimesCheckSeeks(Random random) {
+        if (random.nextInt(20) > 0) {
+            return;
+        }
+        byte[] key = key(random);
+        assertThat(bag.count(new ByteArrayList(key))).isEqualTo(model.getOrDefault(key, 0L));
         assertThat(cursor.seek(new ByteArrayList(key)) ? current() : null).isEqualTo(model.ceilingKey(key));
         assertThat(cursor.seekBefore(new ByteArrayList(key)) ? current() : null).isEqualTo(model.lowerKey(key));
     }
