@@ -9,7 +9,7 @@ import io.freshet.cli.cluster.Layout;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.cluster.Poll;
 import io.freshet.cli.cluster.Ports;
-import io.freshet.cli.cluster.TemporaryCluster;
+import io.freshet.cli.cluster.FileTrees;
 import io.freshet.cli.status.Logins;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.testkit.PostgresPrograms;
@@ -140,11 +140,11 @@ public final class TestCluster implements AutoCloseable {
     }
 
     public void pause(String node) {
-        local.processes().signal(node, "STOP");
+        local.processes().pause(node);
     }
 
     public void resume(String node) {
-        local.processes().signal(node, "CONT");
+        local.processes().resume(node);
     }
 
     /** Starts a stopped node, and waits until it has caught up. */
@@ -164,7 +164,7 @@ public final class TestCluster implements AutoCloseable {
             if (Files.exists(dir.resolve(ClusterConfig.FILE_NAME))) {
                 LocalCluster.open(dir).down();
             }
-            TemporaryCluster.deleteTree(dir);
+            FileTrees.delete(dir);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -73,12 +73,12 @@ public final class BenchCluster implements Cluster, AutoCloseable {
 
     @Override
     public void pause(String node) {
-        cluster.processes().signal(node, "STOP");
+        cluster.processes().pause(node);
     }
 
     @Override
     public void resume(String node) {
-        cluster.processes().signal(node, "CONT");
+        cluster.processes().resume(node);
     }
 
     @Override

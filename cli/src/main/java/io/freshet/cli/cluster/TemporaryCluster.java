@@ -37,18 +37,10 @@ public final class TemporaryCluster implements AutoCloseable {
         try {
             cluster.down();
             if (!keepsFiles) {
-                deleteTree(cluster.folder().root());
+                FileTrees.delete(cluster.folder().root());
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
-        }
-    }
-
-    public static void deleteTree(Path root) throws IOException {
-        try (Stream<Path> paths = Files.walk(root)) {
-            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-                Files.deleteIfExists(path);
-            }
         }
     }
 }

@@ -6,7 +6,7 @@ import io.freshet.cli.CommandException;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.util.Arrays;
-import java.util.Objects;
+import java.util.Objects;import java.util.concurrent.CompletionException;import io.freshet.core.SqlException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -30,7 +30,7 @@ import picocli.CommandLine.TypeConversionException;
             DownCommand.class,
             NodeCommand.class,
             BenchCommand.class,
-            FaultCommand.class
+            FaultCommand.class, BackupCommand.class, RestoreCommand.class
         })
 public final class RootCommand {
     private RootCommand() {}
@@ -61,10 +61,11 @@ public final class RootCommand {
                         new TypeConversionException("'" + name + "' is none of " + Arrays.toString(Scenario.values())));
     }
 
-    private static String describe(Exception e) {
+    private static String describe(Throwable e) {
         return switch (e) {
-            case FileSystemException _ -> e.getClass().getSimpleName() + ": " + e.getMessage();
-            case CommandException _, BenchException _, IllegalArgumentException _, IOException _ ->
+            case CompletionException _ when e.getCause() != null -> describe(e.getCause());
+case FileSystemException _ -> e.getClass().getSimpleName() + ": " + e.getMessage();
+            case CommandException _, BenchException _, SqlException _, IllegalArgumentException _, IOException _ ->
                 Objects.requireNonNullElse(e.getMessage(), e.toString());
             default -> e.toString();
         };

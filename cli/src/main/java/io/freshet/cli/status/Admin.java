@@ -6,7 +6,7 @@ import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.real.NettyEnv;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.Map;
+import java.util.Map;import java.util.concurrent.CompletableFuture;import io.freshet.runtime.Env;import io.freshet.controller.client.ControllerClient;
 
 /** A command's links to the nodes, on a loop of their own. */
 public final class Admin implements AutoCloseable {
@@ -24,7 +24,14 @@ public final class Admin implements AutoCloseable {
         client = new AdminClient(env);
     }
 
-    public AdminClient client() {
+    public Env env() { return env; }
+
+/** A new client of the controller. */
+public ControllerClient controller() {
+return CompletableFuture.supplyAsync(() -> new ControllerClient(env, _ -> {}), env::execute).join();
+}
+
+public AdminClient client() {
         return client;
     }
 

@@ -3,7 +3,7 @@ package io.freshet.e2e.commands;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.freshet.cli.cluster.TemporaryCluster;
+import io.freshet.cli.cluster.FileTrees;
 import io.freshet.core.Frontier;
 import io.freshet.e2e.TestCluster;
 import java.io.IOException;
@@ -94,7 +94,7 @@ class LifecycleTest {
     void aLeaderComesBackOnAnEmptyFolder() throws IOException {
         String leader = cluster.leaderOf("shop");
         cluster.kill(leader);
-        TemporaryCluster.deleteTree(cluster.dir().resolve(leader));
+        FileTrees.delete(cluster.dir().resolve(leader));
 
         cluster.restart(leader);
 

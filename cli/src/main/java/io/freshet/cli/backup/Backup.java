@@ -1,0 +1,98 @@
+package io.freshet.cli.backup;
+
+import static io.freshet.cli.CommandException.require;
+
+import io.freshet.cli.CommandException;
+import io.freshet.cli.backup.BackupFolder.Manifest;
+import io.freshet.cli.cluster.ClusterFolder;
+import io.freshet.cli.cluster.FileTrees;
+import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.cli.status.Admin;
+import io.freshet.controller.client.ControllerClient;
+import io.freshet.core.Frontier;import io.freshet.core.Moment;
+import io.freshet.plan.Catalog;
+import io.freshet.runtime.NodeStatus;
+import io.freshet.source.SourceReader.TableRows;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+
+/** Takes a backup of a running cluster. */
+public final class Backup {
+    private static final int ATTEMPTS = 10;
+
+    /** What a backup holds. */
+    public record Summary(long rows, int tables, int views, Frontier frontier) {}
+
+    private Backup() {}
+
+    /** Writes the backup to a folder that doesn't exist yet. If that fails, no folder is left. */
+    public static Summary take(LocalCluster cluster, Path to) throws IOException {
+        require(!Files.exists(to), to + " exists already");
+        require(cluster.isRunning(), "the cluster isn't running: start it, or copy its whole folder");
+        BackupFolder backup = new BackupFolder(ClusterFolder.create(to).root());
+        try (Admin admin = new Admin(cluster.config())) {
+            cluster.config().save(backup.configFile());
+            Manifest manifest = findMoment(admin.controller());
+            long rows = 0;
+            for (String source : cluster.config().sources()) {
+                rows += dump(admin, source, manifest, backup);
+            }
+            for (int shard = 1; shard <= cluster.config().shardCount(); shard++) {
+                copyShard(cluster, admin, shard, backup);
+            }
+            FileTrees.sync(backup.root());
+            try (RecordFile<Manifest> file = new RecordFile<>(backup.manifestFile(), Manifest.class)) {
+                file.append(manifest);
+            }
+            FileTrees.sync(backup.root());
+            return new Summary(rows, manifest.catalog().tables().size(), manifest.catalog().views().size(), manifest.frontier());
+        } catch (IOException | RuntimeException e) {
+            FileTrees.delete(backup.root());
+            throw e;
+        }
+    }
+
+    /** A moment of every source, and the catalog as it was then. */
+    private static Manifest findMoment(ControllerClient controller) {
+        String obstacle = "";
+        for (int i = 0; i < ATTEMPTS; i++) {
+            Catalog catalog = controller.refreshCatalog().join();
+            Moment moment = controller.takeMoment().join();
+            List<String> silent = catalog.sources().stream().filter(source -> !moment.frontier().has(source)).toList();
+            if (silent.isEmpty() && controller.refreshCatalog().join().version() == catalog.version()) {
+                return new Manifest(catalog.snapshot(), moment.frontier(), moment.timeMicros());
+            }
+            obstacle = silent.isEmpty() ? "the catalog keeps changing" : "no answer from " + String.join(", ", silent);
+        }
+        throw new CommandException("found no moment to back up: " + obstacle);
+    }
+
+    private static long dump(Admin admin, String source, Manifest manifest, BackupFolder backup) throws IOException {
+        try (RecordFile<TableRows> file = new RecordFile<>(backup.rowsFile(source), TableRows.class)) {
+            long position = manifest.frontier().position(source);
+            return SourceDump.start(admin.env().fork(source), source, manifest.tablesOf(source), position, file).join();
+        }
+    }
+
+    /** A paused follower's files are what a crash would leave, and its shard goes on without it. */
+    private static void copyShard(LocalCluster cluster, Admin admin, int shard, BackupFolder backup) throws IOException {
+        Map<String, NodeStatus> statuses = admin.statuses();
+        List<String> followers = cluster.config().storeVoters(shard).stream()
+                .filter(voter -> statuses.get(voter) instanceof NodeStatus status && status.ready() && !status.leader())
+                .toList();
+        require(followers.size() >= 2, "store shard " + shard + " can't spare a voter to copy: start all three first");
+        String voter = followers.getFirst();
+        Thread wake = new Thread(() -> cluster.processes().resume(voter));
+        Runtime.getRuntime().addShutdownHook(wake);
+        try {
+            cluster.processes().pause(voter);
+            FileTrees.copy(cluster.folder().nodeFolder(voter), backup.shardFolder(shard));
+        } finally {
+            Runtime.getRuntime().removeShutdownHook(wake);
+            cluster.processes().resume(voter);
+        }
+    }
+}

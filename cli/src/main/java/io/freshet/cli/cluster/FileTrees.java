@@ -1,0 +1,42 @@
+package io.freshet.cli.cluster;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Operations on a folder and everything in it. */
+public final class FileTrees {
+    private FileTrees() {}
+
+    /** Does nothing if there is no such folder. */
+    public static void delete(Path root) throws IOException {
+        for (Path path : Files.exists(root) ? walk(root).reversed() : List.<Path>of()) {
+            Files.deleteIfExists(path);
+        }
+    }
+
+    public static void copy(Path from, Path to) throws IOException {
+        for (Path path : walk(from)) {
+            Files.copy(path, to.resolve(from.relativize(path)), StandardCopyOption.COPY_ATTRIBUTES);
+        }
+    }
+
+    /** Returns when it would all survive a loss of power. */
+    public static void sync(Path root) throws IOException {
+        for (Path path : walk(root)) {
+            try (FileChannel file = FileChannel.open(path)) {
+                file.force(true);
+            }
+        }
+    }
+
+    private static List<Path> walk(Path root) throws IOException {
+        try (Stream<Path> paths = Files.walk(root)) {
+            return paths.toList();
+        }
+    }
+}

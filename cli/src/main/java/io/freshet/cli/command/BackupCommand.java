@@ -1,0 +1,19 @@
+package io.freshet.cli.command;
+
+import io.freshet.cli.backup.Backup;
+import java.io.IOException;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "backup", description = "Save a running cluster's tables at one real moment, and its view stores.")
+final class BackupCommand extends ClusterCommand {
+    @Option(names = "--to", required = true, paramLabel = "B", description = "A new folder for the backup.")
+    private Path to;
+
+    @Override
+    void run() throws IOException {
+        Backup.Summary saved = Backup.take(cluster(), to);
+        out().printf("Saved %d rows of %d tables, and %d views, at %s%n", saved.rows(), saved.tables(), saved.views(), saved.frontier());
+    }
+}

@@ -1,0 +1,46 @@
+package io.freshet.cli.command;
+
+import static io.freshet.cli.CommandException.require;
+
+import io.freshet.cli.backup.NewHistory;
+import io.freshet.cli.backup.StoreRestore;
+import io.freshet.cli.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "restore",
+        description = {
+            "Restore the view stores, or a whole cluster, from a backup.",
+            "By default only the view stores go back. They catch up with the sources, and no frontier goes back."
+        })
+final class RestoreCommand extends ClusterCommand {
+    @Option(names = "--from", required = true, paramLabel = "B", description = "The backup's folder.")
+    private Path from;
+
+    @Option(
+            names = "--new-history",
+            description = "Take the sources back too, as a new cluster in a new folder D. Later commits are not in it, and old frontiers are refused.")
+    private boolean newHistory;
+
+    @Option(names = "--port", paramLabel = "P", description = "The new cluster's port, if not the old one's.")
+    private @Nullable Integer port;
+
+    @Override
+    void run() throws IOException {
+        if (newHistory) {
+            NewHistory history = new NewHistory(from);
+            LocalCluster cluster = history.start(dir, history.layout().choosing(null, null, port));
+            out().println("The cluster is up, and its views are filling. Its URL is in " + cluster.folder().urlFile());
+        } else {
+            require(Files.exists(dir), "there is no cluster in " + dir + ": to take the sources back too, add --new-history");
+            require(port == null, "--port needs --new-history");
+            StoreRestore.run(cluster(), from);
+            out().println("The view stores are restored. Each view answers again once it has caught up.");
+        }
+    }
+}

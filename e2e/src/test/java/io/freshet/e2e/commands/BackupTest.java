@@ -1,0 +1,70 @@
+package io.freshet.e2e.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.core.Frontier;
+import io.freshet.e2e.Program;
+import io.freshet.e2e.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackupTest {
+    @TempDir
+    private Path scratch;
+
+    @Test
+    void restoresTheViewStoresAndThenAWholeCluster() throws IOException {
+        Path backup = scratch.resolve("backup");
+        try (TestCluster cluster = TestCluster.start(List.of("shop"))) {
+            cluster.psql(
+                            "CREATE TABLE shop.items (id int PRIMARY KEY, price numeric)",
+                            "INSERT INTO shop.items VALUES (1, 1.50), (2, NULL), (3, 2)",
+                            "CREATE MATERIALIZED VIEW priced AS SELECT * FROM shop.items WHERE price > 0",
+                            "CREATE MATERIALIZED VIEW total AS SELECT sum(price) FROM priced",
+                            "SELECT * FROM total")
+                    .succeeded();
+            assertThat(cluster.freshet("backup", "--to", backup).succeeded()).contains("3 rows", "2 views", "shop:1");
+            cluster.psql("INSERT INTO shop.items VALUES (4, 10)", "SET freshet.min_frontier = 'shop:2'", "SELECT * FROM total").succeeded();
+
+            cluster.freshet("restore", "--from", backup).succeeded();
+            assertThat(cluster.psql("SELECT * FROM total", "SHOW freshet.frontier").succeeded().lines()).containsExactly("13.50", "shop:2");
+
+            cluster.freshet("down").succeeded();
+            refusesADamagedBackup(backup);
+            startsANewHistory(cluster, backup);
+        }
+    }
+
+    private void refusesADamagedBackup(Path backup) throws IOException {
+        Path rows = backup.resolve("shop.rows.gz");
+        byte[] whole = Files.readAllBytes(rows);
+        byte[] damaged = whole.clone();
+        damaged[damaged.length / 2] ^= 1;
+        Files.write(rows, damaged);
+        Path dir = scratch.resolve("never");
+
+        assertThat(Program.freshet("restore", "--new-history", "--from", backup, "--dir", dir).failed()).contains("is damaged");
+        assertThat(dir).doesNotExist();
+        Files.write(rows, whole);
+    }
+
+    /** The new cluster has the old one's port and password, so the old URL reaches it. */
+    private void startsANewHistory(TestCluster old, Path backup) {
+        Path dir = scratch.resolve("restored");
+        assertThat(Program.freshet("restore", "--from", backup, "--dir", dir).failed()).contains("--new-history");
+        Program.freshet("restore", "--new-history", "--from", backup, "--dir", dir).succeeded();
+        try {
+            List<String> answer = old.psql("SELECT * FROM total", "SHOW freshet.frontier").succeeded().lines().toList();
+            assertThat(answer.getFirst()).isEqualTo("3.50");
+            assertThat(Frontier.parse(answer.getLast()).position("shop")).isGreaterThan(1L << 50);
+            assertThat(old.psql("\\set VERBOSITY sqlstate", "COPY (SUBSCRIBE total AFTER 'shop:2') TO STDOUT").failed()).contains("72000");
+            assertThat(Program.freshet("restore", "--from", backup, "--dir", dir).failed()).contains("another cluster");
+        } finally {
+            Program.freshet("down", "--dir", dir).succeeded();
+        }
+    }
+}
