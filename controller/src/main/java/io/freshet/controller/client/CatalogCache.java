@@ -4,6 +4,7 @@ import io.freshet.core.codec.Codec;
 import io.freshet.core.codec.CodecException;
 import io.freshet.plan.Catalog;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.config.Role;
 import io.freshet.runtime.disk.DiskException;
 import io.freshet.runtime.disk.DiskFile;
 import java.nio.ByteBuffer;
@@ -68,7 +69,7 @@ final class CatalogCache {
     }
 
     private void saveSoon() {
-        if (saving) {
+        if (saving || !hasFolder(env)) {
             return;
         }
         saving = true;
@@ -95,8 +96,13 @@ final class CatalogCache {
         }
     }
 
+    /** A command has no folder of its own, and must leave nothing in the user's. */
+    private static boolean hasFolder(Env env) {
+        return env.self().role() != Role.TOOL;
+    }
+
     private static Catalog load(Env env) {
-        if (env.disk().exists(FILE)) {
+        if (hasFolder(env) && env.disk().exists(FILE)) {
             try (DiskFile file = env.disk().open(FILE)) {
                 Saved saved = SAVED.decode(file.read(0, Math.toIntExact(file.size())));
                 if (saved.checksum() == checksum(saved.snapshot())) {
