@@ -9,7 +9,8 @@ import io.freshet.cli.cluster.FileTrees;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.status.Admin;
 import io.freshet.controller.client.ControllerClient;
-import io.freshet.core.Frontier;import io.freshet.core.Moment;
+import io.freshet.core.Frontier;
+import io.freshet.core.Moment;
 import io.freshet.plan.Catalog;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.source.SourceReader.TableRows;
@@ -18,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Takes a backup of a running cluster. */
 public final class Backup {
@@ -48,7 +50,11 @@ public final class Backup {
                 file.append(manifest);
             }
             FileTrees.sync(backup.root());
-            return new Summary(rows, manifest.catalog().tables().size(), manifest.catalog().views().size(), manifest.frontier());
+            return new Summary(
+                    rows,
+                    manifest.catalog().tables().size(),
+                    manifest.catalog().views().size(),
+                    manifest.frontier());
         } catch (IOException | RuntimeException e) {
             FileTrees.delete(backup.root());
             throw e;
@@ -61,7 +67,9 @@ public final class Backup {
         for (int i = 0; i < ATTEMPTS; i++) {
             Catalog catalog = controller.refreshCatalog().join();
             Moment moment = controller.takeMoment().join();
-            List<String> silent = catalog.sources().stream().filter(source -> !moment.frontier().has(source)).toList();
+            List<String> silent = catalog.sources().stream()
+                    .filter(source -> !moment.frontier().has(source))
+                    .toList();
             if (silent.isEmpty() && controller.refreshCatalog().join().version() == catalog.version()) {
                 return new Manifest(catalog.snapshot(), moment.frontier(), moment.timeMicros());
             }
@@ -73,15 +81,21 @@ public final class Backup {
     private static long dump(Admin admin, String source, Manifest manifest, BackupFolder backup) throws IOException {
         try (RecordFile<TableRows> file = new RecordFile<>(backup.rowsFile(source), TableRows.class)) {
             long position = manifest.frontier().position(source);
-            return SourceDump.start(admin.env().fork(source), source, manifest.tablesOf(source), position, file).join();
+            return SourceDump.start(admin.env().fork(source), source, manifest.tablesOf(source), position, file)
+                    .join();
         }
     }
 
+    private static boolean isReadyFollower(@Nullable NodeStatus status) {
+        return status != null && status.ready() && !status.leader();
+    }
+
     /** A paused follower's files are what a crash would leave, and its shard goes on without it. */
-    private static void copyShard(LocalCluster cluster, Admin admin, int shard, BackupFolder backup) throws IOException {
+    private static void copyShard(LocalCluster cluster, Admin admin, int shard, BackupFolder backup)
+            throws IOException {
         Map<String, NodeStatus> statuses = admin.statuses();
         List<String> followers = cluster.config().storeVoters(shard).stream()
-                .filter(voter -> statuses.get(voter) instanceof NodeStatus status && status.ready() && !status.leader())
+                .filter(voter -> isReadyFollower(statuses.get(voter)))
                 .toList();
         require(followers.size() >= 2, "store shard " + shard + " can't spare a voter to copy: start all three first");
         String voter = followers.getFirst();

@@ -17,7 +17,9 @@ record BackupFolder(Path root) {
     /** The catalog, and the moment at which the tables were read. */
     record Manifest(Catalog.Snapshot catalog, Frontier frontier, long timeMicros) {
         List<TableDef> tablesOf(String source) {
-            return catalog.tables().stream().filter(table -> table.source().equals(source)).toList();
+            return catalog.tables().stream()
+                    .filter(table -> table.source().equals(source))
+                    .toList();
         }
     }
 

@@ -30,7 +30,6 @@ import java.util.concurrent.CompletableFuture;
 /** Starts a new cluster with the tables and views of a backup. Whatever was committed after the backup is not in it. */
 public final class NewHistory {
     private static final String BASE_SETTING = "history.base";
-    
 
     private final BackupFolder backup;
     private final ClusterConfig original;
@@ -54,7 +53,8 @@ public final class NewHistory {
             RecordFile.read(backup.rowsFile(source), TableRows.class, _ -> {});
         }
         ClusterConfig fresh = ClusterConfig.of(layout.nodes());
-        ClusterConfig config = new ClusterConfig(fresh.version(), fresh.secret(), false, original.settings(), fresh.nodes());
+        ClusterConfig config =
+                new ClusterConfig(fresh.version(), fresh.secret(), false, original.settings(), fresh.nodes());
         LocalCluster cluster = LocalCluster.create(dir, config.withSetting(BASE_SETTING, freshBase()));
         try (Admin admin = new Admin(cluster.config())) {
             cluster.up();
@@ -78,18 +78,20 @@ public final class NewHistory {
         long last = Arrays.stream(manifest.frontier().positions()).max().orElse(0);
         long micros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
         require(micros > last && micros > manifest.timeMicros(), "this machine's clock is behind the backup's time");
-return micros;
+        return micros;
     }
 
     private void load(Env env, String source) throws IOException {
         List<TableDef> tables = manifest.tablesOf(source);
-        SourceWriter writer = CompletableFuture.supplyAsync(() -> SourceWriter.connect(env, source), env::execute).join();
+        SourceWriter writer = CompletableFuture.supplyAsync(() -> SourceWriter.connect(env, source), env::execute)
+                .join();
         RecordFile.read(backup.rowsFile(source), TableRows.class, chunk -> {
             Operation rows = new Operation.Load(tables.get(chunk.table()), chunk.rows());
             CompletableFuture<TransactionResult> result = new CompletableFuture<>();
             env.execute(() -> writer.begin().commit(List.of(rows), result::complete));
             if (result.join() instanceof TransactionResult.Failed failed) {
-                throw new CommandException("loading " + source + " failed: " + failed.error().message());
+                throw new CommandException(
+                        "loading " + source + " failed: " + failed.error().message());
             }
         });
     }

@@ -38,7 +38,8 @@ final class RecordFile<T> implements Closeable {
     /** Damage may show only at the end, after some records were handed over. */
     static <T> void read(Path file, Class<T> type, Consumer<T> consumer) throws IOException {
         Codec<T> codec = Codec.of(type);
-        try (DataInputStream in = new DataInputStream(new BufferedInputStream(new GZIPInputStream(Files.newInputStream(file), BUFFER_BYTES)))) {
+        try (DataInputStream in = new DataInputStream(
+                new BufferedInputStream(new GZIPInputStream(Files.newInputStream(file), BUFFER_BYTES)))) {
             int version = in.readInt();
             if (version != VERSION) {
                 throw new IOException(file + " has format " + version + ", and this build reads format " + VERSION);

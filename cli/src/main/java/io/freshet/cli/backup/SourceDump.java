@@ -26,7 +26,8 @@ final class SourceDump implements SourceReader.Sink<TableRows> {
 
     private SourceDump(Env env, String source, List<TableDef> tables, RecordFile<TableRows> file) {
         List<Selection.TableColumns> everything = tables.stream()
-                .map(table -> new Selection.TableColumns(table.id(), IntStream.range(0, table.columns().size()).toArray()))
+                .map(table -> new Selection.TableColumns(
+                        table.id(), IntStream.range(0, table.columns().size()).toArray()))
                 .toList();
         this.env = env;
         this.source = source;
@@ -35,7 +36,8 @@ final class SourceDump implements SourceReader.Sink<TableRows> {
     }
 
     /** Gives the number of rows. */
-    static CompletableFuture<Long> start(Env env, String source, List<TableDef> tables, long position, RecordFile<TableRows> file) {
+    static CompletableFuture<Long> start(
+            Env env, String source, List<TableDef> tables, long position, RecordFile<TableRows> file) {
         return CompletableFuture.supplyAsync(() -> new SourceDump(env, source, tables, file), env::execute)
                 .thenComposeAsync(dump -> dump.read(position), env::execute);
     }

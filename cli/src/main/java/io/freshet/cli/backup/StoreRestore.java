@@ -21,7 +21,8 @@ public final class StoreRestore {
         BackupFolder backup = new BackupFolder(from);
         ClusterConfig config = cluster.config();
         require(
-                backup.config().secret().equals(config.secret()) && backup.config().shardCount() == config.shardCount(),
+                backup.config().secret().equals(config.secret())
+                        && backup.config().shardCount() == config.shardCount(),
                 from + " is a backup of another cluster, so it can only start a new one, with --new-history");
         boolean wasRunning = cluster.isRunning();
         for (int shard = 1; shard <= config.shardCount(); shard++) {

@@ -14,7 +14,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;import java.util.stream.Stream;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Starts, finds and signals the processes of a cluster's nodes. It relies on Linux's {@code /proc}. */
 public final class NodeProcesses {
@@ -78,26 +79,27 @@ public final class NodeProcesses {
     }
 
     /** Returns when every thread has stopped, so that the node's files no longer change. */
-public void pause(String node) {
-ProcessHandle process = running(node);
-signal(process, "STOP");
-CommandException.require(Poll.until(() -> isStopped(process), EXIT_LIMIT), node + " didn't stop on SIGSTOP");
-}
+    public void pause(String node) {
+        ProcessHandle process = running(node);
+        signal(process, "STOP");
+        CommandException.require(Poll.until(() -> isStopped(process), EXIT_LIMIT), node + " didn't stop on SIGSTOP");
+    }
 
-public void resume(String node) {
-signal(running(node), "CONT");
-}
+    public void resume(String node) {
+        signal(running(node), "CONT");
+    }
 
-private ProcessHandle running(String node) {
-return find(node).orElseThrow(() -> new CommandException(node + " is not running"));
-}
+    private ProcessHandle running(String node) {
+        return find(node).orElseThrow(() -> new CommandException(node + " is not running"));
+    }
 
-/** Java has no call for these signals. */
-private static void signal(ProcessHandle process, String signal) {
+    /** Java has no call for these signals. */
+    private static void signal(ProcessHandle process, String signal) {
         try {
             Process kill = new ProcessBuilder("sh", "-c", "kill -s \"$0\" \"$1\"", signal, Long.toString(process.pid()))
                     .start();
-            CommandException.require(kill.onExit().join().exitValue() == 0, "SIG" + signal + " didn't reach process " + process.pid());
+            CommandException.require(
+                    kill.onExit().join().exitValue() == 0, "SIG" + signal + " didn't reach process " + process.pid());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -122,17 +124,19 @@ private static void signal(ProcessHandle process, String signal) {
     }
 
     private static boolean isStopped(ProcessHandle process) {
-try (Stream<Path> threads = Files.list(proc(process.pid(), "task"))) {
-for (Path thread : threads.toList()) {
-if (!Files.readString(thread.resolve("status")).contains("State:\tT")) { return false; }
-}
-return true;
-} catch (IOException e) {
-return false; // A thread has just ended.
-}
-}
+        try (Stream<Path> threads = Files.list(proc(process.pid(), "task"))) {
+            for (Path thread : threads.toList()) {
+                if (!Files.readString(thread.resolve("status")).contains("State:\tT")) {
+                    return false;
+                }
+            }
+            return true;
+        } catch (IOException e) {
+            return false; // A thread has just ended.
+        }
+    }
 
-private static Path proc(long pid, String file) {
+    private static Path proc(long pid, String file) {
         return Path.of("/proc", Long.toString(pid), file);
     }
 }

@@ -14,6 +14,8 @@ final class BackupCommand extends ClusterCommand {
     @Override
     void run() throws IOException {
         Backup.Summary saved = Backup.take(cluster(), to);
-        out().printf("Saved %d rows of %d tables, and %d views, at %s%n", saved.rows(), saved.tables(), saved.views(), saved.frontier());
+        out().printf(
+                        "Saved %d rows of %d tables, and %d views, at %s%n",
+                        saved.rows(), saved.tables(), saved.views(), saved.frontier());
     }
 }

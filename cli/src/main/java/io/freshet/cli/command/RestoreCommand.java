@@ -24,7 +24,8 @@ final class RestoreCommand extends ClusterCommand {
 
     @Option(
             names = "--new-history",
-            description = "Take the sources back too, as a new cluster in a new folder D. Later commits are not in it, and old frontiers are refused.")
+            description =
+                    "Take the sources back too, as a new cluster in a new folder D. Later commits are not in it, and old frontiers are refused.")
     private boolean newHistory;
 
     @Option(names = "--port", paramLabel = "P", description = "The new cluster's port, if not the old one's.")
@@ -35,9 +36,12 @@ final class RestoreCommand extends ClusterCommand {
         if (newHistory) {
             NewHistory history = new NewHistory(from);
             LocalCluster cluster = history.start(dir, history.layout().choosing(null, null, port));
-            out().println("The cluster is up, and its views are filling. Its URL is in " + cluster.folder().urlFile());
+            out().println("The cluster is up, and its views are filling. Its URL is in "
+                    + cluster.folder().urlFile());
         } else {
-            require(Files.exists(dir), "there is no cluster in " + dir + ": to take the sources back too, add --new-history");
+            require(
+                    Files.exists(dir),
+                    "there is no cluster in " + dir + ": to take the sources back too, add --new-history");
             require(port == null, "--port needs --new-history");
             StoreRestore.run(cluster(), from);
             out().println("The view stores are restored. Each view answers again once it has caught up.");

@@ -3,10 +3,12 @@ package io.freshet.cli.command;
 import io.freshet.bench.drive.BenchException;
 import io.freshet.bench.scenario.Scenario;
 import io.freshet.cli.CommandException;
+import io.freshet.core.SqlException;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.util.Arrays;
-import java.util.Objects;import java.util.concurrent.CompletionException;import io.freshet.core.SqlException;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -30,7 +32,9 @@ import picocli.CommandLine.TypeConversionException;
             DownCommand.class,
             NodeCommand.class,
             BenchCommand.class,
-            FaultCommand.class, BackupCommand.class, RestoreCommand.class
+            FaultCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class
         })
 public final class RootCommand {
     private RootCommand() {}
@@ -64,7 +68,7 @@ public final class RootCommand {
     private static String describe(Throwable e) {
         return switch (e) {
             case CompletionException _ when e.getCause() != null -> describe(e.getCause());
-case FileSystemException _ -> e.getClass().getSimpleName() + ": " + e.getMessage();
+            case FileSystemException _ -> e.getClass().getSimpleName() + ": " + e.getMessage();
             case CommandException _, BenchException _, SqlException _, IllegalArgumentException _, IOException _ ->
                 Objects.requireNonNullElse(e.getMessage(), e.toString());
             default -> e.toString();

@@ -1,12 +1,15 @@
 package io.freshet.cli.status;
 
+import io.freshet.controller.client.ControllerClient;
+import io.freshet.runtime.Env;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.admin.AdminClient;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.real.NettyEnv;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.Map;import java.util.concurrent.CompletableFuture;import io.freshet.runtime.Env;import io.freshet.controller.client.ControllerClient;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** A command's links to the nodes, on a loop of their own. */
 public final class Admin implements AutoCloseable {
@@ -24,14 +27,17 @@ public final class Admin implements AutoCloseable {
         client = new AdminClient(env);
     }
 
-    public Env env() { return env; }
+    public Env env() {
+        return env;
+    }
 
-/** A new client of the controller. */
-public ControllerClient controller() {
-return CompletableFuture.supplyAsync(() -> new ControllerClient(env, _ -> {}), env::execute).join();
-}
+    /** A new client of the controller. */
+    public ControllerClient controller() {
+        return CompletableFuture.supplyAsync(() -> new ControllerClient(env, _ -> {}), env::execute)
+                .join();
+    }
 
-public AdminClient client() {
+    public AdminClient client() {
         return client;
     }
 

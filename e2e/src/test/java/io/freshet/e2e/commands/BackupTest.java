@@ -28,10 +28,17 @@ class BackupTest {
                             "SELECT * FROM total")
                     .succeeded();
             assertThat(cluster.freshet("backup", "--to", backup).succeeded()).contains("3 rows", "2 views", "shop:1");
-            cluster.psql("INSERT INTO shop.items VALUES (4, 10)", "SET freshet.min_frontier = 'shop:2'", "SELECT * FROM total").succeeded();
+            cluster.psql(
+                            "INSERT INTO shop.items VALUES (4, 10)",
+                            "SET freshet.min_frontier = 'shop:2'",
+                            "SELECT * FROM total")
+                    .succeeded();
 
             cluster.freshet("restore", "--from", backup).succeeded();
-            assertThat(cluster.psql("SELECT * FROM total", "SHOW freshet.frontier").succeeded().lines()).containsExactly("13.50", "shop:2");
+            assertThat(cluster.psql("SELECT * FROM total", "SHOW freshet.frontier")
+                            .succeeded()
+                            .lines())
+                    .containsExactly("13.50", "shop:2");
 
             cluster.freshet("down").succeeded();
             refusesADamagedBackup(backup);
@@ -47,7 +54,9 @@ class BackupTest {
         Files.write(rows, damaged);
         Path dir = scratch.resolve("never");
 
-        assertThat(Program.freshet("restore", "--new-history", "--from", backup, "--dir", dir).failed()).contains("is damaged");
+        assertThat(Program.freshet("restore", "--new-history", "--from", backup, "--dir", dir)
+                        .failed())
+                .contains("is damaged");
         assertThat(dir).doesNotExist();
         Files.write(rows, whole);
     }
@@ -55,14 +64,23 @@ class BackupTest {
     /** The new cluster has the old one's port and password, so the old URL reaches it. */
     private void startsANewHistory(TestCluster old, Path backup) {
         Path dir = scratch.resolve("restored");
-        assertThat(Program.freshet("restore", "--from", backup, "--dir", dir).failed()).contains("--new-history");
-        Program.freshet("restore", "--new-history", "--from", backup, "--dir", dir).succeeded();
+        assertThat(Program.freshet("restore", "--from", backup, "--dir", dir).failed())
+                .contains("--new-history");
+        Program.freshet("restore", "--new-history", "--from", backup, "--dir", dir)
+                .succeeded();
         try {
-            List<String> answer = old.psql("SELECT * FROM total", "SHOW freshet.frontier").succeeded().lines().toList();
+            List<String> answer = old.psql("SELECT * FROM total", "SHOW freshet.frontier")
+                    .succeeded()
+                    .lines()
+                    .toList();
             assertThat(answer.getFirst()).isEqualTo("3.50");
             assertThat(Frontier.parse(answer.getLast()).position("shop")).isGreaterThan(1L << 50);
-            assertThat(old.psql("\\set VERBOSITY sqlstate", "COPY (SUBSCRIBE total AFTER 'shop:2') TO STDOUT").failed()).contains("72000");
-            assertThat(Program.freshet("restore", "--from", backup, "--dir", dir).failed()).contains("another cluster");
+            assertThat(old.psql("\\set VERBOSITY sqlstate", "COPY (SUBSCRIBE total AFTER 'shop:2') TO STDOUT")
+                            .failed())
+                    .contains("72000");
+            assertThat(Program.freshet("restore", "--from", backup, "--dir", dir)
+                            .failed())
+                    .contains("another cluster");
         } finally {
             Program.freshet("down", "--dir", dir).succeeded();
         }
