@@ -1,6 +1,7 @@
 package io.freshet.cli.node;
 
 import io.freshet.controller.ControllerNode;
+import io.freshet.gateway.GatewayNode;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.config.ClusterConfig;
@@ -47,9 +48,8 @@ public final class NodeMain {
             case WORKER -> WorkerNode.start(env);
             case SOURCE -> SourceVoterNode.start(env);
             case REPLICA -> ReplicaNode.start(env);
-            case GATEWAY, TOOL ->
-                throw new IllegalArgumentException(
-                        "no node has the role " + env.self().role());
+            case GATEWAY -> GatewayNode.start(env);
+            case TOOL -> throw new IllegalArgumentException("a tool is not a node that can be run");
         };
     }
 
