@@ -1,0 +1,83 @@
+package io.freshet.gateway.settings;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.entry;
+
+import io.freshet.core.SqlException;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SettingsTest {
+    private final Settings settings = new Settings(Map.of("statement_timeout", "2s", "TimeZone", "Asia/Tokyo"));
+
+    private Map<String, String> reported() {
+        Map<String, String> values = new HashMap<>();
+        settings.report(values::put);
+        return values;
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "statement_timeout, 1500, 1500ms",
+        "STATEMENT_TIMEOUT, 120 s, 2min",
+        "statement_timeout, 0.5s, 500ms",
+        "statement_timeout, 0, 0",
+        "freshet.progress_interval, 2s, 2000",
+        "freshet.min_frontier, 'b:2,a:1', 'a:1,b:2'",
+        "timezone, Etc/UTC, UTC",
+        "datestyle, ISO, 'ISO, MDY'",
+        "my.own, Anything, Anything"
+    })
+    void showsValuesInTheirUsualSpelling(String name, String value, String shown) {
+        settings.set(name, value, false);
+        assertThat(settings.get(name)).isEqualTo(shown);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "statement_timeout, -1, 22023",
+        "statement_timeout, 999d, 22023",
+        "freshet.min_frontier, orders, 22023",
+        "freshet.min_frontiers, a:1, 42704",
+        "freshet.last_commit, a:1, 55P02",
+        "nonsense, 1, 42704",
+        "timezone, Asia/Tokyo, 0A000",
+        "datestyle, 'ISO, DMY', 0A000"
+    })
+    void refusesWhatItCannotHonour(String name, String value, String code) {
+        assertThatThrownBy(() -> settings.set(name, value, false))
+                .isInstanceOfSatisfying(SqlException.class, e -> assertThat(e.state().code()).isEqualTo(code));
+    }
+
+    @Test
+    void transactionsKeepOrUndoChanges() {
+        settings.set("statement_timeout", "5", false);
+        settings.set("statement_timeout", "6", true);
+        assertThat(settings.statementTimeoutMillis()).isEqualTo(6);
+        settings.endTransaction(true);
+        assertThat(settings.statementTimeoutMillis()).isEqualTo(5);
+        settings.set("statement_timeout", null, false);
+        assertThat(settings.statementTimeoutMillis()).isEqualTo(2000);
+        settings.endTransaction(false);
+        assertThat(settings.statementTimeoutMillis()).isEqualTo(5);
+    }
+
+    @Test
+    void reportsEverythingAtFirstAndThenOnlyChanges() {
+        assertThat(reported()).contains(entry("TimeZone", "UTC"), entry("freshet.last_commit", ""));
+        settings.record(Setting.LAST_COMMIT, "orders:7");
+        settings.endTransaction(false);
+        assertThat(reported()).containsExactly(entry("freshet.last_commit", "orders:7"));
+        assertThat(reported()).isEmpty();
+    }
+
+    @Test
+    void readsStartupOptions() {
+        assertThat(StartupOptions.parse("-c a.b=1  -ca.c=two\\ words --lock-timeout=3"))
+                .containsExactly(entry("a.b", "1"), entry("a.c", "two words"), entry("lock_timeout", "3"));
+    }
+}
