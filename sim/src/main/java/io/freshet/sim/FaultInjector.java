@@ -1,7 +1,6 @@
 package io.freshet.sim;
 
 import io.freshet.runtime.Node;
-import io.freshet.runtime.config.Role;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -22,7 +21,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class FaultInjector {
     private static final Logger LOG = LoggerFactory.getLogger(FaultInjector.class);
-    private static final Set<Role> VOTERS = EnumSet.of(Role.SOURCE, Role.CONTROLLER, Role.STORE);
 
     /** The kinds of fault. */
     public enum Fault {
@@ -172,7 +170,7 @@ public final class FaultInjector {
     }
 
     private void spoilDisk(SimNode node, Runnable how) {
-        if (VOTERS.contains(node.spec().role())) {
+        if (node.spec().role().isVoter()) {
             boolean anotherIsBad = sim.config().groupOf(node.spec()).stream()
                     .anyMatch(member -> !member.equals(node.name()) && badDisks.contains(member));
             if (anotherIsBad) {

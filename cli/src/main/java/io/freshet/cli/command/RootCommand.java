@@ -31,6 +31,8 @@ import picocli.CommandLine.TypeConversionException;
             StartCommand.class,
             DownCommand.class,
             NodeCommand.class,
+            ReplaceCommand.class,
+            GoOnCommand.class,
             BenchCommand.class,
             FaultCommand.class,
             BackupCommand.class,

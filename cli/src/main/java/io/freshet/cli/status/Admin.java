@@ -1,10 +1,14 @@
 package io.freshet.cli.status;
 
+import io.freshet.cli.CommandException;
+import io.freshet.consensus.client.GoOnWithout;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.admin.AdminClient;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.net.CallClient;
+import io.freshet.runtime.net.Outcome;
 import io.freshet.runtime.real.NettyEnv;
 import java.time.Duration;
 import java.util.HashMap;
@@ -46,6 +50,18 @@ public final class Admin implements AutoCloseable {
         Map<String, NodeStatus> statuses = new HashMap<>();
         client.status(PATIENCE).forEach((node, report) -> statuses.put(node, report.status()));
         return statuses;
+    }
+
+    /** Orders a voter to stop waiting to hear from a lost one. */
+    public void goOnWithout(String voter, String lost) {
+        CompletableFuture<Outcome<NodeStatus>> outcome = new CompletableFuture<>();
+        env.execute(() -> new CallClient<>(env, voter, GoOnWithout.PROTOCOL)
+                .call(new GoOnWithout(lost), PATIENCE, outcome::complete));
+        switch (outcome.join()) {
+            case Outcome.Done<NodeStatus> _ -> {}
+            case Outcome.NotExecuted(String reason) -> throw new CommandException(reason);
+            case Outcome.Unknown(String reason) -> throw new CommandException(reason);
+        }
     }
 
     @Override

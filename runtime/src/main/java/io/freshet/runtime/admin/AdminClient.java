@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** A command's side of the admin protocol. Its methods block, so call them from any thread but the Env's own. */
 public final class AdminClient {
-    private static final Duration FAULT_TIMEOUT = Duration.ofMillis(1500);
+    private static final Duration ORDER_TIMEOUT = Duration.ofMillis(1500);
 
     /** A node that has answered. */
     public record Report(long pid, NodeStatus status) {}
@@ -41,6 +41,16 @@ public final class AdminClient {
         return reports;
     }
 
+    /** Tells the other running nodes of a node's new address, and returns those that did not answer. */
+    public List<String> relocate(NodeSpec node) {
+        List<String> others =
+                allNodes().stream().filter(name -> !name.equals(node.name())).toList();
+        Map<String, Outcome<Reply>> outcomes = ask(others, new AdminMessages.Relocate(node), ORDER_TIMEOUT);
+        return others.stream()
+                .filter(name -> !(outcomes.get(name) instanceof Outcome.Done))
+                .toList();
+    }
+
     /** From now on the named nodes reach each other and no other node, on top of any earlier cut. */
     public void isolate(List<String> nodes) throws IOException {
         nodes.forEach(env.config()::node);
@@ -55,11 +65,11 @@ public final class AdminClient {
     /** Makes a replica replay this much late. Zero ends the fault. */
     public void lag(String replica, Duration lag) throws IOException {
         env.config().node(replica);
-        requireObeyed(ask(List.of(replica), new AdminMessages.SetReplayLag(lag.toMillis()), FAULT_TIMEOUT), replica);
+        requireObeyed(ask(List.of(replica), new AdminMessages.SetReplayLag(lag.toMillis()), ORDER_TIMEOUT), replica);
     }
 
     private void spread(Cuts cuts) throws IOException {
-        requireObeyed(ask(allNodes(), new AdminMessages.MergeCuts(cuts), FAULT_TIMEOUT), "the cluster");
+        requireObeyed(ask(allNodes(), new AdminMessages.MergeCuts(cuts), ORDER_TIMEOUT), "the cluster");
     }
 
     private static void requireObeyed(Map<String, Outcome<Reply>> outcomes, String whom) throws IOException {

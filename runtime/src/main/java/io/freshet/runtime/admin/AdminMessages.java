@@ -1,6 +1,7 @@
 package io.freshet.runtime.admin;
 
 import io.freshet.runtime.NodeStatus;
+import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.net.Protocol;
 
 /** The admin protocol. Injected cuts do not apply to it. */
@@ -14,9 +15,13 @@ final class AdminMessages {
 
     record GetStatus() implements Request {}
 
-    record MergeCuts(Cuts cuts) implements Request {}
+    record Relocate(NodeSpec node) implements Request {}
 
-    record SetReplayLag(long millis) implements Request {}
+    sealed interface Fault extends Request {}
+
+    record MergeCuts(Cuts cuts) implements Fault {}
+
+    record SetReplayLag(long millis) implements Fault {}
 
     sealed interface Reply {}
 

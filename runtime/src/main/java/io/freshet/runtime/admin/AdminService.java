@@ -13,7 +13,6 @@ import io.freshet.runtime.net.Calls.Responder;
 import io.freshet.runtime.net.Outcome;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,18 +27,27 @@ public final class AdminService {
     private static final Duration GOSSIP_PERIOD = Duration.ofMillis(100);
     private static final Duration GOSSIP_TIMEOUT = Duration.ofSeconds(1);
 
+    /** What the admin protocol can change about a node's network. */
+    public interface Controls {
+        /** Stalls the links that cross these cuts, and lets the others go on. */
+        void setCuts(Cuts cuts);
+
+        /** Takes this to be the address of the node of its name, and drops the links to its old one. */
+        void relocate(NodeSpec node);
+    }
+
     private final Env env;
     private final Env nodeLoop;
-    private final Consumer<Cuts> enforce;
+    private final Controls controls;
     private @Nullable Node node;
     private NodeStatus lastStatus = new NodeStatus(false, false, 0, "starting");
     private Cuts cuts = Cuts.NONE;
 
     /** Serves on {@code env} for the node that will run on {@code nodeLoop}. */
-    public AdminService(Env env, Env nodeLoop, Consumer<Cuts> enforce) {
+    public AdminService(Env env, Env nodeLoop, Controls controls) {
         this.env = env;
         this.nodeLoop = nodeLoop;
-        this.enforce = enforce;
+        this.controls = controls;
         env.execute(() -> Calls.serve(env.network(), AdminMessages.PROTOCOL, this::handle));
     }
 
@@ -49,12 +57,17 @@ public final class AdminService {
     }
 
     private void handle(Request request, Responder<Reply> responder) {
-        if (!(request instanceof AdminMessages.GetStatus) && !env.config().allowFaults()) {
+        if (request instanceof AdminMessages.Fault && !env.config().allowFaults()) {
             responder.refuse("the cluster was not started with --allow-faults");
             return;
         }
         switch (request) {
             case AdminMessages.GetStatus _ -> reportStatus(responder);
+            case AdminMessages.Relocate(NodeSpec moved) -> {
+                LOG.info("{} is now at {}", moved.name(), moved.address());
+                controls.relocate(moved);
+                responder.accept(new AdminMessages.Obeyed());
+            }
             case AdminMessages.SetReplayLag lag -> setReplayLag(Duration.ofMillis(lag.millis()), responder);
             case AdminMessages.MergeCuts merge -> {
                 learn(merge.cuts());
@@ -102,7 +115,7 @@ public final class AdminService {
             LOG.info(
                     "Injected partitions: {}",
                     cuts.islands().stream().map(Cuts.Island::nodes).toList());
-            enforce.accept(cuts);
+            controls.setCuts(cuts);
             if (before.islands().isEmpty()) {
                 gossip(cuts.islands().getFirst());
             }

@@ -96,6 +96,13 @@ public record ClusterConfig(
         return new ClusterConfig(version, secret, allowFaults, settings, newNodes);
     }
 
+    /** This cluster with the given node in place of the one of the same name. */
+    public ClusterConfig withNode(NodeSpec changed) {
+        return withNodes(nodes.stream()
+                .map(node -> node.name().equals(changed.name()) ? changed : node)
+                .toList());
+    }
+
     /** This cluster with one setting added or changed. */
     public ClusterConfig withSetting(String name, Object value) {
         Map<String, String> changed = new TreeMap<>(settings);

@@ -71,6 +71,16 @@ public record NodeSpec(
         return new NodeSpec(name, Role.TOOL, null, 0, "", 0, 0, 0);
     }
 
+    /** This node at another address. */
+    public NodeSpec at(String newHost, int newPort) {
+        return new NodeSpec(name, role, source, shard, newHost, newPort, sqlPort, httpPort);
+    }
+
+    /** Where other nodes reach it, as {@code host:port}. */
+    public String address() {
+        return host + ":" + port;
+    }
+
     private static void require(boolean condition, String name, String problem) {
         if (!condition) {
             throw new IllegalArgumentException("node " + name + " " + problem);

@@ -20,6 +20,11 @@ public enum Role {
     /** A command or test that talks to the nodes. It listens on no port and is not in the cluster file. */
     TOOL;
 
+    /** Whether nodes of this role are members of a replicated group. */
+    public boolean isVoter() {
+        return this == SOURCE || this == CONTROLLER || this == STORE;
+    }
+
     /** The role as it is written in the cluster file and in status reports. */
     @JsonValue
     public String label() {

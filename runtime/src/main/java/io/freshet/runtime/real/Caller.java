@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
+import java.security.GeneralSecurityException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,23 +23,24 @@ final class Caller extends SimpleChannelInboundHandler<ByteBuf> {
     Caller(Host host, NettyLink<?, ?> link, String protocol) {
         this.host = host;
         this.link = link;
-        this.intent = new Handshake.Intent(host.self.name(), link.peer(), protocol, Handshake.nonce());
+        this.intent = new Handshake.Intent(host.self.name(), host.self.address(), link.peer(), protocol, Handshake.nonce());
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws IOException, GeneralSecurityException {
+        byte[] certificate = LinkEncryption.certificateOf(context.channel());
         String secret = host.config.secret();
         switch (Handshake.decode(frame)) {
             case Handshake.Challenge offered
             when offered.version() == Handshake.VERSION -> {
                 challenge = offered;
-                byte[] proof = new Claim(Side.CALLER, challenge, intent).prove(secret);
+                byte[] proof = new Claim(Side.CALLER, challenge, intent, certificate).prove(secret);
                 Handshake.send(context.channel(), new Handshake.Hello(intent, proof));
             }
             case Handshake.Challenge other ->
                 fail(context, "it speaks version " + other.version() + " of links", false);
             case Handshake.Welcome(byte[] proof)
-            when new Claim(Side.LISTENER, challenge, intent).isProvedBy(proof, secret) -> {
+            when new Claim(Side.LISTENER, challenge, intent, certificate).isProvedBy(proof, secret) -> {
                 context.pipeline().remove(this);
                 link.establish();
             }

@@ -1,5 +1,6 @@
 package io.freshet.runtime.real;
 
+import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.real.Handshake.Claim;
 import io.freshet.runtime.real.Handshake.Side;
 import io.netty.buffer.ByteBuf;
@@ -9,6 +10,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
+import java.security.GeneralSecurityException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,24 +43,29 @@ final class Doorman extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws IOException, GeneralSecurityException {
+        byte[] certificate = LinkEncryption.certificateOf(context.channel());
         String secret = host.config.secret();
         Channel channel = context.channel();
         if (!(Handshake.decode(frame) instanceof Handshake.Hello(Handshake.Intent intent, byte[] proof))
-                || !new Claim(Side.CALLER, challenge, intent).isProvedBy(proof, secret)) {
+                || !new Claim(Side.CALLER, challenge, intent, certificate).isProvedBy(proof, secret)) {
             warn(channel, "it did not prove the cluster's secret");
             refuse(channel, "the two cluster files have different secrets", false);
             return;
         }
         Host.Server<?, ?> server = host.servers.get(intent.protocol());
+        NodeSpec caller = host.locate(intent.from());
         if (!intent.to().equals(host.self.name())) {
             refuse(channel, "that address belongs to " + host.self.name(), false);
+        } else if (caller != null && !caller.address().equals(intent.fromAddress())) {
+            // A voter that was given up for lost must never vote beside its replacement.
+            refuse(channel, "it knows " + caller.name() + " to be at " + caller.address() + ", not here", false);
         } else if (server == null) {
             refuse(channel, "it does not serve " + intent.protocol(), !servesAnotherVersion(intent.protocol()));
         } else {
             context.pipeline().remove(this);
             Handshake.Welcome welcome =
-                    new Handshake.Welcome(new Claim(Side.LISTENER, challenge, intent).prove(secret));
+                    new Handshake.Welcome(new Claim(Side.LISTENER, challenge, intent, certificate).prove(secret));
             handOver(channel, server, intent.from(), welcome);
         }
     }

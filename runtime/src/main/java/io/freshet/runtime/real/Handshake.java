@@ -45,7 +45,7 @@ final class Handshake {
     record Refusal(String reason, boolean routine) implements Message {}
 
     /** Who is calling whom, and what for. */
-    record Intent(String from, String to, String protocol, byte[] nonce) {}
+    record Intent(String from, String fromAddress, String to, String protocol, byte[] nonce) {}
 
     enum Side {
         CALLER,
@@ -53,7 +53,7 @@ final class Handshake {
     }
 
     /** What a proof vouches for. It names the side, so that neither's proof can be sent back as the other's. */
-    record Claim(Side side, Challenge challenge, Intent intent) {
+    record Claim(Side side, Challenge challenge, Intent intent, byte[] certificate) {
         byte[] prove(String secret) {
             try {
                 Mac mac = Mac.getInstance(ALGORITHM);

@@ -1,5 +1,6 @@
 package io.freshet.runtime.real;
 
+import io.freshet.runtime.admin.AdminService;
 import io.freshet.runtime.admin.Cuts;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
@@ -14,9 +15,10 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What the loops of one node share. Any thread may use it. */
-final class Host {
+final class Host implements AdminService.Controls {
     private static final long WARNING_GAP_NANOS = 10_000_000_000L;
 
     /** A protocol, and the loop that serves it. */
@@ -31,6 +33,7 @@ final class Host {
     final ExecutorService offloaded;
 
     private final Consumer<Throwable> onFailure;
+    private final Map<String, NodeSpec> addresses = new ConcurrentHashMap<>();
     private volatile Cuts cuts = Cuts.NONE;
     private long nextWarningNanos = System.nanoTime();
 
@@ -39,6 +42,7 @@ final class Host {
         this.self = self;
         this.disk = disk;
         this.onFailure = onFailure;
+        config.nodes().forEach(node -> addresses.put(node.name(), node));
         this.offloaded = Executors.newCachedThreadPool(
                 Thread.ofPlatform().daemon().name(self.name() + "/offload-", 1).factory());
     }
@@ -54,7 +58,7 @@ final class Host {
 
     /** Whether an injected fault separates this node from that one. Tools reach every node regardless. */
     boolean isCutFrom(String peer) {
-        return cuts.separate(self.name(), peer) && config.find(peer).isPresent();
+        return cuts.separate(self.name(), peer) && addresses.containsKey(peer);
     }
 
     /** Peers retry many times a second, so refusals are logged only now and then. */
@@ -67,7 +71,21 @@ final class Host {
         return due;
     }
 
-    void setCuts(Cuts newCuts) {
+    /** Where a node of the cluster is now, or null if the name is a tool's. */
+    @Nullable
+    NodeSpec locate(String name) {
+        return addresses.get(name);
+    }
+
+    @Override
+    public void relocate(NodeSpec node) {
+        if (!node.equals(addresses.replace(node.name(), node))) {
+            loops.forEach(loop -> loop.execute(() -> loop.links().breakLinksTo(node.name())));
+        }
+    }
+
+    @Override
+    public void setCuts(Cuts newCuts) {
         cuts = newCuts;
         loops.forEach(loop -> loop.execute(() -> loop.links().applyCuts()));
     }

@@ -135,6 +135,11 @@ final class NettyLink<O, I> implements Link<O> {
         }
     }
 
+    /** Breaks the connection, as a failure of the network would. */
+    void sever() {
+        channel().close();
+    }
+
     void setCut(boolean isCut) {
         cut = isCut && !immuneToCuts;
         flush();

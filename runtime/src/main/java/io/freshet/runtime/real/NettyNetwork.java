@@ -35,7 +35,7 @@ final class NettyNetwork implements Network {
     @Override
     public <Q, R> Link<Q> connect(String node, Protocol<Q, R> protocol, Link.Listener<R> listener) {
         Check.that(env.inLoop(), "a link to %s was opened off its loop", node);
-        NodeSpec target = host.config.node(node);
+        NodeSpec target = Check.notNull(host.locate(node), "the node " + node);
         NettyLink<Q, R> link = new NettyLink<>(env, node, protocol.requests(), protocol.replies(), isAdmin(protocol));
         link.listen(listener);
         Channel channel = new Bootstrap()
@@ -45,6 +45,9 @@ final class NettyNetwork implements Network {
                     @Override
                     protected void initChannel(Channel opened) {
                         Sockets.configureLink(opened);
+                        if (LinkEncryption.isUsedBy(target, host.config)) {
+                            opened.pipeline().addLast(LinkEncryption.newCallerHandler(opened));
+                        }
                         opened.pipeline().addLast(new Frames(), new Caller(host, link, protocol.id()));
                     }
                 })
@@ -69,6 +72,10 @@ final class NettyNetwork implements Network {
 
     void applyCuts() {
         List.copyOf(links).forEach(link -> link.setCut(host.isCutFrom(link.peer())));
+    }
+
+    void breakLinksTo(String peer) {
+        List.copyOf(links).stream().filter(link -> link.peer().equals(peer)).forEach(NettyLink::sever);
     }
 
     void closeLinks() {

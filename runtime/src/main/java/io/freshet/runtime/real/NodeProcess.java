@@ -14,6 +14,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -64,7 +65,7 @@ public final class NodeProcess implements AutoCloseable {
         NodeProcess process = new NodeProcess(host, lock(folder));
         NettyEnv door = new NettyEnv(host, "door");
         NettyEnv main = new NettyEnv(host, "main");
-        AdminService admin = new AdminService(door, main, host::setCuts);
+        AdminService admin = new AdminService(door, main, host);
         try {
             listen(host, door);
         } catch (IOException e) {
@@ -103,6 +104,7 @@ public final class NodeProcess implements AutoCloseable {
 
     private static void listen(Host host, NettyEnv door) throws IOException {
         NodeSpec self = host.self;
+        SslContext tls = LinkEncryption.isUsedBy(self, host.config) ? LinkEncryption.newListenerContext(self.name()) : null;
         ChannelFuture bound = new ServerBootstrap()
                 .group(door.eventLoop())
                 .channel(Sockets.serverChannel())
@@ -111,15 +113,17 @@ public final class NodeProcess implements AutoCloseable {
                     @Override
                     protected void initChannel(Channel accepted) {
                         Sockets.configureLink(accepted);
+                        if (tls != null) {
+                            accepted.pipeline().addLast(tls.newHandler(accepted.alloc()));
+                        }
                         accepted.pipeline().addLast(new Frames(), new Doorman(host));
                     }
                 })
                 .bind(self.host(), self.port())
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
-            String address = self.host() + ":" + self.port();
             throw new IOException(
-                    self.name() + " cannot listen on " + address + ": "
+                    self.name() + " cannot listen on " + self.address() + ": "
                             + bound.cause().getMessage(),
                     bound.cause());
         }

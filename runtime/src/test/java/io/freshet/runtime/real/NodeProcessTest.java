@@ -31,6 +31,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class NodeProcessTest {
@@ -94,8 +96,10 @@ class NodeProcessTest {
         assertThat(failures).isEmpty();
     }
 
-    @Test
-    void messagesOfAnySizeArriveInOrderAndBeforeTheClose() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"on", "off"})
+    void messagesOfAnySizeArriveInOrderAndBeforeTheClose(String tls) throws Exception {
+        config = config.withSetting(LinkEncryption.SETTING, tls);
         start("worker-1");
         Client client = new Client(tool(config), ECHO);
         for (int i = 0; i < 2000; i++) {
@@ -144,6 +148,42 @@ class NodeProcessTest {
         Client client = new Client(tool(config), ECHO);
         client.send(7, 0);
         assertThat(client.next()).isEqualTo(7);
+    }
+
+    @Test
+    void linksAreEncryptedByDefaultBeyondLoopback() {
+        assertThat(List.of("127.0.0.1", "::1", "localhost", "192.0.2.7", "db.example"))
+                .map(host -> LinkEncryption.isUsedBy(NodeSpec.worker(1, host, 1), config))
+                .containsExactly(false, false, false, true, true);
+    }
+
+    @Test
+    void aProofHoldsOnlyForTheCertificateThatItWasMadeWith() {
+        Handshake.Challenge challenge = new Handshake.Challenge(1, Handshake.nonce());
+        Handshake.Intent intent = new Handshake.Intent("a", "here:1", "b", "echo v1", Handshake.nonce());
+        Handshake.Claim seen = new Handshake.Claim(Handshake.Side.CALLER, challenge, intent, new byte[] {1});
+        Handshake.Claim shown = new Handshake.Claim(Handshake.Side.CALLER, challenge, intent, new byte[] {2});
+        assertThat(seen.isProvedBy(seen.prove("secret"), "secret")).isTrue();
+        assertThat(shown.isProvedBy(seen.prove("secret"), "secret")).isFalse();
+    }
+
+    @Test
+    void aNodeThatWasReplacedIsShutOutAndItsHeirLetIn() throws Exception {
+        start("worker-1");
+        Env old = start("worker-2");
+        Client before = new Client(old, ECHO);
+        before.send(1, 0);
+        assertThat(before.next()).isOne();
+
+        NodeSpec heir = config.node("worker-2").at("127.0.0.1", freePort());
+        assertThat(new AdminClient(tool(config)).relocate(heir)).isEmpty();
+        assertThat(before.next()).isEqualTo(CLOSED);
+        assertThat(new Client(old, ECHO).next()).isEqualTo(CLOSED);
+
+        config = config.withNode(heir);
+        Client after = new Client(start("worker-2"), ECHO);
+        after.send(2, 0);
+        assertThat(after.next()).isEqualTo(2);
     }
 
     @Test
@@ -216,7 +256,7 @@ class NodeProcessTest {
         started.add(NodeProcess.start(
                 config,
                 name,
-                folder.resolve(name),
+                folder.resolve(name + "-" + started.size()),
                 env -> {
                     Env fork = env.fork("echo");
                     fork.execute(() -> {

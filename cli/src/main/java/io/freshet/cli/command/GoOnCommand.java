@@ -1,0 +1,42 @@
+package io.freshet.cli.command;
+
+import static io.freshet.cli.CommandException.require;
+
+import io.freshet.cli.status.Admin;
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.NodeSpec;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "go-on",
+        description = {
+            "Let voters that have restarted stop waiting to hear from one that is down.",
+            "Use it only if their folders are their own, complete and current. If one is an old copy, "
+                    + "acknowledged commits can be lost."
+        })
+final class GoOnCommand extends ClusterCommand {
+    @Option(names = "--without", required = true, paramLabel = "NODE", description = "The voter that is down.")
+    private String name;
+
+    @Override
+    void run() throws IOException {
+        ClusterConfig config = cluster().config();
+        NodeSpec lost = config.node(name);
+        require(lost.role().isVoter(), name + " is not a voter, so nothing waits for it");
+        try (Admin admin = new Admin(config)) {
+            Set<String> answering = admin.statuses().keySet();
+            require(!answering.contains(name), name + " is running");
+            List<String> survivors =
+                    config.groupOf(lost).stream().filter(answering::contains).toList();
+            require(!survivors.isEmpty(), "no other voter of " + name + "'s group is answering");
+            for (String voter : survivors) {
+                admin.goOnWithout(voter, name);
+            }
+            out().println(String.join(" and ", survivors) + " will go on without " + name + ".");
+        }
+    }
+}

@@ -1,0 +1,49 @@
+package io.freshet.runtime.real;
+
+import java.math.BigInteger;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.cert.X509Certificate;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x500.X500NameBuilder;
+import org.bouncycastle.asn1.x500.style.BCStyle;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+
+/** A new key, and a certificate for it that nobody else vouches for. */
+public record SelfSigned(PrivateKey key, X509Certificate certificate) {
+    private static final Duration VALIDITY = Duration.ofDays(3650);
+
+    /** Makes one with this common name. */
+    public static SelfSigned create(String name) {
+        try {
+            KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+            generator.initialize(new ECGenParameterSpec("secp256r1"));
+            KeyPair keys = generator.generateKeyPair();
+            X500Name subject = new X500NameBuilder().addRDN(BCStyle.CN, name).build();
+            Instant now = Instant.now();
+            JcaX509v3CertificateBuilder builder = new JcaX509v3CertificateBuilder(
+                    subject,
+                    new BigInteger(1, Handshake.nonce()),
+                    Date.from(now.minus(Duration.ofDays(1))),
+                    Date.from(now.plus(VALIDITY)),
+                    subject,
+                    keys.getPublic());
+            return new SelfSigned(
+                    keys.getPrivate(),
+                    new JcaX509CertificateConverter()
+                            .getCertificate(builder.build(
+                                    new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate()))));
+        } catch (GeneralSecurityException | OperatorCreationException e) {
+            throw new IllegalStateException("every JDK can sign with P-256", e);
+        }
+    }
+}
