@@ -27,7 +27,7 @@ final class FakeSource implements SourceProbe {
     }
 
     long head() {
-        return acknowledgedAt.size() - 1;
+        return acknowledgedAt.size() - 1L;
     }
 
     /** The first instant at which this was the head. */

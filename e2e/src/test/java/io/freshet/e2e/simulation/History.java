@@ -1,0 +1,134 @@
+package io.freshet.e2e.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.core.Frontier;
+import io.freshet.core.row.RowBatch;
+import io.freshet.core.row.RowReader;
+import io.freshet.e2e.simulation.ViewKind.Row;
+import io.freshet.source.SourceReader.LoggedChange;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** What clients sent and were shown, and the check of that record against the promises. */
+final class History {
+    private record Shown(ViewKind kind, Frontier frontier, Map<List<Long>, Long> rows) {}
+
+    private final List<Commit> commits = new ArrayList<>();
+    private final List<Shown> shown = new ArrayList<>();
+    private final Map<Long, Frontier> furthestShown = new HashMap<>();
+    private Frontier acknowledged = Frontier.EMPTY;
+    private long events;
+
+    /** Adds the batches' rows to a multiset. */
+    static Map<List<Long>, Long> accumulate(Map<List<Long>, Long> rows, List<RowBatch> batches) {
+        RowReader reader = new RowReader();
+        for (RowBatch batch : batches) {
+            for (RowBatch.Cursor entry = batch.cursor(); entry.next(); ) {
+                reader.wrap(entry);
+                List<Long> row = IntStream.range(0, reader.columns())
+                        .mapToObj(reader::word)
+                        .toList();
+                rows.merge(row, entry.diff(), (had, diff) -> had + diff == 0 ? null : had + diff);
+            }
+        }
+        return rows;
+    }
+
+    Commit send(String source) {
+        commits.add(new Commit(source, commits.size() + 1L, ++events));
+        return commits.getLast();
+    }
+
+    void acknowledge(Commit commit, long position) {
+        commit.acknowledged = ++events;
+        commit.position = position;
+        acknowledged = acknowledged.join(Frontier.of(commit.source, position));
+    }
+
+    /** The last acknowledged position of each source. */
+    Frontier acknowledged() {
+        return acknowledged;
+    }
+
+    /** The furthest frontier of the view that any client has been shown. */
+    Frontier furthestShown(long view) {
+        return furthestShown.getOrDefault(view, Frontier.EMPTY);
+    }
+
+    /** Records an answer, and checks promise 4: it is no older than {@code floor}. */
+    void show(long view, ViewKind kind, Frontier floor, Frontier frontier, Map<List<Long>, Long> rows) {
+        assertThat(frontier.covers(floor))
+                .as("%s was shown at %s after %s", kind, frontier, floor)
+                .isTrue();
+        furthestShown.merge(view, frontier, Frontier::join);
+        shown.add(new Shown(kind, frontier, Map.copyOf(rows)));
+    }
+
+    /** Checks promises 1 to 3 against each source's ledger: the ids of its commits, in order. */
+    void check(Map<String, List<Long>> ledgers) {
+        Map<String, SourceHistory> sources = new TreeMap<>();
+        ledgers.forEach((source, ids) -> sources.put(source, new SourceHistory(source, ids)));
+        assertThat(shown).isNotEmpty();
+        for (Shown answer : shown) {
+            Frontier frontier = answer.frontier();
+            long lastSent = 0;
+            long firstLeftOut = Long.MAX_VALUE;
+            for (String source : frontier.sources()) {
+                int position = Math.toIntExact(frontier.position(source));
+                lastSent = Math.max(lastSent, sources.get(source).lastSentUpTo[position]);
+                firstLeftOut = Math.min(firstLeftOut, sources.get(source).firstAcknowledgedAfter[position]);
+            }
+            assertThat(lastSent).as("%s was never real", frontier).isLessThan(firstLeftOut);
+            assertThat(answer.rows())
+                    .as("%s at %s", answer.kind(), frontier)
+                    .isEqualTo(answer.kind()
+                            .over(sources.get("a").at(frontier), sources.get("b").at(frontier)));
+        }
+    }
+
+    /** A source's table at each position, once its ledger is known to agree with what clients were told. */
+    private final class SourceHistory {
+        private final String source;
+        private final List<List<Row>> tables = new ArrayList<>(List.of(List.of()));
+        private final long[] lastSentUpTo;
+        private final long[] firstAcknowledgedAfter;
+
+        SourceHistory(String source, List<Long> ledger) {
+            this.source = source;
+            // The first position made the ledger itself.
+            List<Commit> byPosition = new ArrayList<>(List.of(new Commit(source, 0, 0)));
+            tables.add(List.of());
+            for (long id : ledger) {
+                byPosition.add(commits.get((int) id - 1));
+                tables.add(byPosition.getLast().applyTo(tables.getLast()));
+            }
+            assertThat(byPosition).doesNotHaveDuplicates().noneMatch(commit -> commit.refused);
+            for (Commit commit : commits) {
+                if (commit.source.equals(source) && commit.position > 0) {
+                    assertThat(byPosition.indexOf(commit) + 1L)
+                            .as("the position in %s of commit %d", source, commit.id)
+                            .isEqualTo(commit.position);
+                }
+            }
+            int head = byPosition.size();
+            lastSentUpTo = new long[head + 1];
+            firstAcknowledgedAfter = new long[head + 1];
+            firstAcknowledgedAfter[head] = Long.MAX_VALUE;
+            for (int i = 0; i < head; i++) {
+                lastSentUpTo[i + 1] = Math.max(lastSentUpTo[i], byPosition.get(i).sent);
+                firstAcknowledgedAfter[head - i - 1] =
+                        Math.min(firstAcknowledgedAfter[head - i], byPosition.get(head - i - 1).acknowledged);
+            }
+        }
+
+        List<Row> at(Frontier frontier) {
+            return frontier.has(source) ? tables.get(Math.toIntExact(frontier.position(source))) : List.of();
+        }
+    }
+}
