@@ -6,7 +6,6 @@ import io.freshet.controller.client.ControllerClient;
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import io.freshet.core.row.RowBuilder;
 import io.freshet.expr.Exprs;
 import io.freshet.mirror.Mirror;
 import io.freshet.mirror.Pin;
@@ -19,7 +18,6 @@ import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.NodeStatus;
-import io.freshet.source.Operation;
 import io.freshet.source.SourceWriter;
 import io.freshet.source.TransactionResult;
 import java.time.Duration;
@@ -96,7 +94,10 @@ final class Clients implements Node {
                     SqlState state = failed.error().state();
                     assertThat(state)
                             .as(failed.error().message())
-                            .isIn(SqlState.STATEMENT_COMPLETION_UNKNOWN, SqlState.CANNOT_CONNECT_NOW, SqlState.DISK_FULL);
+                            .isIn(
+                                    SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                                    SqlState.CANNOT_CONNECT_NOW,
+                                    SqlState.DISK_FULL);
                     commit.refused = state != SqlState.STATEMENT_COMPLETION_UNKNOWN;
                 }
             }
@@ -128,17 +129,20 @@ final class Clients implements Node {
             Pin pin = mirror.pin(moment);
             List<CompletableFuture<?>> reads = new ArrayList<>();
             for (ViewDef view : views) {
-                reads.add(pin.read(view, Exprs.TRUE).handleAsync(
-                        (rows, failure) -> {
-                            env.execute(() -> {
-                                if (rows != null) {
-                                    assertThat(show(view, floor, rows).moment().frontier())
-                                            .isEqualTo(moment.frontier().restrict(view.sources()));
-                                }
-                            });
-                            return failure;
-                        },
-                        env));
+                reads.add(pin.read(view, Exprs.TRUE)
+                        .handleAsync(
+                                (rows, failure) -> {
+                                    env.execute(() -> {
+                                        if (rows != null) {
+                                            assertThat(show(view, floor, rows)
+                                                            .moment()
+                                                            .frontier())
+                                                    .isEqualTo(moment.frontier().restrict(view.sources()));
+                                        }
+                                    });
+                                    return failure;
+                                },
+                                env));
             }
             expect(CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new)), null, (_, _) -> pin.close());
         });
@@ -146,17 +150,16 @@ final class Clients implements Node {
 
     private void changeViews() {
         ViewDef view = anyView();
+        List<ViewKind> kinds = List.of(ViewKind.values());
         List<CatalogChange> changes = view != null && !scenario.isPermanent(view)
                 ? List.of(new CatalogChange.DropView(view.id()))
-                : scenario.createView(
-                        ViewKind.values()[env.random().nextInt(ViewKind.values().length)]);
+                : scenario.createView(kinds.get(env.random().nextInt(kinds.size())));
         expect(controller.changeCatalog(changes), null, (_, _) -> {});
     }
 
     /** Moves a subscriber here, as a client does when it reconnects with the last frontier that it has. */
     private void takeOverASubscriber() {
-        Scenario.Subscriber subscriber =
-                scenario.subscribers.get(env.random().nextInt(scenario.subscribers.size()));
+        Scenario.Subscriber subscriber = scenario.subscribers.get(env.random().nextInt(scenario.subscribers.size()));
         new Following(subscriber);
     }
 
@@ -173,7 +176,7 @@ final class Clients implements Node {
 
     /** A future would swallow a failed check, so any failure but an honest refusal is thrown again on the loop. */
     private <T> void expect(CompletableFuture<T> future, @Nullable ViewDef view, BiConsumer<T, Throwable> then) {
-        var unused = future.whenComplete((value, failure) -> env.execute(() -> {
+        var _ = future.whenComplete((value, failure) -> env.execute(() -> {
             Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
             boolean mayBeRefused = view == null || !scenario.isPermanent(view);
             if (cause != null && !(cause instanceof SqlException && mayBeRefused)) {
@@ -207,7 +210,11 @@ final class Clients implements Node {
                 History.accumulate(subscriber.rows, update.changes());
                 subscriber.frontier = update.moment().frontier();
                 history.show(
-                        subscriber.view.id(), scenario.kindOf(subscriber.view), floor, subscriber.frontier, subscriber.rows);
+                        subscriber.view.id(),
+                        scenario.kindOf(subscriber.view),
+                        floor,
+                        subscriber.frontier,
+                        subscriber.rows);
                 floor = subscriber.frontier;
             }
         }

@@ -6,9 +6,7 @@ import io.freshet.core.Frontier;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowReader;
 import io.freshet.e2e.simulation.ViewKind.Row;
-import io.freshet.source.SourceReader.LoggedChange;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -88,7 +86,9 @@ final class History {
             assertThat(answer.rows())
                     .as("%s at %s", answer.kind(), frontier)
                     .isEqualTo(answer.kind()
-                            .over(sources.get("a").at(frontier), sources.get("b").at(frontier)));
+                            .over(
+                                    sources.get("a").at(frontier),
+                                    sources.get("b").at(frontier)));
         }
     }
 

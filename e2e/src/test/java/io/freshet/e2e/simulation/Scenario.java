@@ -4,15 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.controller.ControllerNode;
 import io.freshet.core.Frontier;
-import io.freshet.mirror.ViewRows;
 import io.freshet.core.row.RowBatch;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
-import io.freshet.source.SourceWriter;
-import io.freshet.source.TransactionResult;
-import java.util.stream.Stream;
-
+import io.freshet.mirror.ViewRows;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ViewDef;
@@ -26,10 +22,9 @@ import io.freshet.sim.SimClusters;
 import io.freshet.sim.Simulation;
 import io.freshet.source.Operation;
 import io.freshet.source.ReplicaNode;
-import io.freshet.source.SourceProbe;
-import io.freshet.source.SourceReader;
-import io.freshet.source.SourceReader.LoggedChange;
 import io.freshet.source.SourceVoterNode;
+import io.freshet.source.SourceWriter;
+import io.freshet.source.TransactionResult;
 import io.freshet.sql.Sql;
 import io.freshet.sql.bound.Bound;
 import io.freshet.sql.bound.Environment;
@@ -41,10 +36,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One simulated cluster under load: two sources, their views and their clients. The seed also picks its shape. */
@@ -191,9 +186,16 @@ final class Scenario {
 
     private List<Long> readLedger(String source) {
         Operation.Scan scan = new Operation.Scan(
-                catalog.table(source, "ledger").orElseThrow(), Exprs.TRUE, List.of(new Expr.Column(1, SqlType.TEXT)), 1);
-        RowBatch rows = commit(source, new Operation.Read(scan, new byte[0], 0)).rows().getFirst();
-        return Stream.of(rows.toColumns(1)[0].text(0).split(" ")).skip(1).map(Long::valueOf).toList();
+                catalog.table(source, "ledger").orElseThrow(),
+                Exprs.TRUE,
+                List.of(new Expr.Column(1, SqlType.TEXT)),
+                1);
+        RowBatch rows =
+                commit(source, new Operation.Read(scan, new byte[0], 0)).rows().getFirst();
+        return Stream.of(rows.toColumns(1)[0].text(0).split(" "))
+                .skip(1)
+                .map(Long::valueOf)
+                .toList();
     }
 
     private TransactionResult.Effect commit(String source, Operation operation) {

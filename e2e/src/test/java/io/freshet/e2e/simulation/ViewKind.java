@@ -17,7 +17,8 @@ enum ViewKind {
         @Override
         void compute(Collection<Row> a, Collection<Row> b, Map<List<Long>, Long> out) {
             b.stream().map(Row::k).distinct().forEach(k -> {
-                var group = b.stream().filter(row -> row.k() == k).mapToLong(Row::v).summaryStatistics();
+                var group =
+                        b.stream().filter(row -> row.k() == k).mapToLong(Row::v).summaryStatistics();
                 add(out, k, group.getCount(), group.getMax());
             });
         }
