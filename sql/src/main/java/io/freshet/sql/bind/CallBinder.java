@@ -32,7 +32,7 @@ final class CallBinder {
 
     /** PostgreSQL has these, but no view could keep them: they give many rows, or a new answer each time. */
     private static final Set<String> UNSUPPORTED =
-            Set.of("random", "clock_timestamp", "gen_random_uuid", "nextval", "generate_series", "unnest", "pg_sleep");
+            Set.of("nextval", "generate_series", "unnest", "pg_sleep");
 
     private final Context context;
     private final Scope scope;

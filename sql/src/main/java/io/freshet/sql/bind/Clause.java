@@ -13,7 +13,6 @@ enum Clause {
     /** The select list, ORDER BY and DISTINCT ON. */
     OUTPUT("the select list"),
     WINDOW("window definitions"),
-    FILTER("FILTER"),
     LIMIT("LIMIT"),
     VALUES("VALUES"),
     UPDATE("UPDATE"),
@@ -26,8 +25,10 @@ enum Clause {
         this.description = description;
     }
 
+    boolean seesGroups() { return this == OUTPUT || this == HAVING || this == WINDOW; }
+
     void checkAggregate() {
-        if (this != OUTPUT && this != HAVING && this != WINDOW) {
+        if (!seesGroups()) {
             throw new SqlException(SqlState.GROUPING_ERROR, "aggregate functions are not allowed in " + description);
         }
     }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class ColumnNames {
     private static final String NAMELESS = "?column?";
 
-    private final IdentityHashMap<Query, String> subqueries = new IdentityHashMap<>();
+    private final Map<Query, String> subqueries = new HashMap<>();
 
     /** Notes the name of a scalar subquery's column, which only binding it reveals. */
     void record(Query subquery, String name) {

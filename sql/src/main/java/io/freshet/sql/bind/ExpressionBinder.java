@@ -55,10 +55,10 @@ final class ExpressionBinder {
             case Expression.InList in -> comparisons.in(row(in.operand()), Lists.map(in.items(), this::row));
             case Expression.QuantifiedArray q ->
                 resolver.quantified(q.symbol(), q.all(), bind(q.left()), bind(q.array()));
-            case Expression.QuantifiedQuery q -> subqueries().quantified(row(q.left()), q.symbol(), q.all(), q.query());
-            case Expression.Exists(Query query) -> subqueries().exists(query);
-            case Expression.Subquery(Query query) -> subqueries().scalar(query);
-            case Expression.ArrayOf(Query query) -> subqueries().array(query);
+            case Expression.QuantifiedQuery q -> quantified(q);
+            case Expression.Exists(Query query) -> scope.level().subquery(List.of(expression), () -> subqueries().exists(query));
+            case Expression.Subquery(Query query) -> scope.level().subquery(List.of(expression), () -> subqueries().scalar(query));
+            case Expression.ArrayOf(Query query) -> scope.level().subquery(List.of(expression), () -> subqueries().array(query));
             case Expression.Case choice -> caseWhen(choice);
             case Expression.Cast(Expression operand, TypeName type) -> cast(operand, type.resolve());
             case Expression.Array(List<Expression> elements) -> resolver.array(bindAll(elements));
@@ -117,6 +117,11 @@ final class ExpressionBinder {
             return bindAll(fields);
         }
         return List.of(bind(expression));
+    }
+
+    private Expr quantified(Expression.QuantifiedQuery test) {
+        List<Expr> left = row(test.left());
+        return scope.level().subquery(List.of(test), () -> subqueries().quantified(left, test.symbol(), test.all(), test.query()));
     }
 
     private SubqueryBinder subqueries() {

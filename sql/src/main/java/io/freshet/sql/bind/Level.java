@@ -26,6 +26,9 @@ final class Level {
     /** The calls of GROUPING, by their arguments. */
     final Map<List<Expr>, Column> groupings = new LinkedHashMap<>();
 
+    /** Subqueries that are written alike give the same value, which lets one in the select list match a GROUP BY. */
+    private final Map<List<Object>, Expr> subqueries = new HashMap<>();
+
     final Windows windows = new Windows();
 
     private final BitSet inputs = new BitSet();
@@ -46,6 +49,19 @@ final class Level {
         T result = binding.get();
         clause = before;
         return result;
+    }
+
+    /** Binds a subquery, unless this level's results already have one with an equal key. */
+    Expr subquery(List<Object> key, Supplier<Expr> binding) {
+        if (!clause.seesGroups() && clause != Clause.GROUP_BY) {
+            return binding.get();
+        }
+        Expr known = subqueries.get(key);
+        if (known == null) {
+            known = binding.get();
+            subqueries.put(key, known);
+        }
+        return known;
     }
 
     void addInputs(Rel rel) {

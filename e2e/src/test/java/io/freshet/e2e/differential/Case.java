@@ -1,0 +1,41 @@
+package io.freshet.e2e.differential;
+
+import io.freshet.sql.rel.Lists;
+import java.util.List;
+import java.util.StringJoiner;
+
+/**
+ * Tables, one group of views over them, and a history of transactions. The first transaction is the views' first fill.
+ *
+ * @param tuning seeds what should affect only cost: the row counts told to the planner, and where passes end
+ */
+record Case(List<String> tables, List<View> views, List<List<String>> transactions, int ranges, long tuning) {
+    /** Some variants of one query. Views that read it name the variant of their own number. */
+    record View(String name, Fragment query, List<Type> types, List<Integer> variants) {
+        String name(int variant) {
+            return name + "_" + variant;
+        }
+    }
+
+    Case withViews(List<View> changed) {
+        return new Case(tables, changed, transactions, ranges, tuning);
+    }
+
+    Case withTransactions(List<List<String>> changed) {
+        return new Case(tables, views, changed, ranges, tuning);
+    }
+
+    /** The case as a script. */
+    @Override
+    public String toString() {
+        StringJoiner script = new StringJoiner(";\n", "-- key ranges: " + ranges + "\n", ";\n");
+        tables.forEach(script::add);
+        for (View view : views) {
+            view.variants.forEach(
+                    v -> script.add("CREATE MATERIALIZED VIEW " + view.name(v) + " AS " + view.query.render(v)));
+        }
+        transactions.forEach(
+                statements -> script.add("BEGIN; " + String.join("; ", Lists.append(statements, "COMMIT"))));
+        return script.toString();
+    }
+}

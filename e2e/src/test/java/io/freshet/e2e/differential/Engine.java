@@ -1,0 +1,128 @@
+package io.freshet.e2e.differential;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.row.RowBatch;
+import io.freshet.dataflow.Dataflow;
+import io.freshet.dataflow.Limits;
+import io.freshet.dataflow.OneShot;
+import io.freshet.dataflow.RangeDataflow;
+import io.freshet.dataflow.TableInput;
+import io.freshet.dataflow.ViewDelta;
+import io.freshet.expr.Datum;
+import io.freshet.expr.value.ValueType;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.Plan;
+import io.freshet.plan.TableDef;
+import io.freshet.plan.ViewDef;
+import io.freshet.sql.rel.Lists;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** One group of views on some key ranges, stepped in lockstep as workers would, with its outputs summed. */
+final class Engine {
+    /** A row of a table, added or removed. */
+    record Change(TableDef table, long diff, List<Datum> row) {}
+
+    private final Dataflow dataflow;
+    private final List<RangeDataflow> ranges;
+    private final Map<Long, Bag> rows = new HashMap<>();
+    private final Map<Long, Bag> errors = new HashMap<>();
+
+    Engine(Catalog catalog, int rangeCount, Map<Long, Long> tableRows) {
+        dataflow = Dataflow.compile(List.copyOf(catalog.views()), catalog.views(), rangeCount, tableRows);
+        ranges = IntStream.range(0, rangeCount)
+                .mapToObj(i -> dataflow.open(i, Limits.NONE))
+                .toList();
+        for (ViewDef view : catalog.views()) {
+            rows.put(view.id(), new Bag());
+            errors.put(view.id(), new Bag());
+        }
+    }
+
+    void feed(List<Change> changes) {
+        for (int input = 0; input < dataflow.inputs().size(); input++) {
+            TableInput wanted = dataflow.inputs().get(input);
+            List<RowBatch.Builder> slices = Lists.map(ranges, _ -> RowBatch.builder());
+            for (Change change : changes) {
+                if (change.table.equals(wanted.table())) {
+                    int range = Math.floorMod(
+                            Lists.map(change.table.primaryKey(), change.row::get)
+                                    .hashCode(),
+                            ranges.size());
+                    slices.get(range).add(change.diff, Datum.toRow(Lists.map(wanted.columns(), change.row::get)));
+                }
+            }
+            for (int range = 0; range < ranges.size(); range++) {
+                if (!slices.get(range).isEmpty()) {
+                    ranges.get(range).feed(input, slices.get(range).build());
+                }
+            }
+        }
+    }
+
+    void pass(boolean moreInput) {
+        List<List<byte[]>> sent = Lists.map(ranges, range -> range.beginPass(moreInput));
+        while (!sent.getFirst().isEmpty()) {
+            List<List<byte[]>> previous = sent;
+            sent = IntStream.range(0, ranges.size())
+                    .mapToObj(i -> ranges.get(i).nextStage(Lists.map(previous, messages -> messages.get(i))))
+                    .toList();
+        }
+    }
+
+    void finishStep() {
+        do {
+            pass(false);
+        } while (!ranges.stream().allMatch(RangeDataflow::stepComplete));
+        for (RangeDataflow range : ranges) {
+            while (range.hasOutput()) {
+                for (ViewDelta delta : range.takeOutput(200)) {
+                    rows.get(delta.viewId()).add(delta.rows());
+                    errors.get(delta.viewId()).add(delta.errors());
+                }
+            }
+        }
+    }
+
+    Answer read(ViewDef view, List<Type> types) {
+        Set<String> states = new TreeSet<>();
+        errors.get(view.id())
+                .rows()
+                .forEach(row -> states.add(
+                        ((Datum.Failure) row.getFirst()).error().state().code()));
+        return states.isEmpty() ? answer(rows.get(view.id()), view, types) : new Answer(List.of(), states);
+    }
+
+    /** The view computed in one go from its inputs' current rows, as a gateway computes a SELECT. */
+    Answer recompute(ViewDef view, List<Type> types, Function<TableDef, RowBatch> tables) {
+        try {
+            Bag result = new Bag();
+            Function<Plan, Iterable<RowBatch>> inputs = scan -> List.of(
+                    scan instanceof Plan.ViewScan other
+                            ? rows.get(other.viewId()).toBatch()
+                            : tables.apply(((Plan.TableScan) scan).table()));
+            result.add(OneShot.evaluate(view.plan(), inputs, Limits.NONE));
+            return answer(result, view, types);
+        } catch (SqlException failure) {
+            return new Answer(List.of(), Set.of(failure.state().code()));
+        }
+    }
+
+    private static Answer answer(Bag bag, ViewDef view, List<Type> types) {
+        List<ValueType> forms = Lists.map(view.types(), ValueType::of);
+        return Answer.of(Lists.map(
+                bag.rows(),
+                row -> Answer.row(
+                        IntStream.range(0, row.size())
+                                .mapToObj(i -> row.get(i).isNull()
+                                        ? null
+                                        : forms.get(i).format(row.get(i)))
+                                .toList(),
+                        types)));
+    }
+}

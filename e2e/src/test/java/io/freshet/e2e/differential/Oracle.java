@@ -1,0 +1,82 @@
+package io.freshet.e2e.differential;
+
+import io.freshet.sql.rel.Lists;
+import io.freshet.testkit.PostgresServer;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** A PostgreSQL database that holds one case at a time, with its views as plain views. */
+final class Oracle implements AutoCloseable {
+    private final Connection connection;
+
+    Oracle() throws SQLException {
+        connection = PostgresServer.shared().newDatabase();
+        execute("SET search_path = s; SET jit = off; SET statement_timeout = '5s'; SET client_min_messages = error");
+    }
+
+    void reset() throws SQLException {
+        execute("DROP SCHEMA IF EXISTS s CASCADE; CREATE SCHEMA s");
+    }
+
+    void execute(String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
+    }
+
+    /** Runs a write. One that a constraint refuses changes nothing, like any other write that matches no row. */
+    void write(String sql) throws SQLException {
+        try {
+            execute(sql);
+        } catch (SQLException refusal) {
+            if (!refusal.getSQLState().startsWith("23")) {
+                throw refusal;
+            }
+        }
+    }
+
+    /** A query's rows, in text form. */
+    List<List<String>> query(String sql) throws SQLException {
+        try (Statement statement = connection.createStatement();
+                ResultSet result = statement.executeQuery(sql)) {
+            List<List<String>> rows = new ArrayList<>();
+            while (result.next()) {
+                List<String> row = new ArrayList<>();
+                for (int i = 1; i <= result.getMetaData().getColumnCount(); i++) {
+                    row.add(result.getString(i));
+                }
+                rows.add(row);
+            }
+            return rows;
+        }
+    }
+
+    List<String> columns(String view) throws SQLException {
+        String sql =
+                "SELECT attname || ' ' || format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = '%s'::regclass ORDER BY attnum";
+        return Lists.map(query(sql.formatted(view)), List::getFirst);
+    }
+
+    /** Throws if PostgreSQL can't even plan the view, as when it folds a constant that fails. */
+    Answer read(String view, List<Type> types) throws SQLException {
+        try {
+            return Answer.of(Lists.map(query("SELECT * FROM " + view), row -> Answer.row(row, types)));
+        } catch (SQLException failure) {
+            if (!failure.getSQLState().startsWith("2")) {
+                throw failure;
+            }
+            query("EXPLAIN SELECT * FROM " + view);
+            return new Answer(List.of(), Set.of(failure.getSQLState()));
+        }
+    }
+
+    @Override
+    public void close() throws SQLException {
+        connection.close();
+    }
+}

@@ -1,0 +1,180 @@
+package io.freshet.e2e.differential;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.core.row.RowBatch;
+import io.freshet.expr.Datum;
+import io.freshet.expr.value.ValueType;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.TableDef;
+import io.freshet.plan.ViewDef;
+import io.freshet.sql.Sql;
+import io.freshet.sql.bound.Bound;
+import io.freshet.sql.bound.Environment;
+import io.freshet.sql.bound.SystemObjects;
+import io.freshet.sql.rel.Lists;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Runs one case on both sides, and compares every view after every transaction. */
+final class Trial {
+    private record Watched(ViewDef view, List<Type> types) {}
+
+    private final Case subject;
+    private final Oracle oracle;
+    private final Dice tuning;
+    private final List<Watched> views = new ArrayList<>();
+
+    /** Each table's rows, by primary key. */
+    private final Map<TableDef, Map<List<Datum>, List<Datum>>> tables = new HashMap<>();
+
+    private Catalog catalog = Catalog.empty(List.of("s"));
+    private int checks;
+    private int nonEmpty;
+
+    private Trial(Case subject, Oracle oracle) {
+        this.subject = subject;
+        this.oracle = oracle;
+        this.tuning = new Dice(subject.tuning());
+    }
+
+    static Outcome run(Case subject, Oracle oracle) {
+        try {
+            return new Trial(subject, oracle).run();
+        } catch (SQLException refusal) {
+            return new Outcome.Skipped(
+                    "PostgreSQL: " + refusal.getMessage().lines().findFirst().orElse(""));
+        } catch (SqlException refusal) {
+            return refusal.state() == SqlState.FEATURE_NOT_SUPPORTED
+                    ? new Outcome.Skipped(refusal.getMessage())
+                    : new Outcome.Failed("refused with " + refusal.state(), refusal.getMessage());
+        } catch (RuntimeException | StackOverflowError crash) {
+            List<StackTraceElement> trace = Stream.of(crash.getStackTrace())
+                    .filter(frame -> frame.getClassName().startsWith("io.freshet"))
+                    .limit(6)
+                    .toList();
+            return new Outcome.Failed(
+                    crash.getClass().getSimpleName() + " at " + trace.subList(0, Math.min(2, trace.size())),
+                    crash + " " + trace);
+        }
+    }
+
+    private Outcome run() throws SQLException {
+        oracle.reset();
+        for (String table : subject.tables()) {
+            oracle.execute(table);
+            define(table);
+        }
+        for (Case.View view : subject.views()) {
+            for (int variant : view.variants()) {
+                String definition =
+                        "VIEW " + view.name(variant) + " AS " + view.query().render(variant);
+                oracle.execute("CREATE " + definition);
+                define("CREATE MATERIALIZED " + definition);
+                ViewDef defined = catalog.view(view.name(variant)).orElseThrow();
+                views.add(new Watched(defined, view.types()));
+                List<String> columns = Lists.map(defined.columns(), column -> column.name() + " " + column.type());
+                if (!columns.equals(oracle.columns(defined.name()))) {
+                    return new Outcome.Failed(
+                            "columns", columns + " but PostgreSQL has " + oracle.columns(defined.name()));
+                }
+            }
+        }
+        return replay();
+    }
+
+    private Outcome replay() throws SQLException {
+        Map<Long, Long> hints = new HashMap<>();
+        catalog.tables()
+                .forEach(table -> hints.put(table.id(), tuning.pick(List.of(10L, 5_000L, 200_000L, 5_000_000L))));
+        Engine engine = new Engine(catalog, subject.ranges(), hints);
+        boolean manyPasses = tuning.percent(50);
+        for (int step = 0; step < subject.transactions().size(); step++) {
+            for (String write : subject.transactions().get(step)) {
+                oracle.write(write);
+                engine.feed(capture(write));
+                if (manyPasses) {
+                    engine.pass(true);
+                }
+            }
+            engine.finishStep();
+            for (Watched watched : views) {
+                Optional<Outcome> failure = compare(engine, watched, step);
+                if (failure.isPresent()) {
+                    return failure.get();
+                }
+            }
+        }
+        return new Outcome.Agreed(checks, nonEmpty);
+    }
+
+    private Optional<Outcome> compare(Engine engine, Watched watched, int step) throws SQLException {
+        Answer expected = oracle.read(watched.view.name(), watched.types);
+        Answer actual = engine.read(watched.view, watched.types);
+        checks++;
+        nonEmpty += expected.equals(Answer.of(List.of())) ? 0 : 1;
+        String kind = expected.errors().equals(actual.errors()) ? "rows" : "errors";
+        boolean agreed = actual.agreesWith(expected);
+        if (agreed && step == subject.transactions().size() - 1) {
+            Answer once = engine.recompute(watched.view, watched.types, this::contents);
+            agreed = actual.agreesWith(once);
+            actual = once;
+            kind = "one-shot rows";
+        }
+        String detail = "%s after transaction %d:%n  Freshet    %s%n  PostgreSQL %s";
+        return agreed
+                ? Optional.empty()
+                : Optional.of(
+                        new Outcome.Failed(kind, detail.formatted(watched.view.name(), step + 1, actual, expected)));
+    }
+
+    private void define(String sql) {
+        Environment environment = new Environment(catalog, SystemObjects.NONE, () -> catalog.version() + 1);
+        Bound bound =
+                Sql.bind(Sql.parse(sql).getFirst(), environment, List.of()).statement();
+        catalog = catalog.apply(((Bound.Define) bound).changes());
+    }
+
+    /** What a write did in PostgreSQL, with an update as its old row followed by its new one. */
+    private List<Engine.Change> capture(String write) throws SQLException {
+        TableDef table = catalog.tables().stream()
+                .filter(t -> write.contains(t.qualifiedName()))
+                .findFirst()
+                .orElseThrow();
+        Map<List<Datum>, List<Datum>> before = tables.getOrDefault(table, Map.of());
+        Map<List<Datum>, List<Datum>> after = new LinkedHashMap<>();
+        for (List<String> texts : oracle.query("SELECT * FROM " + table.qualifiedName())) {
+            List<Datum> row = IntStream.range(0, texts.size())
+                    .mapToObj(i -> texts.get(i) == null
+                            ? Datum.NULL
+                            : ValueType.of(table.types().get(i)).parse(texts.get(i)))
+                    .toList();
+            after.put(Lists.map(table.primaryKey(), row::get), row);
+        }
+        tables.put(table, after);
+        List<Engine.Change> changes = new ArrayList<>();
+        for (List<Datum> key : Stream.concat(before.keySet().stream(), after.keySet().stream())
+                .distinct()
+                .toList()) {
+            if (!Objects.equals(before.get(key), after.get(key))) {
+                Optional.ofNullable(before.get(key)).ifPresent(row -> changes.add(new Engine.Change(table, -1, row)));
+                Optional.ofNullable(after.get(key)).ifPresent(row -> changes.add(new Engine.Change(table, 1, row)));
+            }
+        }
+        return changes;
+    }
+
+    private RowBatch contents(TableDef table) {
+        RowBatch.Builder batch = RowBatch.builder();
+        tables.getOrDefault(table, Map.of()).values().forEach(row -> batch.add(1, Datum.toRow(row)));
+        return batch.build();
+    }
+}
