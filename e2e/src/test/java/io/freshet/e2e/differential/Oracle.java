@@ -57,9 +57,9 @@ final class Oracle implements AutoCloseable {
     }
 
     List<String> columns(String view) throws SQLException {
-        String sql =
-                "SELECT attname || ' ' || format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = '%s'::regclass ORDER BY attnum";
-        return Lists.map(query(sql.formatted(view)), List::getFirst);
+        String sql = "SELECT attname || ' ' || format_type(atttypid, atttypmod) FROM pg_attribute"
+                + " WHERE attrelid = '" + view + "'::regclass ORDER BY attnum";
+        return Lists.map(query(sql), List::getFirst);
     }
 
     /** Throws if PostgreSQL can't even plan the view, as when it folds a constant that fails. */

@@ -129,11 +129,9 @@ final class Trial {
             actual = once;
             kind = "one-shot rows";
         }
-        String detail = "%s after transaction %d:%n  Freshet    %s%n  PostgreSQL %s";
-        return agreed
-                ? Optional.empty()
-                : Optional.of(
-                        new Outcome.Failed(kind, detail.formatted(watched.view.name(), step + 1, actual, expected)));
+        String detail = "%s after transaction %d:%n  Freshet    %s%n  PostgreSQL %s"
+                .formatted(watched.view.name(), step + 1, actual, expected);
+        return agreed ? Optional.empty() : Optional.of(new Outcome.Failed(kind, detail));
     }
 
     private void define(String sql) {

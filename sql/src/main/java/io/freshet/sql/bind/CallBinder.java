@@ -31,8 +31,7 @@ final class CallBinder {
     private static final int MAX_GROUPING_ARGUMENTS = 31;
 
     /** PostgreSQL has these, but no view could keep them: they give many rows, or a new answer each time. */
-    private static final Set<String> UNSUPPORTED =
-            Set.of("nextval", "generate_series", "unnest", "pg_sleep");
+    private static final Set<String> UNSUPPORTED = Set.of("nextval", "generate_series", "unnest", "pg_sleep");
 
     private final Context context;
     private final Scope scope;

@@ -25,7 +25,9 @@ enum Clause {
         this.description = description;
     }
 
-    boolean seesGroups() { return this == OUTPUT || this == HAVING || this == WINDOW; }
+    boolean seesGroups() {
+        return this == OUTPUT || this == HAVING || this == WINDOW;
+    }
 
     void checkAggregate() {
         if (!seesGroups()) {

@@ -4,7 +4,8 @@ import io.freshet.expr.SqlType;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.Query;
 import io.freshet.sql.ast.TypeName;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** PostgreSQL's choice of a name for a result column that has no alias. */

@@ -56,9 +56,12 @@ final class ExpressionBinder {
             case Expression.QuantifiedArray q ->
                 resolver.quantified(q.symbol(), q.all(), bind(q.left()), bind(q.array()));
             case Expression.QuantifiedQuery q -> quantified(q);
-            case Expression.Exists(Query query) -> scope.level().subquery(List.of(expression), () -> subqueries().exists(query));
-            case Expression.Subquery(Query query) -> scope.level().subquery(List.of(expression), () -> subqueries().scalar(query));
-            case Expression.ArrayOf(Query query) -> scope.level().subquery(List.of(expression), () -> subqueries().array(query));
+            case Expression.Exists(Query query) ->
+                scope.level().subquery(List.of(expression), () -> subqueries().exists(query));
+            case Expression.Subquery(Query query) ->
+                scope.level().subquery(List.of(expression), () -> subqueries().scalar(query));
+            case Expression.ArrayOf(Query query) ->
+                scope.level().subquery(List.of(expression), () -> subqueries().array(query));
             case Expression.Case choice -> caseWhen(choice);
             case Expression.Cast(Expression operand, TypeName type) -> cast(operand, type.resolve());
             case Expression.Array(List<Expression> elements) -> resolver.array(bindAll(elements));
@@ -121,7 +124,8 @@ final class ExpressionBinder {
 
     private Expr quantified(Expression.QuantifiedQuery test) {
         List<Expr> left = row(test.left());
-        return scope.level().subquery(List.of(test), () -> subqueries().quantified(left, test.symbol(), test.all(), test.query()));
+        return scope.level()
+                .subquery(List.of(test), () -> subqueries().quantified(left, test.symbol(), test.all(), test.query()));
     }
 
     private SubqueryBinder subqueries() {

@@ -7,6 +7,7 @@ import io.freshet.sql.rel.Rel;
 import io.freshet.sql.rel.Sort;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

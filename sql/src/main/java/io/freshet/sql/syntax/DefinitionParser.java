@@ -45,11 +45,7 @@ final class DefinitionParser {
         return new Statement.Drop(views, names, ifExists, !in.accept("restrict") && in.accept("cascade"));
     }
 
-    Statement alter() {
-        throw unsupportedObject("ALTER");
-    }
-
-    private SqlException unsupportedObject(String verb) {
+    SqlException unsupportedObject(String verb) {
         String object = in.label();
         if (object.equals("materialized") || object.equals("unique") || object.startsWith("temp")) {
             object += " " + in.label();

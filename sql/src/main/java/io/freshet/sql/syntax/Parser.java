@@ -89,6 +89,9 @@ public final class Parser {
         if (UNSUPPORTED_STATEMENTS.contains(keyword)) {
             in.refuse(keyword);
         }
+        if (in.accept("alter")) {
+            throw definitions.unsupportedObject("ALTER");
+        }
         Supplier<Statement> rest = switch (keyword) {
             case "begin" -> commands::begin;
             case "start" -> commands::start;
@@ -107,7 +110,7 @@ public final class Parser {
             case "truncate" -> writes::truncate;
             case "create" -> definitions::create;
             case "drop" -> definitions::drop;
-            case "alter" -> definitions::alter;
+
             default -> null;
         };
         if (rest == null) {

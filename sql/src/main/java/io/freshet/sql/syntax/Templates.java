@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Finds the literals that a parameter can stand for without changing what a statement means. */
 public final class Templates {
@@ -18,8 +19,10 @@ public final class Templates {
     private static final Set<String> BEFORE_OPERAND = Set.of("(", ",", "=", "<>", "<", "<=", ">", ">=", "+", "*");
     private static final Set<String> TYPED_LITERALS = Set.of("date", "timestamp", "timestamptz");
 
+    private static final Pattern UNITLESS = Pattern.compile("[ +-]*+[0-9][0-9 .:]*+");
+
     /** From these words on a literal may be a position, a label, or have to match another expression. */
-    private static final Set<String> STOPS = Set.of("select", "group", "order", "window", "returning", "union");
+    private static final Set<String> STOPS = Set.of("select", "group", "order", "window", "returning");
 
     private final String text;
     private final List<Token> tokens;
@@ -77,13 +80,18 @@ public final class Templates {
         if (literal.kind() == Kind.NUMBER && (!prefixed || token.is("-"))) {
             String digits = prefixed ? "-" + literal.text() : literal.text();
             replace(token, literal, Resolver.number(digits).type(), digits);
-        } else if (literal.kind() == Kind.STRING && !token.is("-")) {
+        } else if (literal.kind() == Kind.STRING && !token.is("-") && !isUnitless(literal.text())) {
             replace(
                     token,
                     literal,
                     prefixed ? SqlType.named(token.text(), List.of()) : SqlType.UNKNOWN,
                     literal.text());
         }
+    }
+
+    /** As a literal for an {@code interval minute} column, '5' is five minutes. As a parameter it is five seconds. */
+    private static boolean isUnitless(String value) {
+        return UNITLESS.matcher(value).matches();
     }
 
     private void replace(Token first, Token last, SqlType type, String value) {
