@@ -23,13 +23,15 @@ public final class EntryWindow {
     /** The places before this one have been let go. */
     private int first;
 
-    private LogPoint base = LogPoint.START;
-    private LogPoint last = LogPoint.START;
+    private LogPoint base;
+    private LogPoint last;
     private long bytes;
     private int pins;
 
     public EntryWindow(Env env) {
         this.env = env;
+        this.base = LogPoint.origin(env.config());
+        this.last = base;
         long share = Math.min(MAX_BYTES, Runtime.getRuntime().maxMemory() / 8);
         this.maxBytes = env.config().setting("source.window_bytes", share);
     }

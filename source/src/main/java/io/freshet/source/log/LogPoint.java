@@ -1,6 +1,7 @@
 package io.freshet.source.log;
 
 import io.freshet.core.Hashing;
+import io.freshet.runtime.config.ClusterConfig;
 
 /**
  * Where a copy of the log stands after some entry.
@@ -10,7 +11,11 @@ import io.freshet.core.Hashing;
  * @param lineage a hash of all of them, which tells this history from any other
  */
 public record LogPoint(long sequence, long head, long lineage) {
-    public static final LogPoint START = new LogPoint(0, 0, 0);
+    /** The point of an empty log. A cluster that was restored from a backup starts in a fresh range of positions. */
+    public static LogPoint origin(ClusterConfig config) {
+        long base = config.setting("history.base", 0);
+        return new LogPoint(0, base, base);
+    }
 
     /** The point after one more entry, whose encoding is given. */
     public LogPoint after(LogEntry entry, byte[] encoded) {

@@ -80,7 +80,8 @@ final class Checkpoints {
     }
 
     private void startEmpty(BiConsumer<Database, List<ReplicaLog.Mark>> done) {
-        done.accept(new Database(Database.Use.REPLICA), List.of(new ReplicaLog.Mark(0, 0, env.wallMicros())));
+        Database empty = Replica.emptyDatabase(env);
+        done.accept(empty, List.of(new ReplicaLog.Mark(0, empty.point().head(), env.wallMicros())));
     }
 
     private final class Reader {

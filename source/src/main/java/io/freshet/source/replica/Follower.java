@@ -78,7 +78,7 @@ final class Follower {
                     "Nobody has the log after entry {}; copying the primary's tables",
                     log.received().sequence());
             // The old tables go first, so that the heap need not hold both.
-            replica.replaceWith(new Database(Database.Use.REPLICA));
+            replica.replaceWith(Replica.emptyDatabase(env));
             copy = new DatabaseLoader(Database.Use.REPLICA);
         }
     }

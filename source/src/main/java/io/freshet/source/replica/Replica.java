@@ -5,6 +5,7 @@ import io.freshet.runtime.Env;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.net.Link;
 import io.freshet.source.log.CommittedEntry;
+import io.freshet.source.log.LogPoint;
 import io.freshet.source.state.Database;
 import io.freshet.source.state.Housekeeper;
 import io.freshet.source.wire.FeedProtocol;
@@ -28,13 +29,14 @@ public final class Replica {
     private final ReplicaLog log;
     private final Checkpoints checkpoints;
     private final Replayer replayer;
-    private Database database = new Database(Database.Use.REPLICA);
+    private Database database;
     private @Nullable Follower follower;
     /** A disk may hold another history, so nothing is served until the primary has vouched for the log. */
     private boolean vouchedFor;
 
     public Replica(Env env) {
         this.env = env;
+        this.database = emptyDatabase(env);
         this.housekeeper = new Housekeeper(env, () -> database);
         this.log = new ReplicaLog(env);
         this.checkpoints = new Checkpoints(env, log);
@@ -57,6 +59,10 @@ public final class Replica {
 
     public void setLag(Duration lag) {
         replayer.setLag(lag);
+    }
+
+    static Database emptyDatabase(Env env) {
+        return new Database(Database.Use.REPLICA, LogPoint.origin(env.config()));
     }
 
     Database database() {

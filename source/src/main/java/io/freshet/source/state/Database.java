@@ -20,7 +20,7 @@ public final class Database {
 
     private final Receipts receipts = new Receipts();
     private final Use use;
-    LogPoint point = LogPoint.START;
+    private LogPoint point;
     /** The sequence number of the first staged piece, or 0 if there is none. */
     long firstPiece;
 
@@ -32,8 +32,10 @@ public final class Database {
         REPLICA
     }
 
-    public Database(Use use) {
+    /** A database with no tables, whose log stands at this point. */
+    public Database(Use use, LogPoint point) {
         this.use = use;
+        this.point = point;
     }
 
     /** The point after the last entry applied. */

@@ -5,15 +5,17 @@ import io.freshet.core.row.RowReader;
 import io.freshet.core.storage.RowMap;
 import io.freshet.core.storage.Slice;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Builds a new {@link Database} from the pieces of a {@link DatabaseImage}. */
 public final class DatabaseLoader {
-    private final Database database;
+    private final Database.Use use;
     private final Long2ObjectLinkedOpenHashMap<Overlay> contents = new Long2ObjectLinkedOpenHashMap<>();
     private final RowReader entries = new RowReader();
+    private @Nullable Database loaded;
 
     public DatabaseLoader(Database.Use use) {
-        this.database = new Database(use);
+        this.use = use;
     }
 
     /** Takes the next piece. */
@@ -26,15 +28,21 @@ public final class DatabaseLoader {
 
     /** The database, once every piece has been given. Its indexes are yet to be built. */
     public Database finish() {
+        Database database = database();
         contents.long2ObjectEntrySet()
                 .forEach(entry -> database.table(entry.getLongKey()).publish(entry.getValue()));
         return database;
     }
 
+    private Database database() {
+        return Check.notNull(loaded, "the image's header");
+    }
+
     private void load(ImagePiece.Header header) {
         Check.that(
                 header.version() == ImagePiece.VERSION, "cannot read a source image of version %d", header.version());
-        database.point = header.point();
+        Database database = new Database(use, header.point());
+        loaded = database;
         database.firstPiece = header.firstPiece();
         header.receipts().forEach(database::addReceipt);
         for (ImagePiece.TableHeader described : header.tables()) {
@@ -54,7 +62,7 @@ public final class DatabaseLoader {
     }
 
     private void load(ImagePiece.Rows rows) {
-        RowMap target = (rows.staged() ? database.staged : contents).get(rows.tableId()).entries;
+        RowMap target = (rows.staged() ? database().staged : contents).get(rows.tableId()).entries;
         entries.wrap(rows.entries());
         for (int at = 0; at < entries.columns(); at += 2) {
             target.put(Slice.of(entries, at), Slice.of(entries, at + 1));

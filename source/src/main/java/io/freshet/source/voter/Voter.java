@@ -29,12 +29,13 @@ public final class Voter implements StateMachine<LogPoint> {
     private final ReplicatedGroup<LogPoint> group;
     private final EntryWindow window;
     private final Housekeeper housekeeper;
-    private Database database = new Database(Database.Use.VOTER);
+    private Database database;
     private @Nullable Primary primary;
 
     /** Joins the group, and serves writers, probes and replicas whenever it leads. */
     public Voter(Env env) {
         this.env = env;
+        this.database = emptyDatabase(env);
         this.window = new EntryWindow(env);
         this.housekeeper = new Housekeeper(env, () -> database);
         this.group = ReplicatedGroup.start(env, this);
@@ -71,7 +72,7 @@ public final class Voter implements StateMachine<LogPoint> {
     @Override
     public Restore restore() {
         // The old tables go first, so that the heap need not hold both.
-        install(new Database(Database.Use.VOTER));
+        install(emptyDatabase(env));
         DatabaseLoader loader = new DatabaseLoader(Database.Use.VOTER);
         return new Restore() {
             @Override
@@ -95,6 +96,10 @@ public final class Voter implements StateMachine<LogPoint> {
     public void onLeadershipLost() {
         primary().stop();
         primary = null;
+    }
+
+    private static Database emptyDatabase(Env env) {
+        return new Database(Database.Use.VOTER, LogPoint.origin(env.config()));
     }
 
     private void install(Database restored) {

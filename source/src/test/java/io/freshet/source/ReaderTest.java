@@ -1,0 +1,220 @@
+package io.freshet.source;
+
+import static io.freshet.source.SimulatedSource.REPLICAS;
+import static io.freshet.source.SimulatedSource.position;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.core.KeyRange;
+import io.freshet.sim.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Snapshots and changes through the gate, and replicas that lag, fail and come back. */
+class ReaderTest {
+    private static final int MANY = 120_000;
+    private static final String CREDIT = "UPDATE s.accounts SET balance = balance + 1 WHERE id = 1";
+
+    private final SimulatedSource source =
+            new SimulatedSource(4, Ledger.SCHEMA, "source.window_bytes", 50_000, "source.retention_seconds", 30);
+    private final Simulation sim = source.sim;
+
+    private SourceReader.RowStream open(KeyRange range, int... columns) {
+        long table = source.sql.table("accounts").id();
+        return source.reader.open(new Selection(List.of(new Selection.TableColumns(table, columns)), range));
+    }
+
+    private Collected read(Consumer<Collected> read) {
+        Collected collected = new Collected();
+        read.accept(collected);
+        sim.runUntil(collected::hasEnded);
+        return collected;
+    }
+
+    private Collected snapshot(long position) {
+        return read(sink -> open(KeyRange.ALL, 0, 1, 2).snapshot(position, sink));
+    }
+
+    private long load(int rows) {
+        return source.load("accounts", 1, rows, id -> new long[] {id, id * 1_000_003, 0});
+    }
+
+    @Test
+    void aSnapshotIsAtItsPositionWhateverCameLater() {
+        load(5000);
+        source.commit(CREDIT);
+        source.commit("UPDATE s.accounts SET id = -id WHERE id > 1");
+        source.commit("TRUNCATE s.accounts", "INSERT INTO s.accounts VALUES (1, 1, 9)");
+        assertThat(snapshot(0).rows).isEmpty();
+        assertThat(snapshot(1).rows)
+                .hasSize(5000)
+                .containsKeys(List.of(1L, 1_000_003L, 0L), List.of(2L, 2_000_006L, 0L));
+        assertThat(snapshot(3).rows)
+                .hasSize(5000)
+                .containsKeys(List.of(1L, 1_000_003L, 1L), List.of(-2L, 2_000_006L, 0L));
+        assertThat(snapshot(4).rows).isEqualTo(Map.of(List.of(1L, 1L, 9L), 1L));
+    }
+
+    @Test
+    void keyRangesSplitSnapshotsAndChangesAlike() {
+        load(5000);
+        source.commit("DELETE FROM s.accounts WHERE id > 0");
+        int total = 0;
+        for (int range = 0; range < 3; range++) {
+            SourceReader.RowStream stream = open(new KeyRange(range, 3), 0);
+            Collected rows = read(sink -> stream.snapshot(1, sink));
+            total += rows.entries;
+            stream.changes(1, 2, rows);
+            sim.runUntil(() -> rows.completed == 2);
+            assertThat(rows.rows).isEmpty();
+        }
+        assertThat(total).isEqualTo(5000);
+    }
+
+    @Test
+    void anUpdateOfOtherColumnsIsLeftOut() {
+        load(3);
+        source.commit(CREDIT);
+        source.commit("UPDATE s.accounts SET owner = 7 WHERE id = 2");
+        Collected changes = read(sink -> open(KeyRange.ALL, 1, 0).changes(1, 3, sink));
+        assertThat(changes.entries).isEqualTo(2);
+        assertThat(changes.rows).isEqualTo(Map.of(List.of(2_000_006L, 2L), -1L, List.of(7L, 2L), 1L));
+    }
+
+    @Test
+    void theLogHasWholeRowsUnderTheirPositions() {
+        load(1);
+        source.commit(CREDIT);
+        source.commit("TRUNCATE s.accounts");
+        List<String> lines = new ArrayList<>();
+        sim.<Boolean>await(done -> source.reader.log(0, 3, new SourceReader.Sink<>() {
+            @Override
+            public void onChunk(List<SourceReader.LoggedChange> changes) {
+                changes.forEach(change -> lines.add("%d %s %s %s"
+                        .formatted(
+                                change.position(),
+                                change.table().name(),
+                                change.oldRow() == null ? "-" : Statements.wordsOf(change.oldRow()),
+                                change.newRow() == null ? "-" : Statements.wordsOf(change.newRow()))));
+            }
+
+            @Override
+            public void onComplete() {
+                done.accept(true);
+            }
+
+            @Override
+            public void onNotKept() {
+                done.accept(false);
+            }
+        }));
+        assertThat(lines)
+                .containsExactly(
+                        "1 accounts - [1, 1000003, 0]",
+                        "2 accounts [1, 1000003, 0] [1, 1000003, 1]",
+                        "3 accounts [1, 1000003, 1] -");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"lag", "kill", "pause", "isolate"})
+    void aFailingReplicaCostsLessThan300Milliseconds(String fault) {
+        load(1);
+        SourceReader.RowStream stream = open(KeyRange.ALL, 2);
+        for (String replica : List.of("s-r1", "s-r2", "s-r1")) {
+            switch (fault) {
+                case "lag" -> source.lag(replica, Duration.ofSeconds(30));
+                case "kill" -> sim.node(replica).kill();
+                case "pause" -> sim.node(replica).pause();
+                default -> sim.network().isolate(replica);
+            }
+            long position = position(source.commit(CREDIT));
+            Duration start = sim.elapsed();
+            assertThat(read(sink -> stream.changes(position - 1, position, sink)).entries)
+                    .isEqualTo(2);
+            assertThat(sim.elapsed().minus(start)).isLessThan(Duration.ofMillis(300));
+            sim.network().heal();
+            sim.node(replica).restart();
+            sim.runUntil(() -> source.status(replica).ready());
+        }
+    }
+
+    @Test
+    void whenAllReplicasLagTheReadWaitsAndSaysForWhat() {
+        load(1);
+        sim.runFor(Duration.ofMillis(50));
+        source.lag("s-r1", Duration.ofSeconds(30));
+        sim.node("s-r2").kill();
+        source.commit(CREDIT);
+        SourceReader.RowStream stream = open(KeyRange.ALL, 2);
+        Collected changes = new Collected();
+        stream.changes(1, 2, changes);
+        sim.runFor(Duration.ofSeconds(29));
+        assertThat(changes.hasEnded()).isFalse();
+        assertThat(stream.waitingFor())
+                .isEqualTo("a replica of s to replay position 2: s-r1 is at 1, s-r2 does not answer");
+        sim.runUntil(changes::hasEnded, Duration.ofMillis(1100));
+        assertThat(stream.waitingFor()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLongReadGoesOnAtAnotherReplicaWithNoRowLostOrDoubled(boolean snapshot) {
+        load(MANY);
+        sim.network().setWindow(10_000);
+        sim.node("s-r2").pause();
+        Collected rows = new Collected();
+        SourceReader.RowStream stream = open(KeyRange.ALL, 0, 1, 1, 1);
+        rows.afterChunk = () -> stream.setReading(false);
+        if (snapshot) {
+            stream.snapshot(1, rows);
+        } else {
+            stream.changes(0, 1, rows);
+        }
+        sim.runFor(Duration.ofSeconds(1));
+        assertThat(rows.entries).as("one chunk, since reading was stopped").isBetween(1, MANY / 2);
+        sim.node("s-r1").losePower();
+        sim.node("s-r2").resume();
+        rows.afterChunk = () -> {};
+        stream.setReading(true);
+        sim.runUntil(rows::hasEnded);
+        assertThat(rows.entries).isEqualTo(MANY);
+        assertThat(rows.rows).hasSize(MANY);
+    }
+
+    @Test
+    void theLogIsKeptForItsTimeAndThenSaysSo() {
+        load(1);
+        for (int second = 0; second < 40; second++) {
+            source.commit(CREDIT);
+            sim.runFor(Duration.ofSeconds(1));
+        }
+        REPLICAS.forEach(replica -> sim.node(replica).restart());
+        assertThat(snapshot(15).rows).containsOnlyKeys(List.of(List.of(1L, 1_000_003L, 14L)));
+        sim.runFor(Duration.ofSeconds(5));
+        assertThat(snapshot(2).notKept).isTrue();
+    }
+
+    @Test
+    void aWipedReplicaGetsThePastFromItsPeerOrElseThePresentFromThePrimary() {
+        load(20_000);
+        source.commit(CREDIT);
+        sim.node("s-r1").kill();
+        sim.node("s-r1").disk().wipe();
+        sim.node("s-r1").restart();
+        sim.runUntil(() -> source.status("s-r1").ready());
+        sim.node("s-r2").kill();
+        assertThat(read(sink -> open(KeyRange.ALL, 0).changes(0, 1, sink)).entries)
+                .isEqualTo(20_000);
+
+        sim.node("s-r1").kill();
+        sim.node("s-r1").disk().wipe();
+        sim.node("s-r1").restart();
+        assertThat(snapshot(2).rows).hasSize(20_000);
+        assertThat(snapshot(1).notKept).isTrue();
+    }
+}

@@ -1,0 +1,137 @@
+package io.freshet.source;
+
+import static io.freshet.source.SimulatedSource.count;
+import static io.freshet.source.SimulatedSource.position;
+import static io.freshet.source.SimulatedSource.state;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import org.junit.jupiter.api.Test;
+
+/** What single statements do. */
+class StatementsTest {
+    private static final String SCHEMA = """
+            CREATE TABLE s.t (id int PRIMARY KEY, name text NOT NULL DEFAULT 'anon', n int);
+            CREATE TABLE s.pairs (a text, b numeric, v int, PRIMARY KEY (a, b));
+            """ + Ledger.SCHEMA;
+
+    private final SimulatedSource source = new SimulatedSource(1, SCHEMA);
+
+    @Test
+    void positionsHaveNoGapsAndOnlyChangesTakeOne() {
+        assertThat(position(source.commit("INSERT INTO s.t (id) VALUES (1), (2)")))
+                .isEqualTo(1);
+        assertThat(position(source.commit("UPDATE s.t SET name = 'anon'"))).isEqualTo(TransactionResult.NO_POSITION);
+        assertThat(position(source.commit("INSERT INTO s.t (id) VALUES (3)", "DELETE FROM s.t WHERE id = 3")))
+                .isEqualTo(TransactionResult.NO_POSITION);
+        assertThat(position(source.commit("TRUNCATE s.pairs"))).isEqualTo(TransactionResult.NO_POSITION);
+        assertThat(state(source.commit("INSERT INTO s.t (id) VALUES (1)"))).isEqualTo("23505");
+        assertThat(position(source.commit("UPDATE s.t SET n = 5 WHERE id = 2"))).isEqualTo(2);
+        assertThat(source.select("SELECT * FROM s.t")).containsExactly("1,anon,null", "2,anon,5");
+    }
+
+    @Test
+    void aRestoredClusterNumbersFromItsBase() {
+        SimulatedSource restored = new SimulatedSource(1, SCHEMA, "history.base", 5000);
+        assertThat(restored.head()).isEqualTo(5000);
+        assertThat(position(restored.commit("INSERT INTO s.t (id) VALUES (1)"))).isEqualTo(5001);
+    }
+
+    @Test
+    void aFailureNamesItsCauseAndLeavesNothing() {
+        source.commit("INSERT INTO s.t VALUES (1, 'a', 1), (2, 'b', 0)");
+        TransactionResult.Failed duplicate = (TransactionResult.Failed)
+                source.commit("DELETE FROM s.t WHERE id = 2", "INSERT INTO s.t (id) VALUES (7), (1)");
+        assertThat(duplicate.effects()).hasSize(1);
+        assertThat(duplicate.error().detail()).isEqualTo("Key (id)=(1) already exists.");
+        TransactionResult.Failed missing = (TransactionResult.Failed) source.commit("UPDATE s.t SET name = NULL");
+        assertThat(missing.error().message())
+                .isEqualTo("null value in column \"name\" of relation \"t\" violates not-null constraint");
+        assertThat(state(source.commit("UPDATE s.t SET n = 10 / n"))).isEqualTo("22012");
+        assertThat(state(source.commit("DELETE FROM s.t WHERE 10 / n > 0"))).isEqualTo("22012");
+        assertThat(source.select("SELECT * FROM s.t")).containsExactly("1,a,1", "2,b,0");
+        assertThat(source.head()).isEqualTo(1);
+    }
+
+    @Test
+    void keysAreEqualAsSqlComparesThem() {
+        source.commit("INSERT INTO s.pairs VALUES ('x', 1.50, 1), ('x', 2, 2), ('y', 1.5, 3)");
+        assertThat(state(source.commit("INSERT INTO s.pairs VALUES ('x', 1.5, 9)")))
+                .isEqualTo("23505");
+        assertThat(source.select("SELECT * FROM s.pairs WHERE b = 1.500 AND a = 'x'"))
+                .containsExactly("x,1.50,1");
+        assertThat(source.select("SELECT * FROM s.pairs WHERE (a = 'x' AND b = 2) OR (a = 'y' AND b IN (1.5, 1.50))"))
+                .containsExactly("x,2,2", "y,1.5,3");
+        assertThat(source.select("SELECT * FROM s.pairs WHERE a = 'x' AND b = 2 AND b = 1.5"))
+                .isEmpty();
+        assertThat(source.select("SELECT * FROM s.pairs WHERE a = 'x' AND b = 2 AND v = 1"))
+                .isEmpty();
+        assertThat(source.select("SELECT * FROM s.pairs WHERE a = 'x' AND b = NULL"))
+                .isEmpty();
+    }
+
+    @Test
+    void everyRowOfAWideChangeOfKeyMovesOnce() {
+        source.load("accounts", 1, 10_000, id -> new long[] {id, id, 0});
+        assertThat(count(source.commit("UPDATE s.accounts SET id = id + 1, balance = balance + 1")))
+                .isEqualTo(10_000);
+        assertThat(count(source.commit("SELECT * FROM s.accounts WHERE id = owner + 1 AND balance = 1")))
+                .isEqualTo(10_000);
+        assertThat(state(source.commit("UPDATE s.accounts SET id = id / 2"))).isEqualTo("23505");
+    }
+
+    @Test
+    void anIndexFollowsChangesAndSurvivesAFailover() {
+        source.load("accounts", 0, 19_999, id -> new long[] {id, id < 500 ? 7 : id / 2, 0});
+        for (int owner = 1000; owner < 1006; owner++) {
+            assertThat(count(source.commit("DELETE FROM s.accounts WHERE owner = " + owner)))
+                    .isEqualTo(2);
+        }
+        source.sim.node(source.primary()).kill();
+        source.commit("UPDATE s.accounts SET owner = 2000 WHERE id % 100 = 0 AND id < 500");
+        assertThat(count(source.commit("SELECT * FROM s.accounts WHERE owner = 7")))
+                .isEqualTo(495);
+        TransactionResult withOwnChanges = source.commit(
+                "INSERT INTO s.accounts VALUES (-1, 2000, 0)",
+                "UPDATE s.accounts SET owner = 1 WHERE id = 4000",
+                "DELETE FROM s.accounts WHERE owner IN (2000, 1000)");
+        assertThat(count(withOwnChanges)).isEqualTo(2 + 5 + 1 - 1);
+    }
+
+    @Test
+    void aBigResultArrivesWholeAndALimitStopsTheScan() {
+        source.load("accounts", 1, 60_000, id -> new long[] {id, id, id});
+        source.sim.network().setWindow(20_000);
+        assertThat(source.select("SELECT * FROM s.accounts")).hasSize(60_000).doesNotHaveDuplicates();
+        Operation.Scan all = source.sql.scan("SELECT * FROM s.accounts");
+        Operation some =
+                new Operation.Read(new Operation.Scan(all.table(), all.where(), all.outputs(), 10), new byte[0], 0);
+        assertThat(count(source.sim.await(done -> source.writer.begin().commit(List.of(some), done))))
+                .isEqualTo(10);
+    }
+
+    @Test
+    void aDroppedTableTakesNoMoreWrites() {
+        source.commit("INSERT INTO s.t (id) VALUES (1)");
+        Operation drop = new Operation.Drop(source.sql.table("t"));
+        assertThat(position(source.sim.await(done -> source.writer.begin().commit(List.of(drop), done))))
+                .isEqualTo(2);
+        source.sim.node(source.primary()).kill();
+        assertThat(state(source.commit("INSERT INTO s.t (id) VALUES (2)"))).isEqualTo("42P01");
+    }
+
+    @Test
+    void limitsRefuseClearlyAndDeletingStillWorks() {
+        SimulatedSource small =
+                new SimulatedSource(1, SCHEMA, "source.transaction_bytes", 100_000, "source.data_bytes", 150_000);
+        Function<Operation, String> outcome =
+                load -> state(small.sim.await(done -> small.writer.begin().commit(List.of(load), done)));
+        LongFunction<long[]> row = id -> new long[] {id, id, id};
+        assertThat(outcome.apply(small.sql.load("accounts", 1, 20_000, row))).isEqualTo("54000");
+        assertThat(outcome.apply(small.sql.load("accounts", 1, 8000, row))).isEqualTo("ok");
+        assertThat(outcome.apply(small.sql.load("accounts", 8001, 16_000, row))).isEqualTo("53200");
+        assertThat(count(small.commit("DELETE FROM s.accounts"))).isEqualTo(8000);
+    }
+}
