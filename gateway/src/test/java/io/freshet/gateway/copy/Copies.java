@@ -23,7 +23,8 @@ final class Copies {
 
     /** Loads data that arrives in pieces of the given size. */
     static RowBatch load(TableDef table, String options, byte[] data, int pieceBytes) {
-        List<Integer> columns = IntStream.range(0, table.columns().size()).boxed().toList();
+        List<Integer> columns =
+                IntStream.range(0, table.columns().size()).boxed().toList();
         CopyLoader loader = new CopyLoader(table, columns, CopyOptionsParser.forInput(parse(options), names(table)), 0);
         List<byte[]> pieces = new ArrayList<>();
         for (int at = 0; at < data.length; at += pieceBytes) {
@@ -34,7 +35,8 @@ final class Copies {
 
     /** What a client would save of a COPY TO. */
     static byte[] dump(TableDef table, String options, RowBatch rows) {
-        CopyEncoder encoder = new CopyEncoder(table.columns(), CopyOptionsParser.forOutput(parse(options), names(table)));
+        CopyEncoder encoder =
+                new CopyEncoder(table.columns(), CopyOptionsParser.forOutput(parse(options), names(table)));
         ByteBuf messages = Unpooled.buffer();
         encoder.begin(messages);
         for (RowBatch.Cursor row = rows.cursor(); row.next(); ) {
@@ -56,8 +58,9 @@ final class Copies {
     }
 
     private static List<CopyOption> parse(String options) {
-        return ((Statement.CopyIn)
-                        Sql.parse("COPY s.t FROM STDIN (" + options + ")").getFirst().statement())
+        return ((Statement.CopyIn) Sql.parse("COPY s.t FROM STDIN (" + options + ")")
+                        .getFirst()
+                        .statement())
                 .options();
     }
 

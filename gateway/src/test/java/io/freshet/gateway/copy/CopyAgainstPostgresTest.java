@@ -28,8 +28,29 @@ import org.postgresql.copy.CopyManager;
 class CopyAgainstPostgresTest {
     private static final int CASES = 400;
     private static final List<String> FRAGMENTS = List.of(
-            "a", "é", " ", "N", "x", "nil", "\"", "\"\"", "\"q,\n\t\"", "'", "\\\\", "\\N", "\\n", "\\101", "\\x4",
-            "\\xg", "\\\"", "\\,", "\\\t", "\\\n", ",", "\t", "|");
+            "a",
+            "é",
+            " ",
+            "N",
+            "x",
+            "nil",
+            "\"",
+            "\"\"",
+            "\"q,\n\t\"",
+            "'",
+            "\\\\",
+            "\\N",
+            "\\n",
+            "\\101",
+            "\\x4",
+            "\\xg",
+            "\\\"",
+            "\\,",
+            "\\\t",
+            "\\\n",
+            ",",
+            "\t",
+            "|");
     private static final TableDef TABLE = new TableDef(
             1,
             "s",
@@ -90,10 +111,13 @@ class CopyAgainstPostgresTest {
             return false;
         }
         RowBatch rows = Copies.load(TABLE, options, bytes, pieceBytes);
-        for (String format : List.of("FORMAT text, HEADER", "FORMAT csv, ESCAPE '\\'", "FORMAT csv, FORCE_QUOTE (a)", "FORMAT binary")) {
+        for (String format : List.of(
+                "FORMAT text, HEADER", "FORMAT csv, ESCAPE '\\'", "FORMAT csv, FORCE_QUOTE (a)", "FORMAT binary")) {
             ByteArrayOutputStream expected = new ByteArrayOutputStream();
             copies.copyOut("COPY t TO STDOUT (" + format + ")", expected);
-            assertThat(Copies.dump(TABLE, format, rows)).as("%s as %s", data, format).isEqualTo(expected.toByteArray());
+            assertThat(Copies.dump(TABLE, format, rows))
+                    .as("%s as %s", data, format)
+                    .isEqualTo(expected.toByteArray());
         }
         assertThat(Copies.load(TABLE, "FORMAT binary", Copies.dump(TABLE, "FORMAT binary", rows), pieceBytes))
                 .isEqualTo(rows);

@@ -70,7 +70,8 @@ class CopyLoaderTest {
     void saysWhatIsProbablyWrong() {
         assertThat(failure("FORMAT csv", "name,count\n").error().detail()).contains("HEADER");
         assertThat(failure("FORMAT csv", "bolt;1\n").error().detail()).contains("DELIMITER");
-        assertThatThrownBy(() -> load("FORMAT csv", "\uFEFFbolt,1".getBytes(UTF_16LE))).hasMessageContaining("UTF-16");
+        assertThatThrownBy(() -> load("FORMAT csv", "\uFEFFbolt,1".getBytes(UTF_16LE)))
+                .hasMessageContaining("UTF-16");
     }
 
     @Test
@@ -83,13 +84,15 @@ class CopyLoaderTest {
 
     @Test
     void takesDefaultsAndOtherEncodings() {
-        assertThat(load("DEFAULT 'd', ENCODING 'latin1'", "é\td".getBytes(ISO_8859_1))).isEqualTo("é\t9\n");
+        assertThat(load("DEFAULT 'd', ENCODING 'latin1'", "é\td".getBytes(ISO_8859_1)))
+                .isEqualTo("é\t9\n");
     }
 
     @Test
     void refusesARowThatNeverEnds() {
         byte[] endless = ("\"" + "x".repeat(RecordReader.MAX_RECORD_BYTES)).getBytes(UTF_8);
-        assertThatThrownBy(() -> Copies.load(TABLE, "FORMAT csv", endless, 4096)).hasMessageContaining("over the limit");
+        assertThatThrownBy(() -> Copies.load(TABLE, "FORMAT csv", endless, 4096))
+                .hasMessageContaining("over the limit");
     }
 
     @ParameterizedTest
@@ -110,7 +113,8 @@ class CopyLoaderTest {
             })
     void refusesBadOptions(String options, String code) {
         assertThatThrownBy(() -> load(options, new byte[0]))
-                .isInstanceOfSatisfying(SqlException.class, e -> assertThat(e.state().code()).isEqualTo(code));
+                .isInstanceOfSatisfying(
+                        SqlException.class, e -> assertThat(e.state().code()).isEqualTo(code));
     }
 
     @Property
@@ -118,6 +122,7 @@ class CopyLoaderTest {
         String header = format == CopyOptions.Format.BINARY ? "PGCOPY\n\377\r\n\0\0\0\0\0\0\0\0\0" : "";
         byte[] data = (header + new String(tail, ISO_8859_1)).getBytes(ISO_8859_1);
         Throwable thrown = catchThrowable(() -> load("FORMAT " + format, data));
-        assertThat(thrown).satisfiesAnyOf(t -> assertThat(t).isNull(), t -> assertThat(t).isInstanceOf(CopyException.class));
+        assertThat(thrown)
+                .satisfiesAnyOf(t -> assertThat(t).isNull(), t -> assertThat(t).isInstanceOf(CopyException.class));
     }
 }

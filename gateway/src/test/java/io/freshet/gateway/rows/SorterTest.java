@@ -39,10 +39,15 @@ class SorterTest {
         List<Long> found = new ArrayList<>();
         for (RowBatch rows = cut.poll(); rows != null; rows = cut.poll()) {
             for (RowBatch.Cursor row = rows.cursor(); row.next(); ) {
-                found.addAll(Collections.nCopies((int) row.diff(), new RowReader().wrap(row).word(1)));
+                found.addAll(Collections.nCopies(
+                        (int) row.diff(), new RowReader().wrap(row).word(1)));
             }
         }
         assertThat(found)
-                .isEqualTo(all.stream().sorted(Comparator.reverseOrder()).skip(offset).limit(limit).toList());
+                .isEqualTo(all.stream()
+                        .sorted(Comparator.reverseOrder())
+                        .skip(offset)
+                        .limit(limit)
+                        .toList());
     }
 }

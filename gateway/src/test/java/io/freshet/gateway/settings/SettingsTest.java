@@ -50,7 +50,8 @@ class SettingsTest {
     })
     void refusesWhatItCannotHonour(String name, String value, String code) {
         assertThatThrownBy(() -> settings.set(name, value, false))
-                .isInstanceOfSatisfying(SqlException.class, e -> assertThat(e.state().code()).isEqualTo(code));
+                .isInstanceOfSatisfying(
+                        SqlException.class, e -> assertThat(e.state().code()).isEqualTo(code));
     }
 
     @Test

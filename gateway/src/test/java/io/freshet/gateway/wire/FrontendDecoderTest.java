@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
-import net.jqwik.api.constraints.Chars;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
 import org.junit.jupiter.api.Test;
@@ -43,15 +42,14 @@ class FrontendDecoderTest {
 
     @Property(tries = 20)
     void readsMessagesHoweverTheyAreCut(@ForAll @IntRange(min = 1, max = 40) int pieceBytes) {
-        assertThat(decode(
-                        true, pieceBytes, message('Q', "SELECT 1\0"), message('E', "p\0\0\0\0\7"), message('S', "")))
+        assertThat(decode(true, pieceBytes, message('Q', "SELECT 1\0"), message('E', "p\0\0\0\0\7"), message('S', "")))
                 .containsExactly(new Frontend.Query("SELECT 1"), new Frontend.Execute("p", 7), new Frontend.Sync());
     }
 
     @Test
     void skipsAMessageThatIsTooLongAndGoesOn() {
-        List<Frontend> messages = decode(
-                true, 1 << 20, message('Q', new byte[FrontendDecoder.MAX_MESSAGE_BYTES + 1]), message('S', ""));
+        List<Frontend> messages =
+                decode(true, 1 << 20, message('Q', new byte[FrontendDecoder.MAX_MESSAGE_BYTES + 1]), message('S', ""));
         Frontend.Refused refused = (Frontend.Refused) messages.getFirst();
         assertThat(refused.error().state()).isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
         assertThat(refused.simple()).isTrue();
@@ -60,28 +58,30 @@ class FrontendDecoderTest {
 
     @Test
     void passesCopyDataOnBeforeItsMessageIsWhole() {
-        ByteBuf start = Unpooled.buffer().writeByte('d').writeInt(Integer.MAX_VALUE).writeZero(100);
+        ByteBuf start =
+                Unpooled.buffer().writeByte('d').writeInt(Integer.MAX_VALUE).writeZero(100);
         assertThat(decode(true, 1000, start))
                 .singleElement()
-                .satisfies(data -> assertThat(((Frontend.CopyData) data).bytes()).hasSize(100));
+                .satisfies(
+                        data -> assertThat(((Frontend.CopyData) data).bytes()).hasSize(100));
     }
 
     @Test
     void refusesTextThatIsNotUtf8() {
-        Frontend.Refused refused =
-                (Frontend.Refused) decode(true, 100, message('Q', "SELECT '\351'\0")).getFirst();
+        Frontend.Refused refused = (Frontend.Refused)
+                decode(true, 100, message('Q', "SELECT '\351'\0")).getFirst();
         assertThat(refused.error().state()).isEqualTo(SqlState.CHARACTER_NOT_IN_REPERTOIRE);
     }
 
     @Test
     void holdsLittleForAStranger() {
-        assertThat(decode(false, 100, Unpooled.buffer().writeInt(1 << 20))).hasOnlyElementsOfType(Frontend.Garbled.class);
+        assertThat(decode(false, 100, Unpooled.buffer().writeInt(1 << 20)))
+                .hasOnlyElementsOfType(Frontend.Garbled.class);
     }
 
     @Property
     void anyBodyGivesOneMessageAndKeepsTheStreamInStep(
-            @ForAll @IntRange(max = 10) int type,
-            @ForAll @Size(max = 40) byte[] body) {
+            @ForAll @IntRange(max = 10) int type, @ForAll @Size(max = 40) byte[] body) {
         assertThat(decode(true, 7, message("QPBDECHScfF".charAt(type), body), message('X', "")))
                 .hasSize(2)
                 .endsWith(new Frontend.Terminate());
