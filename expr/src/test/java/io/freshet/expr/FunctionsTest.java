@@ -8,8 +8,11 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -173,5 +176,37 @@ class FunctionsTest {
                         : List.of("regexes", "replacements", "regex-flags").get(place - 1);
             default -> null;
         };
+    }
+
+    @Test
+    void ageKeepsDaysThatFillTheEarlierMonth() throws SQLException {
+        try (Oracle oracle = new Oracle()) {
+            oracle.check(Term.call("age", Term.literal("2024-08-31", SqlType.TIMESTAMP), Term.unknown("2002-11-01")));
+        }
+    }
+
+    @Test
+    void patternsMatchAsInPostgres() throws SQLException {
+        List<String> pieces = List.of("a", "b", "é", "%", "_", "|", "b*", "(a|ab)", "[ab]", "[^a]", "a{2}", ".", "\\%");
+        try (Oracle oracle = new Oracle()) {
+            for (int i = 0; i < 1500 * Samples.ROUNDS; i++) {
+                Term text = Term.literal(joined(List.of("a", "a", "b", "é", "%", ".")), SqlType.TEXT)
+                        .asColumn();
+                oracle.check(Term.call("~~", text, Term.unknown(joined(List.of("a", "b", "%", "%", "_", "\\%")))));
+                oracle.check(Term.call("~", text, Term.call("similar_to_escape", Term.unknown(joined(pieces)))));
+                oracle.check(Term.call(
+                        "regexp_replace",
+                        text,
+                        Term.unknown(joined(pieces)),
+                        Term.unknown("<\\&>"),
+                        Term.unknown("g")));
+            }
+        }
+    }
+
+    private String joined(List<String> pieces) {
+        return Stream.generate(() -> samples.pick(pieces))
+                .limit(samples.random.nextInt(5))
+                .collect(Collectors.joining());
     }
 }

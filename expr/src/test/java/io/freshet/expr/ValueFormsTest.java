@@ -1,8 +1,10 @@
 package io.freshet.expr;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
 import io.freshet.core.row.Vector;
 import io.freshet.expr.eval.Evaluator;
 import io.freshet.expr.value.ValueOrder;
@@ -12,6 +14,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -33,6 +36,7 @@ class ValueFormsTest {
         }
     }
 
+    /** Dates and intervals alone may forgive stray punctuation that PostgreSQL doesn't. */
     @ParameterizedTest
     @MethodSource("types")
     void damagedTextIsRefusedOrReadAsPostgresReadsIt(SqlType type) throws SQLException {
@@ -41,7 +45,9 @@ class ValueFormsTest {
                 String text = damage(samples.pick(Samples.spellings(type)), samples.pick(Samples.spellings(type)));
                 oracle.check(
                         Term.literal(text, type),
-                        (ours, theirs) -> ours.failed() || theirs.failed() || ours.equals(theirs));
+                        (ours, theirs) -> ours.failed()
+                                || ours.equals(theirs)
+                                || theirs.failedWith(SqlState.INVALID_DATETIME_FORMAT));
             }
         }
     }
@@ -108,5 +114,31 @@ class ValueFormsTest {
         ByteArrayList key = new ByteArrayList();
         order.appendSortKey(values, row, key);
         return key.toByteArray();
+    }
+
+    @Test
+    void zoneAbbreviationsHaveTheOffsetsOfPostgres() throws SQLException {
+        String abbreviations =
+                "z zulu ut utc uct gmt wet bst cet met mez wat cest mest mesz eet ist sast eest eat idt pkt awst hkt jst kst acst aest acdt aedt nzst nzdt ndt adt brt nst ast edt est cdt cst mdt mst pdt pst akdt akst hst";
+        try (Oracle oracle = new Oracle()) {
+            for (String zone : abbreviations.split(" ", -1)) {
+                oracle.check(Term.literal("2027-07-04 12:00 " + zone, SqlType.TIMESTAMPTZ));
+            }
+        }
+    }
+
+    @Test
+    void longValuesNeedNoDeepStack() {
+        String text = "a\\\\ ".repeat(200_000) + "z";
+        ValueType array = ValueType.of(SqlType.TEXT.array());
+
+        assertThat(array.parse("{" + text + "}")).isEqualTo(array.parse("{\"" + text + "\"}"));
+        assertThat(ValueType.of(SqlType.BYTEA)
+                        .parse("\\x" + "00 ".repeat(200_000))
+                        .bytes())
+                .hasSize(200_000);
+        assertThatThrownBy(() -> ValueType.of(SqlType.JSONB).parse("[".repeat(200_000)))
+                .isInstanceOfSatisfying(
+                        SqlException.class, e -> assertThat(e.state()).isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED));
     }
 }

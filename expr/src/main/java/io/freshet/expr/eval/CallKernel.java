@@ -7,6 +7,7 @@ import io.freshet.expr.function.Arguments;
 import io.freshet.expr.function.Body;
 import io.freshet.expr.function.CallSite;
 import io.freshet.expr.value.Numerics;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongBinaryOperator;
 
@@ -33,28 +34,42 @@ final class CallKernel implements Kernel {
         Vector out = new Vector(batch.rows());
         Arguments arguments = new Arguments(site, inputs, masks);
         LongBinaryOperator words = body.words();
-        for (int row = 0; row < batch.rows(); row++) {
-            try {
-                if (words == null || !computeWord(words, inputs, row, out)) {
-                    computeRow(arguments, inputs, row, out);
-                }
-            } catch (SqlException e) {
-                out.setError(row, e.error());
+        for (int row = 0; row < out.size(); row++) {
+            if (words != null) {
+                row = computeWords(words, inputs[0], inputs[inputs.length - 1], row, out);
+            }
+            if (row < out.size()) {
+                computeRow(arguments, inputs, row, out);
             }
         }
         return out;
     }
 
-    private boolean computeWord(LongBinaryOperator words, Vector[] inputs, int row, Vector out) {
-        int last = inputs.length - 1;
-        int leftRow = row & masks[0];
-        int rightRow = row & masks[last];
-        if (inputs[0].tag(leftRow) != RowFormat.WORD || inputs[last].tag(rightRow) != RowFormat.WORD) {
-            return false;
+    /** Computes rows from {@code start} on, and returns the first that takes more than words. */
+    private int computeWords(LongBinaryOperator words, Vector left, Vector right, int start, Vector out) {
+        int leftMask = masks[0];
+        int rightMask = masks[masks.length - 1];
+        byte[] leftTags = left.tags();
+        byte[] rightTags = right.tags();
+        long[] leftWords = left.words();
+        long[] rightWords = right.words();
+        long[] results = out.words();
+        int row = start;
+        try {
+            while (row < results.length
+                    && leftTags[row & leftMask] == RowFormat.WORD
+                    && rightTags[row & rightMask] == RowFormat.WORD) {
+                long word = words.applyAsLong(leftWords[row & leftMask], rightWords[row & rightMask]);
+                if (word == Numerics.NO_WORD) {
+                    break;
+                }
+                results[row++] = word;
+            }
+        } catch (SqlException _) {
+            // The row function fails in the same way, and that failure is recorded.
         }
-        long word = words.applyAsLong(inputs[0].word(leftRow), inputs[last].word(rightRow));
-        out.setWord(row, word);
-        return word != Numerics.NO_WORD;
+        Arrays.fill(out.tags(), start, row, RowFormat.WORD);
+        return row;
     }
 
     private void computeRow(Arguments arguments, Vector[] inputs, int row, Vector out) {
@@ -68,7 +83,11 @@ final class CallKernel implements Kernel {
         }
         if (!anyNull || !body.strict()) {
             arguments.moveTo(row);
-            body.row().apply(arguments).setIn(out, row);
+            try {
+                body.row().apply(arguments).setIn(out, row);
+            } catch (SqlException e) {
+                out.setError(row, e.error());
+            }
         }
     }
 }

@@ -15,7 +15,7 @@ import java.util.List;
 /** Turns each node of an expression into its kernel. */
 final class KernelCompiler {
     /** From this many constants on, a hash lookup beats a comparison with each. */
-    private static final int LEAST_HASHED = 4;
+    private static final int LEAST_HASHED = 3;
 
     private KernelCompiler() {}
 

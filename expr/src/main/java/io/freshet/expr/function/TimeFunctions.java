@@ -177,9 +177,7 @@ final class TimeFunctions {
         long days = to.getDayOfMonth() - from.getDayOfMonth() + Math.floorDiv(micros, MICROS_PER_DAY);
         long months = 12L * (to.getYear() - from.getYear()) + to.getMonthValue() - from.getMonthValue();
         return Interval.of(
-                months + Math.floorDiv(days, from.lengthOfMonth()),
-                days < 0 ? days + from.lengthOfMonth() : days,
-                Times.timeOf(micros));
+                days < 0 ? months - 1 : months, days < 0 ? days + from.lengthOfMonth() : days, Times.timeOf(micros));
     }
 
     /** Carries 24 hours into a day, 30 days into a month, or both, and gives those fields one sign. */

@@ -1,6 +1,7 @@
 package io.freshet.expr.resolve;
 
 import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeKind;
 import io.freshet.expr.function.Signature;
 import java.util.List;
 import java.util.stream.Stream;
@@ -25,6 +26,10 @@ final class Comparisons {
 
     /** The types to cast the two operands to, which share a representation. */
     static List<SqlType> operandTypes(String symbol, SqlType left, SqlType right) {
+        if (left.kind() == right.kind() && (left.kind().isPlainWord() || left.kind() == TypeKind.TEXT)) {
+            // By far the commonest case, and a long IN list asks for each item.
+            return List.of(left.withoutModifier(), right.withoutModifier());
+        }
         boolean comparable = left.isComparable() && right.isComparable();
         return Overloads.choose(symbol, comparable ? SIGNATURES : List.of(), List.of(left, right))
                 .parameters();

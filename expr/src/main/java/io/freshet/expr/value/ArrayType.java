@@ -20,8 +20,8 @@ record ArrayType(ValueType element, int elementOid) implements ValueType {
             \\s*+ (?: , | (?<last>}\\s*+\\z) )
             """, Pattern.COMMENTS | Pattern.DOTALL);
     private static final Pattern START =
-            Pattern.compile("\\s*+(?:\\[(?:1:)?\\d++]\\s*+=\\s*+)?+\\{(?<last>\\s*+}\\s*+\\z)?");
-    private static final Pattern OTHER_SHAPE = Pattern.compile("\\s*+(\\{\\s*+\\{|\\[-?\\d++:)");
+            Pattern.compile("\\s*+(?:\\[(?:1:)?(?<length>[1-9]\\d*+)]\\s*+=\\s*+)?+\\{(?<last>\\s*+}\\s*+\\z)?");
+    private static final Pattern OTHER_SHAPE = Pattern.compile("\\s*+(\\{\\s*+\\{|\\[(?!1:)-?\\d++:)");
     private static final Pattern ESCAPE = Pattern.compile("\\\\(.)", Pattern.DOTALL);
     private static final Pattern NEEDS_QUOTES = Pattern.compile("[\\s{},\"\\\\]|\\A(?i:null)?\\z");
     private static final int NULL_LENGTH = -1;
@@ -31,6 +31,7 @@ record ArrayType(ValueType element, int elementOid) implements ValueType {
         List<Datum> elements = new ArrayList<>();
         Matcher match = START.matcher(text);
         boolean matched = match.lookingAt();
+        String length = matched ? match.group("length") : null;
         while (matched && match.group("last") == null) {
             int end = match.end();
             matched = match.usePattern(ELEMENT).region(end, text.length()).lookingAt();
@@ -38,7 +39,7 @@ record ArrayType(ValueType element, int elementOid) implements ValueType {
                 elements.add(parseElement(match));
             }
         }
-        if (!matched) {
+        if (!matched || (length != null && !length.equals(Integer.toString(elements.size())))) {
             throw OTHER_SHAPE.matcher(text).lookingAt()
                     ? ArrayValues.multidimensional()
                     : new SqlException(

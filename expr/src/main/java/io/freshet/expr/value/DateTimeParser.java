@@ -25,7 +25,7 @@ final class DateTimeParser {
             | (?<date>\\d++(?:-\\d[\\d-]*+ | /\\d[\\d/]*+ | \\.\\d++\\.[\\d.]*+
                 | -[a-z][a-z\\d-]*+ | /[a-z][a-z\\d/]*+ | \\.[a-z][a-z\\d.]*+)
               | (?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*+[-/.][\\d/.-]++)
-            | (?<number>\\d++(?:\\.\\d*+)?+)
+            | (?<number>\\d++(?![-/])(?:\\.\\d*+)?+)
             | (?<offset>[+-]\\s*+\\d[\\d:]*+)
             | (?<julian>j\\d++)
             | (?<word>t(?=\\d) | [+-]?+[a-z]++(?:[-+/\\d][a-z\\d+/_:-]*+)?+)
@@ -35,7 +35,7 @@ final class DateTimeParser {
     private static final Pattern PACKED_CLOCK = Pattern.compile("(\\d\\d)(\\d\\d)(\\d\\d)?+(\\.\\d*+)?+");
     private static final Pattern OFFSET =
             Pattern.compile("([+-])\\s*+(?:(\\d+)(\\d\\d)|(\\d++)(?::(\\d*+)(?::(\\d*+))?+)?+)");
-    private static final Pattern DATE_PART = Pattern.compile("\\d++|[a-z]++");
+    private static final Pattern DATE_PART = Pattern.compile("[a-z\\d]++");
     private static final Pattern WEEKDAY =
             Pattern.compile("sun(day)?|mon(day)?|tue(s|sday)?|wed(s|nesday)?|thu(r|rs|rsday)?|fri(day)?|sat(urday)?");
 
@@ -55,7 +55,7 @@ final class DateTimeParser {
     }
 
     static long date(String text) {
-        long iso = IsoTimestamps.parse(text);
+        long iso = IsoTimestamps.parse(text, false);
         if (iso != IsoTimestamps.NO_MATCH) {
             return Times.dayOf(iso);
         }
@@ -68,7 +68,7 @@ final class DateTimeParser {
     }
 
     static long timestamp(String text, boolean zoned) {
-        long iso = IsoTimestamps.parse(text);
+        long iso = IsoTimestamps.parse(text, zoned);
         if (iso != IsoTimestamps.NO_MATCH) {
             return iso;
         }
@@ -163,7 +163,7 @@ final class DateTimeParser {
         }
         for (String part : parts) {
             if (Ascii.isDigit(part.charAt(0))) {
-                require(date.addNumber(part));
+                require(part.chars().allMatch(Ascii::isDigit) && date.addNumber(part));
             }
         }
         require(date.isComplete());

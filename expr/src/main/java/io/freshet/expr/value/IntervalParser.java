@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class IntervalParser {
     private static final int MAX_LENGTH = 256;
     private static final String NUMBER = "(?:\\d++\\.?+\\d*+|\\.\\d++)";
-    private static final Pattern TOKEN = Pattern.compile(
-            "(?:[+-]\\s*+)?+(?:\\d++:[\\d:.]*+|\\d++-\\d++|" + NUMBER + ")(?![-.])|[a-z]++|(?<skip>[\\s@,]++)");
+    private static final Pattern TOKEN = Pattern.compile("(?:[+-]\\s*+)?+(?:\\d++:[\\d:.]*+|\\d++-\\d++|" + NUMBER
+            + ")(?![-.])" + "|[a-z]++(?![-+.\\d])|(?:[dhmsy]|mon)(?=[+\\d])|(?<skip>[\\s@,]++)");
     private static final Pattern CLOCK = Pattern.compile("[+-]?+(\\d++):(\\d++)(?::(\\d++))?+(\\.\\d*+)?+");
     private static final Pattern YEARS_AND_MONTHS = Pattern.compile("([+-]?+)(\\d++)-(\\d++)");
     private static final Pattern ISO_DESIGNATORS = iso("P(?!$)(?:#Y)?(?:#M)?(?:#W)?(?:#D)?(?:T(?:#H)?(?:#M)?(?:#S)?)?");
@@ -76,7 +76,9 @@ final class IntervalParser {
         }
         List<String> tokens = tokens(lower);
         boolean ago = !tokens.isEmpty() && tokens.getLast().equals("ago");
-        readTokens(ago ? tokens.subList(0, tokens.size() - 1) : tokens);
+        List<String> amounts = ago ? tokens.subList(0, tokens.size() - 1) : tokens;
+        require(!ago || amounts.isEmpty() || !amounts.getLast().matches("[+-]?" + NUMBER));
+        readTokens(amounts);
         return ago ? result().negate() : result();
     }
 

@@ -1,13 +1,15 @@
 package io.freshet.expr.value;
 
 import static io.freshet.expr.value.Times.MICROS_PER_DAY;
+import static io.freshet.expr.value.Times.MICROS_PER_HOUR;
+import static io.freshet.expr.value.Times.MICROS_PER_MINUTE;
 import static io.freshet.expr.value.Times.MICROS_PER_SECOND;
 
 import java.time.LocalDate;
 import java.time.Month;
 import java.time.Year;
 
-/** Reads the spelling that programs send, {@code 2027-01-04[ 12:30:00[.123456][Z|+00]]}, without the general parser. */
+/** Reads the spelling that programs send, {@code 2027-01-04[ 12:30:00[.123456][Z|+01[:30]]]}, without the general parser. */
 final class IsoTimestamps {
     /** The result for any other spelling, and for a field out of range. */
     static final long NO_MATCH = Long.MIN_VALUE;
@@ -18,12 +20,30 @@ final class IsoTimestamps {
 
     private IsoTimestamps() {}
 
-    static long parse(String text) {
-        int end = text.length();
-        if (end > SECONDS_LENGTH) {
-            end -= text.endsWith("Z") ? 1 : text.endsWith("+00") ? 3 : 0;
+    /** Reads the text, and applies any offset only if {@code zoned}. */
+    static long parse(String text, boolean zoned) {
+        int sign = Math.max(text.lastIndexOf('+'), text.lastIndexOf('-'));
+        if (sign < SECONDS_LENGTH) {
+            boolean zulu = text.length() > SECONDS_LENGTH && text.endsWith("Z");
+            return local(text, text.length() - (zulu ? 1 : 0));
         }
-        if (!hasShape(text, end)) {
+        int end = text.length();
+        if ((end - sign != 3 && end - sign != 6) || !hasShape(text, sign + 1, end, "00:00")) {
+            return NO_MATCH;
+        }
+        int hours = number(text, sign + 1, sign + 3, end);
+        int minutes = number(text, sign + 4, sign + 6, end);
+        long local = local(text, sign);
+        if (local == NO_MATCH || hours > 15 || minutes > 59) {
+            return NO_MATCH;
+        }
+        long offset = zoned ? hours * MICROS_PER_HOUR + minutes * MICROS_PER_MINUTE : 0;
+        return text.charAt(sign) == '+' ? local - offset : local + offset;
+    }
+
+    private static long local(String text, int end) {
+        boolean wholeFields = end == DATE_LENGTH || (end >= SECONDS_LENGTH && end <= SHAPE.length());
+        if (!wholeFields || !hasShape(text, 0, end, SHAPE)) {
             return NO_MATCH;
         }
         int year = number(text, 0, 4, end);
@@ -42,13 +62,10 @@ final class IsoTimestamps {
         return Times.days(LocalDate.of(year, month, day)) * MICROS_PER_DAY + micros;
     }
 
-    private static boolean hasShape(String text, int end) {
-        if (end != DATE_LENGTH && (end < SECONDS_LENGTH || end > SHAPE.length())) {
-            return false;
-        }
-        for (int i = 0; i < end; i++) {
+    private static boolean hasShape(String text, int start, int end, String shape) {
+        for (int i = start; i < end; i++) {
             char c = text.charAt(i);
-            char expected = SHAPE.charAt(i);
+            char expected = shape.charAt(i - start);
             if (expected == '0' ? !Ascii.isDigit(c) : c != expected && !(i == DATE_LENGTH && c == 'T')) {
                 return false;
             }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Time zones by IANA name, common abbreviation or POSIX offset. Their rules are the JDK's. */
 public final class TimeZones {
-    private static final Pattern POSIX_OFFSET = Pattern.compile("[a-z]*+([+-]?+)(\\d{1,2})(?::(\\d{1,2}))?");
+    private static final Pattern POSIX_OFFSET = Pattern.compile("(?:utc|gmt)?+([+-]?+)(\\d{1,2})(?::(\\d{1,2}))?");
     private static final Map<String, String> REGIONS =
             ZoneId.getAvailableZoneIds().stream().collect(Collectors.toUnmodifiableMap(Ascii::lower, id -> id));
 
