@@ -46,8 +46,7 @@ public final class ControllerNode implements Node {
 
     @Override
     public NodeStatus status() {
-        Moment last = state.moments().last();
-        return group.status(last == null ? 0 : last.seq());
+        return group.status(state.moments().lastSeq());
     }
 
     private Leadership leader() {

@@ -35,12 +35,14 @@ final class Dispatcher {
         return session;
     }
 
-    void dispatch(List<Group> groups, Catalog catalog) {
+    /** Sends each worker whatever has changed. A later {@code rank} is higher, so it overrules earlier orders. */
+    void dispatch(List<Group> groups, Catalog catalog, long rank) {
         Map<WorkerId, List<Duty>> duties = new HashMap<>();
         for (Group group : groups) {
             for (Group.Member member : group.members()) {
                 Run run = member.run();
-                Duty duty = new Duty(run, new Work.Standing(run.id(), rank(group, run), dropped(group, run)));
+                Duty duty = new Duty(
+                        run, new Work.Standing(run.id(), shouldTakeLeases(group, run) ? rank : 0, dropped(group, run)));
                 run.workers()
                         .forEach(worker -> duties.computeIfAbsent(worker, _ -> new ArrayList<>())
                                 .add(duty));
@@ -57,11 +59,10 @@ final class Dispatcher {
      * A run is told to take the leases only while its group lacks them. After that, the runs settle a failure between
      * themselves, sooner than the controller could, and a holder that comes back doesn't take its leases again.
      */
-    private static long rank(Group group, Run run) {
-        boolean wanted = !group.superseded()
+    private static boolean shouldTakeLeases(Group group, Run run) {
+        return !group.superseded()
                 && !group.isPublishing()
                 && group.speaker().run().id() == run.id();
-        return wanted ? group.id() : 0;
     }
 
     private static List<Long> dropped(Group group, Run run) {

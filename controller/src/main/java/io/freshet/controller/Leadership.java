@@ -13,7 +13,6 @@ import io.freshet.controller.placement.TableSizes;
 import io.freshet.controller.placement.Workers;
 import io.freshet.controller.protocol.ControllerCalls;
 import io.freshet.controller.protocol.ControllerCalls.Reply;
-import io.freshet.core.Moment;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
@@ -110,7 +109,7 @@ final class Leadership {
             case Effect.CatalogChanged changed -> watchers.catalogChanged(changed.changes());
             case Effect.Placed _ -> {
                 placing = false;
-                dispatcher.dispatch(groups(), state.catalog());
+                dispatcher.dispatch(groups(), state.catalog(), state.moments().lastSeq());
             }
             case Effect.CatalogRefused _ -> {}
         }
@@ -174,7 +173,7 @@ final class Leadership {
             return;
         }
         List<Group> groups = groups();
-        dispatcher.dispatch(groups, state.catalog());
+        dispatcher.dispatch(groups, state.catalog(), state.moments().lastSeq());
         watchers.describe(groups);
         if (placing) {
             return;
@@ -201,10 +200,7 @@ final class Leadership {
     }
 
     private void confirmLastSeq(LongConsumer seq) {
-        confirmed(() -> {
-            Moment last = state.moments().last();
-            seq.accept(last == null ? 0 : last.seq());
-        });
+        confirmed(() -> seq.accept(state.moments().lastSeq()));
     }
 
     private void confirmed(Runnable read) {

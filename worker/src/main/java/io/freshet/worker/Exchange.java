@@ -24,6 +24,8 @@ final class Exchange {
     private static final Protocol<Message, Message> PROTOCOL = Protocol.of("exchange", 1, Message.class, Message.class);
     private static final Duration REDIAL = Duration.ofMillis(20);
 
+    private static final Duration OVERDUE = Duration.ofSeconds(1);
+
     private sealed interface Message {}
 
     /** The first message each way. */
@@ -61,6 +63,7 @@ final class Exchange {
     private final Listener listener;
     private final List<Peer> peers;
     private final Network.Service service;
+    private long waitingSince;
     private int linked;
     private boolean closed;
 
@@ -69,6 +72,7 @@ final class Exchange {
         this.run = run;
         this.self = self;
         this.listener = listener;
+        this.waitingSince = env.nanoTime();
         this.peers = Stream.generate(Peer::new).limit(self.count()).toList();
         this.service = env.network().serve(protocol(), link -> new Connection(link));
         for (int range = 0; range < self.index(); range++) {
@@ -82,6 +86,7 @@ final class Exchange {
 
     /** Sends each range, this one included, its share of a stage. */
     void sendStage(List<byte[]> rows) {
+        waitingSince = env.nanoTime();
         for (int range = 0; range < peers.size(); range++) {
             if (range == self.index()) {
                 peers.get(range).received.add(rows.get(range));
@@ -102,6 +107,20 @@ final class Exchange {
         }
         peers.forEach(peer -> rows.add(peer.received.remove()));
         return rows;
+    }
+
+    /** A worker that has kept this range waiting for long, for its link or for the rows of the latest stage. */
+    @Nullable
+    String overduePeer() {
+        if (env.nanoTime() - waitingSince > OVERDUE.toNanos()) {
+            for (int range = 0; range < peers.size(); range++) {
+                Peer peer = peers.get(range);
+                if (range != self.index() && (isConnected() ? peer.received.isEmpty() : peer.link == null)) {
+                    return run.workers().get(range).name();
+                }
+            }
+        }
+        return null;
     }
 
     /** For range 0: tells the others of the next steps. */

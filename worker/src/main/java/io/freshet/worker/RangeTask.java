@@ -29,7 +29,7 @@ final class RangeTask {
     RangeTask(Env worker, Work.Build build, int index) {
         this.run = build.run();
         this.range = new KeyRange(index, run.workers().size());
-        this.report = new RangeReport(run.id(), Phase.FILLING, false, null);
+        this.report = new RangeReport(run.id(), Phase.FILLING, false, null, null);
         this.loop = worker.fork("group-" + run.group() + "-range-" + index);
         loop.execute(() -> start(build.definitions()));
     }
@@ -94,7 +94,7 @@ final class RangeTask {
     private void fail(String reason) {
         LOG.warn("Range {} of run {} stops, because {}", range.index(), run.id(), reason);
         closeRefresh();
-        report = new RangeReport(run.id(), Phase.FAILED, false, "a rebuild, because " + reason);
+        report = new RangeReport(run.id(), Phase.FAILED, false, "a rebuild, because " + reason, null);
     }
 
     private void closeRefresh() {

@@ -74,11 +74,12 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
 
     RangeReport report() {
         String waitingFor = gate.waitingFor();
+        String peer = state == State.EXCHANGING || !exchange.isConnected() ? exchange.overduePeer() : null;
         if (lead == null) {
-            return new RangeReport(run.id(), computed == 0 ? Phase.FILLING : Phase.READY, false, waitingFor);
+            return new RangeReport(run.id(), computed == 0 ? Phase.FILLING : Phase.READY, false, waitingFor, peer);
         }
         return new RangeReport(
-                run.id(), lead.phase(), lead.holdsLeases(), waitingFor == null ? lead.waitingFor() : waitingFor);
+                run.id(), lead.phase(), lead.holdsLeases(), waitingFor == null ? lead.waitingFor() : waitingFor, peer);
     }
 
     @Nullable

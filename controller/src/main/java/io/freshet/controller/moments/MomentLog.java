@@ -66,7 +66,13 @@ public final class MomentLog {
         heads = heads.join(entry.frontier());
     }
 
-    public @Nullable Moment last() {
+    /** The seq of the last entry, or 0 before the first. */
+    public long lastSeq() {
+        return entries.isEmpty() ? 0 : entries.getLast().seq();
+    }
+
+    @Nullable
+    Moment last() {
         return entries.isEmpty() ? null : entries.getLast();
     }
 

@@ -45,7 +45,7 @@ public final class ScheduleFeeds {
             if (!log.keepsAfter(examined)
                     && served.equals(log.latest(served.frontier().sources()))) {
                 // Its sources have been out of reach for longer than the log is kept, so it has missed nothing.
-                examined = log.after(examined).getLast().seq();
+                examined = log.lastSeq();
             }
             send();
         }

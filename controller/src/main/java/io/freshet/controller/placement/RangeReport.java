@@ -7,9 +7,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param leased whether the run holds the leases of all its views
  * @param waitingFor why the range is stalled, in words for the operator
+ * @param awaitedPeer the worker whose rows are overdue, which may itself be waiting for something
  */
 public record RangeReport(
-        long run, Phase phase, boolean leased, @Nullable String waitingFor) {
+        long run,
+        Phase phase,
+        boolean leased,
+        @Nullable String waitingFor,
+        @Nullable String awaitedPeer) {
     /** How far a run has come. */
     public enum Phase {
         /** It is loading its snapshot. */

@@ -3,6 +3,7 @@ package io.freshet.controller.placement;
 import io.freshet.controller.placement.RangeReport.Phase;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ public final class Workers {
         final WorkerId id;
         final Map<Long, RangeReport> ranges = new HashMap<>();
         Duration silentAt = Duration.ZERO;
+        boolean connected = true;
 
         Worker(WorkerId id) {
             this.id = id;
@@ -53,8 +55,9 @@ public final class Workers {
 
     public void disconnected(WorkerId id) {
         Worker worker = byName.get(id.name());
-        if (worker != null && worker.id.equals(id) && worker.silentAt.compareTo(now.plus(RECONNECT)) > 0) {
-            worker.silentAt = now.plus(RECONNECT);
+        if (worker != null && worker.id.equals(id)) {
+            worker.connected = false;
+            worker.silentAt = Collections.min(List.of(worker.silentAt, now.plus(RECONNECT)));
         }
     }
 
@@ -66,7 +69,7 @@ public final class Workers {
     /** The workers that can be given work, in order of name. */
     public List<WorkerId> live() {
         return byName.values().stream()
-                .filter(this::isLive)
+                .filter(worker -> worker.connected && isLive(worker))
                 .map(worker -> worker.id)
                 .toList();
     }
@@ -77,6 +80,7 @@ public final class Workers {
         boolean failed = false;
         String silent = null;
         String waitingFor = null;
+        String peer = null;
         for (WorkerId id : run.workers()) {
             Worker worker = byName.get(id.name());
             if (worker == null ? allCalled() : !isLive(worker)) {
@@ -87,11 +91,15 @@ public final class Workers {
             if (report != null) {
                 failed |= report.phase() == Phase.FAILED;
                 waitingFor = waitingFor == null ? report.waitingFor() : waitingFor;
+                peer = peer == null ? report.awaitedPeer() : peer;
                 if (id.equals(run.workers().getFirst())) {
                     phase = report.phase();
                     leased = report.leased();
                 }
             }
+        }
+        if (waitingFor == null && peer != null) {
+            waitingFor = "rows from " + peer;
         }
         return new RunHealth(failed ? Phase.FAILED : phase, leased && !failed, silent, waitingFor);
     }

@@ -68,7 +68,7 @@ class PlannerTest {
         return placement.runs().stream()
                 .map(run -> {
                     boolean filled = ages.get(run.id()) > FILL_TICKS;
-                    return new RangeReport(run.id(), filled ? Phase.READY : Phase.FILLING, filled, null);
+                    return new RangeReport(run.id(), filled ? Phase.READY : Phase.FILLING, filled, null, null);
                 })
                 .toList();
     }

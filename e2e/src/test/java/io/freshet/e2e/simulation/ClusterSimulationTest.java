@@ -48,6 +48,12 @@ class ClusterSimulationTest {
         runAll(LongStream.range(first, first + count));
     }
 
+    /** Each found a bug once. What a seed does changes with the code, so journal/ says what they found. */
+    @Test
+    void keepsThePromisesOnSeedsThatOnceFailed() {
+        runAll(LongStream.of(449));
+    }
+
     @Test
     void aSeedReplaysExactly() {
         assertThat(run(7)).isEqualTo(run(7)).isNotEqualTo(run(8));
