@@ -23,11 +23,13 @@ final class Caller extends SimpleChannelInboundHandler<ByteBuf> {
     Caller(Host host, NettyLink<?, ?> link, String protocol) {
         this.host = host;
         this.link = link;
-        this.intent = new Handshake.Intent(host.self.name(), host.self.address(), link.peer(), protocol, Handshake.nonce());
+        this.intent =
+                new Handshake.Intent(host.self.name(), host.self.address(), link.peer(), protocol, Handshake.nonce());
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws IOException, GeneralSecurityException {
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame)
+            throws IOException, GeneralSecurityException {
         byte[] certificate = LinkEncryption.certificateOf(context.channel());
         String secret = host.config.secret();
         switch (Handshake.decode(frame)) {

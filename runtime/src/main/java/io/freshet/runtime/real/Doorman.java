@@ -43,7 +43,8 @@ final class Doorman extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws IOException, GeneralSecurityException {
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame)
+            throws IOException, GeneralSecurityException {
         byte[] certificate = LinkEncryption.certificateOf(context.channel());
         String secret = host.config.secret();
         Channel channel = context.channel();

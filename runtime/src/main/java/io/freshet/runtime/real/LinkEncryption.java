@@ -36,8 +36,8 @@ final class LinkEncryption {
             case "on" -> true;
             case "off" -> false;
             case "auto" -> !isLoopback(listener.host());
-            default -> throw new IllegalArgumentException(
-                    "setting " + SETTING + " must be auto, on or off, not " + setting);
+            default ->
+                throw new IllegalArgumentException("setting " + SETTING + " must be auto, on or off, not " + setting);
         };
     }
 
@@ -59,7 +59,8 @@ final class LinkEncryption {
             return new byte[0];
         }
         SSLSession session = tls.engine().getSession();
-        Certificate[] chain = tls.engine().getUseClientMode() ? session.getPeerCertificates() : session.getLocalCertificates();
+        Certificate[] chain =
+                tls.engine().getUseClientMode() ? session.getPeerCertificates() : session.getLocalCertificates();
         return chain[0].getEncoded();
     }
 

@@ -104,7 +104,8 @@ public final class NodeProcess implements AutoCloseable {
 
     private static void listen(Host host, NettyEnv door) throws IOException {
         NodeSpec self = host.self;
-        SslContext tls = LinkEncryption.isUsedBy(self, host.config) ? LinkEncryption.newListenerContext(self.name()) : null;
+        SslContext tls =
+                LinkEncryption.isUsedBy(self, host.config) ? LinkEncryption.newListenerContext(self.name()) : null;
         ChannelFuture bound = new ServerBootstrap()
                 .group(door.eventLoop())
                 .channel(Sockets.serverChannel())
