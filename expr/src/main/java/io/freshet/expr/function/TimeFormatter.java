@@ -62,7 +62,8 @@ final class TimeFormatter {
         return switch (part.field()) {
             case "" -> part.text();
             case "FX" -> "";
-            case "HH", "HH12" -> number(part, hour % 12 == 0 ? 12 : hour % 12, 2);
+            // PostgreSQL leaves room for a sign even when a negative hour is shown as 12.
+            case "HH", "HH12" -> hour % 12 == 0 ? number(part, 12, hour < 0 ? 3 : 2) : number(part, hour % 12, 2);
             case "HH24" -> number(part, hour, 2);
             case "MI" -> number(part, micros / MICROS_PER_MINUTE % 60, 2);
             case "SS" -> number(part, micros / MICROS_PER_SECOND % 60, 2);
