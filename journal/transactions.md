@@ -38,6 +38,8 @@ the pieces have each key once, at most one transaction is ever staged, and a rol
 
 ## What we had wrong at first
 
+Each was found by reasoning, before it was built.
+
 - **Running on while the seal commits.** A small transaction could then read a row that the big one deletes, write elsewhere,
   and take the later position. It changes nothing that the big one read, so it would not wait, but the state
   between the two positions fits no serial order. So execution pauses for that one round trip.

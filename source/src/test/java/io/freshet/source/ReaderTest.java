@@ -143,6 +143,25 @@ class ReaderTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"s-r1", "s-r2"})
+    void aReplicaThatLagsSteadilyIsLeftThoughItKeepsAnswering(String recovers) {
+        load(1);
+        REPLICAS.forEach(replica -> source.lag(replica, Duration.ofSeconds(1)));
+        SourceReader.RowStream stream = open(KeyRange.ALL, 2);
+        Collected changes = new Collected();
+        for (int position = 2; position <= 300; position++) {
+            source.commit(CREDIT);
+            stream.changes(position - 1, position, changes);
+            sim.runFor(Duration.ofMillis(10));
+            if (position == 270) {
+                assertThat(stream.waitingFor()).contains("s-r1 is at", "s-r2 is at");
+                source.lag(recovers, Duration.ZERO);
+            }
+        }
+        assertThat(changes.completed).isEqualTo(299);
+    }
+
     @Test
     void whenAllReplicasLagTheReadWaitsAndSaysForWhat() {
         load(1);

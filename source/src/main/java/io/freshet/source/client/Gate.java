@@ -14,15 +14,20 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gets reads answered by a replica that has replayed far enough. All of them go to one replica. When that stalls, the
- * others are asked how far they are, and what is left of the reads moves to one that can serve it.
+ * Gets reads answered by a replica that has replayed far enough. All of them go to one replica. When the oldest is
+ * late, the others are asked how far they are, and what is left of the reads moves to one that is ahead. Lateness is a
+ * read's age, not a gap between answers, since a replica that lags by a steady 30 s answers as regularly as any.
  *
  * <p>Ticks are counted rather than time, and only while reading, so that no replica is blamed for this node's pauses.
  */
 final class Gate {
     private static final Duration TICK = Duration.ofMillis(25);
-    /** Without a chunk for this long, the other replicas are watched. */
-    private static final int STALLED_TICKS = 2;
+    /** While the oldest read is this old, the other replicas are watched. */
+    private static final int LATE_TICKS = 2;
+    /** Replicas that lag alike overtake each other all the time, so another must stay ahead for this long. */
+    private static final int AHEAD_TICKS = 2;
+    /** A shorter wait is not worth reporting. */
+    private static final int STALLED_TICKS = 8;
     /** Several heartbeats. */
     private static final int SILENT_TICKS = 7;
     /** A link can stay silent for good, as when its far end loses power, so it is then made afresh. */
@@ -38,7 +43,7 @@ final class Gate {
         void onNotKept();
     }
 
-    private record Asked(ReadProtocol.Read rest, Receiver receiver) {}
+    private record Asked(ReadProtocol.Read rest, Receiver receiver, long sinceTick) {}
 
     private final Env env;
     private final String source;
@@ -47,7 +52,8 @@ final class Gate {
     private final Deque<Asked> asked = new ArrayDeque<>();
     private Peer current;
     private @Nullable Timer ticker;
-    private int stalledTicks;
+    private long ticks;
+    private int ticksBehindAnother;
     private boolean reading = true;
     private boolean closed;
 
@@ -65,10 +71,10 @@ final class Gate {
             return;
         }
         if (asked.isEmpty()) {
-            onProgress();
+            ticksBehindAnother = 0;
             peers.forEach(peer -> peer.quietTicks = 0);
         }
-        asked.add(new Asked(read, receiver));
+        asked.add(new Asked(read, receiver, ticks));
         if (current.link != null) {
             current.link.send(read);
         } else if (asked.size() == 1) {
@@ -88,7 +94,7 @@ final class Gate {
 
     @Nullable
     String waitingFor() {
-        if (asked.isEmpty() || stalledTicks <= STALLED_TICKS || current.canServe()) {
+        if (asked.isEmpty() || age() < STALLED_TICKS || current.canServe()) {
             return null;
         }
         return "a replica of " + source + " to replay position " + needed() + ": "
@@ -106,6 +112,10 @@ final class Gate {
         return asked.getFirst().rest().upto();
     }
 
+    private long age() {
+        return ticks - asked.getFirst().sinceTick();
+    }
+
     private void tick() {
         if (asked.isEmpty()) {
             stopTicking();
@@ -114,13 +124,16 @@ final class Gate {
         if (!reading) {
             return;
         }
+        ticks++;
         current.quietTicks++;
-        if (++stalledTicks >= STALLED_TICKS || current.link == null) {
-            for (Peer peer : peers) {
-                peer.keepInTouch();
-            }
-            reconsider();
+        if (age() < LATE_TICKS && current.link != null) {
+            ticksBehindAnother = 0;
+            return;
         }
+        boolean behind = !current.canServe() && peers.stream().anyMatch(Peer::canServe);
+        ticksBehindAnother = behind ? ticksBehindAnother + 1 : 0;
+        peers.forEach(Peer::keepInTouch);
+        reconsider();
     }
 
     private void stopTicking() {
@@ -132,7 +145,7 @@ final class Gate {
 
     /** Moves to a replica that can serve the oldest read if the current one can't, or gives up if none ever will. */
     private void reconsider() {
-        if (asked.isEmpty() || current.canServe() || (stalledTicks < STALLED_TICKS && current.link != null)) {
+        if (asked.isEmpty() || (current.isAnswering() && ticksBehindAnother < AHEAD_TICKS) || current.canServe()) {
             return;
         }
         for (Peer peer : peers) {
@@ -154,6 +167,7 @@ final class Gate {
             // The old link still carries the reads, so it has to go.
             current.disconnect();
             current = next;
+            ticksBehindAnother = 0;
         }
         Link<ReadProtocol.Request> link = next.connect();
         link.setReading(reading);
@@ -165,15 +179,11 @@ final class Gate {
         Asked read = asked.removeFirst();
         current.replayed = Math.max(current.replayed, read.rest().upto());
         if (chunk.rest() != null) {
-            asked.addFirst(new Asked(chunk.rest(), read.receiver()));
+            asked.addFirst(new Asked(chunk.rest(), read.receiver(), read.sinceTick()));
+        } else {
+            peers.forEach(peer -> peer.lacksIt = false);
         }
-        onProgress();
         read.receiver().onChunk(chunk);
-    }
-
-    private void onProgress() {
-        stalledTicks = 0;
-        peers.forEach(peer -> peer.lacksIt = false);
     }
 
     /** One replica, and what is known of it. */
@@ -191,21 +201,25 @@ final class Gate {
             this.name = name;
         }
 
+        boolean isAnswering() {
+            return link != null && quietTicks < SILENT_TICKS;
+        }
+
         boolean canServe() {
-            return link != null && !lacksIt && quietTicks < SILENT_TICKS && replayed >= needed();
+            return isAnswering() && replayed >= needed();
         }
 
         String describe() {
             if (lacksIt) {
                 return name + " no longer keeps the log before it";
             }
-            if (link == null || quietTicks >= SILENT_TICKS) {
+            if (!isAnswering()) {
                 return name + " does not answer";
             }
             return replayed == UNKNOWN ? name + " is catching up" : name + " is at " + replayed;
         }
 
-        /** One tick of a stall. */
+        /** One tick while the oldest read is late. */
         void keepInTouch() {
             boolean isCurrent = equals(current);
             quietTicks += isCurrent ? 0 : 1;
