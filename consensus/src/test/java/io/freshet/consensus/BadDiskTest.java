@@ -7,8 +7,11 @@ import io.freshet.consensus.client.GoOnWithout;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.net.CallClient;
 import io.freshet.runtime.net.Outcome;
+import io.freshet.sim.SimClusters;
 import io.freshet.sim.SimDisk;
 import io.freshet.sim.SimNode;
+import io.freshet.sim.Simulation;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +51,37 @@ class BadDiskTest {
         leader.restart();
         group.commit(1);
         group.settle();
+    }
+
+    @Test
+    void aWipedMemberDoesNotReviveADeposedLeader() {
+        leader.pause();
+        group.commit(5);
+        SimNode successor = group.leader();
+        SimNode wiped = successor.equals(first) ? second : first;
+        group.sim.network().cutOneWay(successor.name(), leader.name());
+        group.sim.network().cutOneWay(leader.name(), successor.name());
+        wiped.kill();
+        wiped.disk().wipe();
+        wiped.restart();
+        leader.resume();
+        group.sim.runUntil(() -> status(wiped).detail().contains("leader"));
+        group.sim.network().isolate(successor.name());
+
+        ReplicatedGroup<Integer> deposed = group.member(leader.name()).group;
+        assertThat(deposed.isLeader()).as("it does not know yet").isTrue();
+        assertThat(group.sim.<Boolean>await(deposed::readBarrier)).isFalse();
+    }
+
+    @Test
+    void aFolderFromAnotherGroupIsRefused() {
+        Simulation other = new Simulation(1, SimClusters.of(List.of("orders"), 0, 0, 0));
+        SimNode voter = other.node("orders-1");
+        voter.disk().restore(first.disk().copy());
+        voter.start(env -> new ListNode(env, new ListNode.Observer() {}));
+        other.runFor(ofSeconds(1));
+        assertThat(voter.isRunning()).isFalse();
+        assertThat(voter.disk().usedBytes()).isEqualTo(first.disk().usedBytes());
     }
 
     @Test

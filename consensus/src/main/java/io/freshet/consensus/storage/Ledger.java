@@ -3,6 +3,7 @@ package io.freshet.consensus.storage;
 import io.freshet.core.Check;
 import io.freshet.core.codec.Codec;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.disk.DiskException;
 import io.freshet.runtime.disk.SegmentLog;
 import io.freshet.runtime.disk.SegmentLog.Page;
 import java.util.ArrayList;
@@ -16,7 +17,7 @@ public final class Ledger {
     private static final Codec<Ballot> BALLOTS = Codec.of(Ballot.class);
     private static final Codec<Stored> ENTRIES = Codec.of(Stored.class);
 
-    private record Ballot(int term, @Nullable String vote, long floor) {}
+    private record Ballot(String group, int term, @Nullable String vote, long floor) {}
 
     /**
      * An entry on disk.
@@ -29,7 +30,7 @@ public final class Ledger {
     private final Tracked entries;
     private final Consumer<LogEntry> onCommit;
     private final List<LogEntry> uncommitted = new ArrayList<>();
-    private Ballot ballot = new Ballot(0, null, 0);
+    private Ballot ballot;
     private LogPosition committed = LogPosition.START;
 
     /** A log that knows whether it has changed since it was last synced. */
@@ -65,13 +66,19 @@ public final class Ledger {
         this.ballots = new Tracked(SegmentLog.open(env, "raft/ballots", BALLOT_SEGMENT_BYTES));
         this.entries = new Tracked(SegmentLog.open(env, "raft/entries", segmentBytes));
         this.onCommit = onCommit;
+        this.ballot = new Ballot(env.self().group(), 0, null, 0);
     }
 
     /** Reads the term and vote. If they are lost, the rejoin rule makes up for it, as for any old disk. */
     public void loadBallot(Runnable done) {
         ballots.log.read(ballots.log.lastKey() - 1, 1, page -> {
             if (page instanceof Page.Entries found) {
-                ballot = BALLOTS.decode(found.entries().getFirst().payload());
+                Ballot stored = BALLOTS.decode(found.entries().getFirst().payload());
+                if (!stored.group().equals(ballot.group())) {
+                    throw new DiskException(
+                            "this folder belongs to " + stored.group() + ", not to " + ballot.group(), null);
+                }
+                ballot = stored;
             }
             done.run();
         });
@@ -89,7 +96,7 @@ public final class Ledger {
 
     /** Records the term and the vote in it. */
     public void setBallot(int term, @Nullable String vote) {
-        store(new Ballot(term, vote, ballot.floor()));
+        store(new Ballot(ballot.group(), term, vote, ballot.floor()));
     }
 
     /** An index that this member knows was committed, though it had to give up its own copy of the entries. */
@@ -184,7 +191,7 @@ public final class Ledger {
             return;
         }
         if (keptAfter() > Math.max(checkpoint.index(), floor())) {
-            store(new Ballot(ballot.term(), ballot.vote(), keptAfter()));
+            store(new Ballot(ballot.group(), ballot.term(), ballot.vote(), keptAfter()));
         }
         ballots.whenDurable(() -> read(checkpoint.index() - 1, 1, found -> {
             if (found == null

@@ -7,6 +7,8 @@ import io.freshet.cli.cluster.FileTrees;
 import io.freshet.core.Frontier;
 import io.freshet.e2e.TestCluster;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
@@ -99,6 +101,35 @@ class LifecycleTest {
         cluster.restart(leader);
 
         assertServes();
+    }
+
+    @Test
+    void aLostVoterIsDoneWithoutAndThenReplacedAtAnotherAddress() throws IOException {
+        assertThat(cluster.freshet("replace", "shop-3").failed()).contains("shop-3 is running");
+        cluster.kill("shop-3");
+        cluster.kill("shop-2");
+        assertThat(cluster.freshet("replace", "shop-3").failed()).contains("shop-2 is not answering");
+        cluster.freshet("start", "shop-2").succeeded();
+        TestCluster.await(
+                "shop-2 waits for shop-3",
+                () -> cluster.status("shop-2").get("detail").asText().equals("waiting to hear from shop-3"));
+
+        cluster.freshet("go-on", "--without", "shop-3").succeeded();
+        assertServes();
+
+        int port;
+        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            port = free.getLocalPort();
+        }
+        cluster.freshet("replace", "shop-3", "--port", port).succeeded();
+        TestCluster.await(
+                "shop-3 is ready", () -> cluster.status("shop-3").get("ready").asBoolean());
+        cluster.kill("shop-1");
+        TestCluster.await(
+                "a write needs the new shop-3, and succeeds",
+                () -> cluster.psql("UPDATE shop.items SET id = id WHERE id = 1").status() == 0);
+        assertServes();
+        cluster.restart("shop-1");
     }
 
     @Test

@@ -172,9 +172,7 @@ public record ClusterConfig(
 
     /** The names of the voters in the same replicated group as this voter, itself included. */
     public List<String> groupOf(NodeSpec voter) {
-        return namesWhere(node -> node.role() == voter.role()
-                && node.shard() == voter.shard()
-                && Objects.equals(node.source(), voter.source()));
+        return namesWhere(node -> node.group().equals(voter.group()));
     }
 
     /** Leaves out the secret and the settings, so that they never reach a log. */

@@ -71,6 +71,11 @@ public record NodeSpec(
         return new NodeSpec(name, Role.TOOL, null, 0, "", 0, 0, 0);
     }
 
+    /** Names the node's role with its source or shard, such as {@code source shipments}. A voter's peers share it. */
+    public String group() {
+        return role.label() + (source != null ? " " + source : shard > 0 ? " " + shard : "");
+    }
+
     /** This node at another address. */
     public NodeSpec at(String newHost, int newPort) {
         return new NodeSpec(name, role, source, shard, newHost, newPort, sqlPort, httpPort);
