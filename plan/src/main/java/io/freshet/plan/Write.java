@@ -1,5 +1,7 @@
 package io.freshet.plan;
 
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
 import java.util.List;
 
@@ -14,6 +16,28 @@ public sealed interface Write {
 
     /** Adds rows, each with one expression for every column of the table. The expressions read no column. */
     record Insert(TableDef table, List<List<Expr>> rows) implements Write {}
+
+    /**
+     * INSERT ... ON CONFLICT. Where a row's key is taken, the existing row is updated if {@code where} is true, or with no
+     * assignments left alone. The expressions read the existing row followed by the proposed one.
+     */
+    record Upsert(Insert insert, List<Assignment> assignments, Expr where) implements Write {
+        public static final SqlError SECOND_TIME = new SqlError(
+                SqlState.CARDINALITY_VIOLATION, "ON CONFLICT DO UPDATE command cannot affect row a second time");
+
+        @Override
+        public TableDef table() {
+            return insert.table;
+        }
+    }
+
+    /** A write that gives these outputs for each row that it stores or deletes. */
+    record Returning(Write write, List<Expr> outputs) implements Write {
+        @Override
+        public TableDef table() {
+            return write.table();
+        }
+    }
 
     /** Changes the rows for which {@code where} is true. All assignments read the old row. The key may change. */
     record Update(TableDef table, List<Assignment> assignments, Expr where) implements Write {}

@@ -58,7 +58,11 @@ class PostgresBindingTest {
     private static String ours(String sql) {
         try {
             Prepared prepared = CATALOG.bind(sql);
-            List<ColumnDef> columns = prepared.statement() instanceof Bound.Rows rows ? rows.columns() : List.of();
+            List<ColumnDef> columns = switch (prepared.statement()) {
+                case Bound.Rows rows -> rows.columns();
+                case Bound.Modification write -> write.returned();
+                default -> List.of();
+            };
             return columns.stream().map(c -> c.name() + " " + visible(c.type())).toList() + " "
                     + prepared.parameterTypes();
         } catch (SqlException refusal) {

@@ -89,7 +89,7 @@ final class StatementRunner {
 
     private CompletableFuture<Result> run(Job job, Planned planned, Bindings bindings) {
         return switch (planned.prepared().statement()) {
-            case Bound.Modify modify -> CompletableFuture.completedFuture(writes.modify(modify, bindings));
+            case Bound.Modify modify -> writes.modify(job, modify, bindings);
             case Bound.ModifyEach modify -> writes.modifyEach(job, modify, planned, bindings);
             case Bound.CopyIn copy -> CompletableFuture.completedFuture(writes.copyIn(job, copy));
             case Bound.Define define -> CompletableFuture.completedFuture(writes.define(define));

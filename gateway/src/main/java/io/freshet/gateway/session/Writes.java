@@ -1,6 +1,7 @@
 package io.freshet.gateway.session;
 
 import io.freshet.core.SqlState;
+import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowReader;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.gateway.async.Futures;
@@ -10,10 +11,12 @@ import io.freshet.gateway.copy.CopyOptions;
 import io.freshet.gateway.copy.CopyOptionsParser;
 import io.freshet.gateway.query.Constants;
 import io.freshet.gateway.rows.RowCursor;
+import io.freshet.gateway.rows.RowSource;
 import io.freshet.gateway.statement.Planned;
 import io.freshet.gateway.transaction.SourceWork;
 import io.freshet.gateway.transaction.Transaction;
 import io.freshet.gateway.wire.Backend;
+import io.freshet.gateway.wire.Formats;
 import io.freshet.plan.Write;
 import io.freshet.source.Operation;
 import io.freshet.source.TransactionResult.Effect;
@@ -37,7 +40,7 @@ final class Writes {
         this.reads = reads;
     }
 
-    Result modify(Bound.Modify modify, Bindings bindings) {
+    CompletableFuture<Result> modify(Job job, Bound.Modify modify, Bindings bindings) {
         Write first = modify.writes().getFirst();
         Transaction transaction = session.transactions.current();
         SourceWork source = transaction.write(first.table(), command(first));
@@ -47,9 +50,29 @@ final class Writes {
             transaction.write(write.table(), command(write));
             operations.add(new Operation.Change(write, parameters, bindings.nowMicros()));
         }
-        source.queue(
-                operations, effects -> Backend.commandComplete(session.output.buffer(), tag(first, count(effects))));
-        return QUEUED;
+        if (modify.returned().isEmpty()) {
+            source.queue(
+                    operations,
+                    effects -> Backend.commandComplete(session.output.buffer(), tag(first, count(effects))));
+            return CompletableFuture.completedFuture(QUEUED);
+        }
+        // The rows must be at hand before they are sent, so this write can't wait for those that follow it.
+        List<Effect> effects = new ArrayList<>();
+        source.queue(operations, effects::addAll);
+        CompletableFuture<?> sent =
+                transaction.isSingleStatement() ? session.transactions.commit(job) : session.transactions.settle(job);
+        return sent.thenApply(_ -> result(modify, first, count(effects), returned(effects)));
+    }
+
+    private static Result result(Bound.Modification statement, Write write, long count, List<RowBatch> returned) {
+        String tag = tag(write, count);
+        return statement.returned().isEmpty()
+                ? new Result.Tag(tag)
+                : new Result.Rows(statement.returned(), Formats.TEXT, new RowCursor(RowSource.of(returned)), _ -> tag);
+    }
+
+    private static List<RowBatch> returned(List<Effect> effects) {
+        return effects.stream().flatMap(effect -> effect.rows().stream()).toList();
     }
 
     /** A statement that stands alone must never conflict, so it is committed here, and run again if it does. */
@@ -77,6 +100,7 @@ final class Writes {
         SourceWork source = session.transactions.current().write(write.table(), command(write));
         int width = modify.rows().columns().size();
         long[] changed = {0};
+        List<RowBatch> returned = new ArrayList<>();
         return reads.select(job, planned, bindings).thenCompose(rows -> {
             RowCursor cursor = new RowCursor(rows);
             return Futures.andFinally(
@@ -92,11 +116,12 @@ final class Writes {
                                                 ? Futures.stop()
                                                 : source.write(job, changes).thenApply(effects -> {
                                                     changed[0] += count(effects);
+                                                    returned.addAll(returned(effects));
                                                     return true;
                                                 }));
                             }),
                             cursor::close)
-                    .thenApply(_ -> new Result.Tag(tag(write, changed[0])));
+                    .thenApply(_ -> result(modify, write, changed[0], returned));
         });
     }
 
@@ -140,7 +165,8 @@ final class Writes {
 
     private static String command(Write write) {
         return switch (write) {
-            case Write.Insert _ -> "INSERT";
+            case Write.Returning returning -> command(returning.write());
+            case Write.Insert _, Write.Upsert _ -> "INSERT";
             case Write.Update _ -> "UPDATE";
             case Write.Delete _ -> "DELETE";
             case Write.Truncate _ -> "TRUNCATE TABLE";

@@ -36,6 +36,9 @@ public record Planned(
     }
 
     private static @Nullable List<ColumnDef> columns(Bound statement) {
+        if (statement instanceof Bound.Modification write && !write.returned().isEmpty()) {
+            return write.returned();
+        }
         return statement instanceof Bound.Rows rows
                 ? rows.columns().stream()
                         .map(column -> ColumnDef.of(column.name(), column.type()))

@@ -27,8 +27,12 @@ record Recorded(Operation operation, @Nullable Long digest) {
 
     /** How many expressions an INSERT lists, which is what can make a statement big. */
     static long valueCount(Write write) {
-        return write instanceof Write.Insert insert
-                ? (long) insert.rows().size() * insert.table().columns().size()
-                : 0;
+        return switch (write) {
+            case Write.Insert insert ->
+                (long) insert.rows().size() * insert.table().columns().size();
+            case Write.Upsert upsert -> valueCount(upsert.insert());
+            case Write.Returning returning -> valueCount(returning.write());
+            case Write.Update _, Write.Delete _, Write.Truncate _ -> 0;
+        };
     }
 }

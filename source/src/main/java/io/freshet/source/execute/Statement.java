@@ -91,6 +91,12 @@ public final class Statement {
                 List<Scalar[]> rows = compileValues(insert.rows());
                 yield new Compiled(inputs -> NewRows.ofValues(inputs, rows, NewRows.insertInto(inputs)), returned);
             }
+            case Write.Upsert upsert -> {
+                List<Scalar[]> rows = compileValues(upsert.insert().rows());
+                Upserts upserts = new Upserts(shape, upsert);
+                yield new Compiled(inputs -> NewRows.ofValues(inputs, rows, upserts.storeInto(inputs)), returned);
+            }
+            case Write.Returning returning -> compile(returning.write(), new RowExpressions(returning.outputs()));
             case Write.Update update -> {
                 RowFinder finder = new RowFinder(update.table(), update.where());
                 Assignments assignments = new Assignments(shape, update.assignments());

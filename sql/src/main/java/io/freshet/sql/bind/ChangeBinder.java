@@ -21,8 +21,6 @@ import io.freshet.sql.rel.Subqueries;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.BiFunction;
-import java.util.stream.IntStream;
 
 /** Binds UPDATE and DELETE. One that reads only the row that it changes goes to the source as it is. */
 final class ChangeBinder {
@@ -31,49 +29,38 @@ final class ChangeBinder {
     private final List<Column> row;
     private final boolean joined;
     private final Rel from;
+    private final Scope scope;
     private final ExpressionBinder expressions;
 
     ChangeBinder(Context context, Query.With with, From.Relation target, List<From> others) {
         this.context = context;
-        Scope scope =
+        Scope empty =
                 CommonTable.define(with, Scope.root(Clause.UPDATE), context).nested(Clause.UPDATE);
         Relations relations = new Relations(context);
         this.table = relations.table(target.name());
         Input scan = relations.scan(table);
         Input input = new Input(scan.rel(), scan.names().as(target.alias()));
-        scope.level().addInputs(input.rel());
+        empty.level().addInputs(input.rel());
         this.row = input.rel().columns();
         this.joined = !others.isEmpty();
         if (joined) {
-            FromBinder items = new FromBinder(context, scope);
+            FromBinder items = new FromBinder(context, empty);
             input = items.product(input, items.bind(others));
         }
         this.from = input.rel();
-        this.expressions = new ExpressionBinder(context, scope.seeing(input.names()));
+        this.scope = empty.seeing(input.names());
+        this.expressions = new ExpressionBinder(context, scope);
     }
 
     Bound update(Statement.Update update) {
-        refuseReturning(update.returning());
         Expr where = expressions.condition(update.where(), Clause.WHERE);
         List<Write.Assignment> assignments = assignments(update.assignments(), table, expressions, context);
-        return change(where, Lists.map(assignments, Write.Assignment::value), (condition, values) -> {
-            List<Write.Assignment> placed = IntStream.range(0, values.size())
-                    .mapToObj(i -> new Write.Assignment(assignments.get(i).column(), values.get(i)))
-                    .toList();
-            return new Write.Update(table, placed, condition);
-        });
+        return change(where, assignments, Returned.bind(update.returning(), scope, context));
     }
 
     Bound delete(Statement.Delete delete) {
-        refuseReturning(delete.returning());
         Expr where = expressions.condition(delete.where(), Clause.WHERE);
-        return change(where, List.of(), (condition, _) -> new Write.Delete(table, condition));
-    }
-
-    private static void refuseReturning(List<Query.Item> items) {
-        if (!items.isEmpty()) {
-            throw SqlException.unsupported("RETURNING");
-        }
+        return change(where, List.of(), Returned.bind(delete.returning(), scope, context));
     }
 
     static List<Write.Assignment> assignments(
@@ -96,37 +83,33 @@ final class ChangeBinder {
         return assignments;
     }
 
-    private Bound change(Expr where, List<Expr> values, BiFunction<Expr, List<Expr>, Write> write) {
+    /** With no assignments, the rows are deleted. */
+    private Bound change(Expr where, List<Write.Assignment> assignments, Returned returned) {
         Subqueries subqueries = context.subqueries;
-        if (!joined && !subqueries.occurIn(where) && values.stream().noneMatch(subqueries::occurIn)) {
-            return new Bound.Modify(List.of(write.apply(inRow(where), Lists.map(values, this::inRow))));
-        }
+        List<Expr> values = Lists.map(assignments, Write.Assignment::value);
+        boolean perRow = joined || subqueries.occurIn(where) || values.stream().anyMatch(subqueries::occurIn);
+        RowInputs inputs = new RowInputs(row, perRow);
         List<Column> key = Lists.map(table.primaryKey(), row::get);
-        List<Expr> outputs = Lists.concat(key, values);
+        Expr condition = perRow
+                ? Exprs.and(Lists.<Column, Expr>map(
+                        key, k -> new Expr.Compare(Comparison.EQUAL, inputs.atSource(k), inputs.before(k))))
+                : inputs.atSource(where);
+        Write change = assignments.isEmpty()
+                ? new Write.Delete(table, condition)
+                : new Write.Update(
+                        table,
+                        Lists.map(assignments, a -> new Write.Assignment(a.column(), inputs.before(a.value()))),
+                        condition);
+        Write write = returned.of(change, inputs);
+        if (!perRow) {
+            return new Bound.Modify(List.of(write), returned.columns());
+        }
         Rel rows = subqueries.attach(subqueries.filter(from, where), values);
         if (joined) {
             // A row that matches several others is changed only once.
-            rows = rows.keep(ColumnIds.usedBy(outputs)).topK(key, List.of(), 0, 1, null);
+            rows = rows.keep(ColumnIds.usedBy(Field.values(inputs.supplied()))).topK(key, List.of(), 0, 1, null);
         }
-        List<Expr> parameters = parameters(outputs);
-        Expr byKey = Exprs.and(IntStream.range(0, key.size())
-                .mapToObj(i -> new Expr.Compare(Comparison.EQUAL, inRow(key.get(i)), parameters.get(i)))
-                .toList());
-        Selection query = Selection.of(rows, Lists.map(outputs, output -> new Field("", output)));
         return new Bound.ModifyEach(
-                StatementBinder.select(query, context),
-                write.apply(byKey, parameters.subList(key.size(), parameters.size())));
-    }
-
-    /** The expression with places in the table's row, whose columns were drawn one after another. */
-    private Expr inRow(Expr expression) {
-        return Exprs.shiftColumns(expression, -row.getFirst().index());
-    }
-
-    /** A parameter for each value. */
-    static List<Expr> parameters(List<Expr> values) {
-        return IntStream.range(0, values.size())
-                .<Expr>mapToObj(i -> new Expr.Param(i, values.get(i).type()))
-                .toList();
+                StatementBinder.select(Selection.of(rows, inputs.supplied()), context), write, returned.columns());
     }
 }

@@ -3,6 +3,7 @@ package io.freshet.sql.bind;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
+import io.freshet.plan.ColumnDef;
 import io.freshet.sql.rel.Lists;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -36,5 +37,9 @@ record Field(String name, Expr value) {
         }
         return Lists.concat(
                 zip(names, values(fields.subList(0, names.size()))), fields.subList(names.size(), fields.size()));
+    }
+
+    ColumnDef toColumn() {
+        return ColumnDef.of(name, value.type());
     }
 }

@@ -2,18 +2,27 @@ package io.freshet.sql.bind;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.expr.Comparison;
+import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
+import io.freshet.expr.Expr.Column;
+import io.freshet.expr.Exprs;
+import io.freshet.expr.SqlType;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Write;
 import io.freshet.sql.ast.Expression;
+import io.freshet.sql.ast.From;
 import io.freshet.sql.ast.Query;
 import io.freshet.sql.ast.Statement;
 import io.freshet.sql.bound.Bound;
+import io.freshet.sql.rel.Conditions;
 import io.freshet.sql.rel.Lists;
 import io.freshet.sql.rel.Rel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Binds INSERT. */
 final class InsertBinder {
@@ -32,27 +41,100 @@ final class InsertBinder {
     }
 
     Bound bind() {
-        if (insert.onConflict() != null || !insert.returning().isEmpty()) {
-            throw SqlException.unsupported(insert.onConflict() != null ? "ON CONFLICT" : "RETURNING");
-        }
         if (!(insert.rows().body() instanceof Query.Values values
                 && insert.rows().isBare())) {
             Selection query = new QueryBinder(context).bind(insert.rows(), scope);
-            return insertEach(query, wholeRow(query.values()));
+            return finish(query, List.of(wholeRow(query.values())));
         }
         List<List<Expr>> rows = rows(values.rows());
-        if (rows.stream().flatMap(List::stream).noneMatch(context.subqueries::occurIn)) {
-            return new Bound.Modify(List.of(new Write.Insert(table, rows)));
+        if (rows.stream().flatMap(List::stream).anyMatch(context.subqueries::occurIn)) {
+            Rel rel = new QueryBinder(context).rows(rows, table.types());
+            return finish(Selection.of(rel, List.of()), List.of(List.copyOf(rel.columns())));
         }
-        Rel rel = new QueryBinder(context).rows(rows, table.types());
-        return insertEach(Selection.of(rel, List.of()), List.copyOf(rel.columns()));
+        if (insert.onConflict() == null && insert.returning().isEmpty()) {
+            return new Bound.Modify(List.of(new Write.Insert(table, rows)), List.of());
+        }
+        return finish(null, rows);
     }
 
-    private Bound insertEach(Selection query, List<Expr> row) {
-        List<Field> fields = Field.zip(Lists.map(table.columns(), ColumnDef::name), row);
-        Selection rows = new Selection(query.rel(), fields, query.order(), query.offset(), query.limit());
-        Write write = new Write.Insert(table, List.of(ChangeBinder.parameters(row)));
-        return new Bound.ModifyEach(StatementBinder.select(rows, context), write);
+    /** Adds ON CONFLICT and RETURNING. If there is a query, the one row is computed for each of its rows. */
+    private Bound finish(@Nullable Selection query, List<List<Expr>> rows) {
+        Relations relations = new Relations(context);
+        Input target = relations.scan(table);
+        Input excluded = relations.scan(table);
+        Namespace names = target.names().as(insert.table().alias());
+        RowInputs inputs = new RowInputs(
+                Lists.concat(target.rel().columns(), excluded.rel().columns()), query != null);
+        Write.Insert plain = new Write.Insert(table, Lists.map(rows, row -> Lists.map(row, inputs::before)));
+        Statement.OnConflict onConflict = insert.onConflict();
+        Write write = onConflict == null
+                ? plain
+                : upsert(
+                        plain,
+                        onConflict,
+                        names.plus(excluded.names().as(new From.Alias("excluded", List.of()))),
+                        inputs);
+        Returned returned =
+                Returned.bind(insert.returning(), scope.nested(Clause.RETURNING).seeing(names), context);
+        write = returned.of(write, inputs);
+        if (query == null) {
+            return new Bound.Modify(List.of(write), returned.columns());
+        }
+        Selection each = new Selection(query.rel(), inputs.supplied(), query.order(), query.offset(), query.limit());
+        if (onConflict != null && !onConflict.assignments().isEmpty()) {
+            each = onceForEachKey(each.cut(context));
+        }
+        return new Bound.ModifyEach(StatementBinder.select(each, context), write, returned.columns());
+    }
+
+    private Write upsert(Write.Insert plain, Statement.OnConflict clause, Namespace names, RowInputs inputs) {
+        checkTarget(clause);
+        ExpressionBinder expressions =
+                new ExpressionBinder(context, scope.nested(Clause.UPDATE).seeing(names));
+        List<Write.Assignment> assignments =
+                ChangeBinder.assignments(clause.assignments(), table, expressions, context);
+        Expr where = expressions.condition(clause.where(), Clause.WHERE);
+        if (Lists.append(Lists.map(assignments, Write.Assignment::value), where).stream()
+                .anyMatch(context.subqueries::occurIn)) {
+            throw SqlException.unsupported("a subquery in ON CONFLICT");
+        }
+        return new Write.Upsert(
+                plain,
+                Lists.map(assignments, a -> new Write.Assignment(a.column(), inputs.atSource(a.value()))),
+                inputs.atSource(where));
+    }
+
+    /** The primary key is the only constraint that a row can conflict on. */
+    private void checkTarget(Statement.OnConflict clause) {
+        String constraint = clause.constraint();
+        if (constraint != null && !constraint.equals(table.name() + "_pkey")) {
+            throw new SqlException(
+                    SqlState.UNDEFINED_OBJECT,
+                    "constraint \"" + constraint + "\" for table \"" + table.name() + "\" does not exist");
+        }
+        if (constraint == null
+                && clause.columns().isEmpty()
+                && !clause.assignments().isEmpty()) {
+            throw new SqlException(
+                    SqlState.SYNTAX_ERROR, "ON CONFLICT DO UPDATE requires inference specification or constraint name");
+        }
+        Set<Integer> named = Set.copyOf(Lists.map(clause.columns(), name -> Relations.column(table, name)));
+        if (!named.isEmpty() && !named.equals(Set.copyOf(table.primaryKey()))) {
+            throw new SqlException(
+                    SqlState.INVALID_COLUMN_REFERENCE,
+                    "there is no unique or exclusion constraint matching the ON CONFLICT specification");
+        }
+    }
+
+    /** The source sees each row as a statement of its own, so the query has to notice a key that comes twice. */
+    private Selection onceForEachKey(Selection query) {
+        Rel rows = query.toRel(context);
+        Column copy = context.ids.fresh(SqlType.INT8);
+        Expr.Literal failure = new Expr.Literal(new Datum.Failure(Write.Upsert.SECOND_TIME), SqlType.BOOLEAN);
+        Expr first = new Expr.Compare(Comparison.EQUAL, copy, Exprs.int8(1));
+        Rel checked = rows.topK(Lists.map(table.primaryKey(), rows.columns()::get), List.of(), 0, 2, copy)
+                .filter(Conditions.choose(first, Exprs.TRUE, failure, SqlType.BOOLEAN));
+        return Selection.of(checked, Field.zip(Field.names(query.fields()), rows.columns()));
     }
 
     private List<List<Expr>> rows(List<List<Expression>> written) {

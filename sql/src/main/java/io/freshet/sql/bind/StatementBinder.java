@@ -82,9 +82,7 @@ public final class StatementBinder {
         }
         Plan plan =
                 selection.rel().project(outputs, context.ids.freshFor(outputs)).toPlan();
-        List<ColumnDef> columns = Lists.map(
-                selection.fields(),
-                field -> ColumnDef.of(field.name(), field.value().type()));
+        List<ColumnDef> columns = Lists.map(selection.fields(), Field::toColumn);
         return new Bound.Select(columns, plan, order, selection.offset(), selection.limit());
     }
 
@@ -115,6 +113,6 @@ public final class StatementBinder {
         if (tables.stream().map(TableDef::source).distinct().count() > 1) {
             throw SqlException.unsupported("a transaction that writes to more than one source");
         }
-        return new Bound.Modify(Lists.map(tables, Write.Truncate::new));
+        return new Bound.Modify(Lists.map(tables, Write.Truncate::new), List.of());
     }
 }

@@ -49,15 +49,21 @@ public sealed interface Bound {
         }
     }
 
+    /** A statement that changes rows. */
+    sealed interface Modification extends Bound {
+        /** The columns of RETURNING, or none. */
+        List<ColumnDef> returned();
+    }
+
     /** Writes to one source, to be made together. Only TRUNCATE has more than one. */
-    record Modify(List<Write> writes) implements Bound {}
+    record Modify(List<Write> writes, List<ColumnDef> returned) implements Modification {}
 
     /**
      * A write that depends on a query: INSERT ... SELECT, or a write with a subquery, FROM or USING. Compute all the
      * query's rows first, then run the write once for each, in one transaction. The row's result columns are the
      * write's only parameters. An UPDATE or DELETE here names one row, by its key.
      */
-    record ModifyEach(Select rows, Write write) implements Bound {}
+    record ModifyEach(Select rows, Write write, List<ColumnDef> returned) implements Modification {}
 
     /**
      * A change to the catalog.
