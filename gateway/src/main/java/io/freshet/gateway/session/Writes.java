@@ -3,6 +3,7 @@ package io.freshet.gateway.session;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowReader;
+import io.freshet.dataflow.Dataflow;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
@@ -17,6 +18,7 @@ import io.freshet.gateway.transaction.SourceWork;
 import io.freshet.gateway.transaction.Transaction;
 import io.freshet.gateway.wire.Backend;
 import io.freshet.gateway.wire.Formats;
+import io.freshet.plan.CatalogChange;
 import io.freshet.plan.Write;
 import io.freshet.source.Operation;
 import io.freshet.source.TransactionResult.Effect;
@@ -150,6 +152,12 @@ final class Writes {
     Result define(Bound.Define define) {
         Transaction transaction = session.transactions.current();
         transaction.checkWritable(define.tag());
+        for (CatalogChange change : define.changes()) {
+            if (change instanceof CatalogChange.CreateView create) {
+                // A view that workers couldn't compile would never fill, so it is refused now.
+                Dataflow.check(create.view());
+            }
+        }
         transaction.define(define.changes());
         define.notices().forEach(session::notice);
         return new Result.Tag(define.tag());
