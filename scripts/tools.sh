@@ -66,3 +66,19 @@ need_maven() {
   command -v mvn >/dev/null || from_conda maven maven --no-deps || from_debian maven ||
     fail "Maven is missing: install it, or install micromamba so that it can be fetched"
 }
+
+# archive_classes LIB JAVA...: saves the classes that a rehearsal loads as LIB/classes.jsa, for every JVM to share.
+# Nodes work without it, so a failure leaves an empty file, and is not tried again.
+archive_classes() {
+  local archive=$1/classes.jsa scratch
+  [[ -e $archive ]] && return
+  echo "Preparing for quick starts" >&2
+  scratch=$(mktemp -d)
+  {
+    timeout 120 "${@:2}" -XX:TieredStopAtLevel=1 -XX:DumpLoadedClassList="$scratch/classes" \
+      io.freshet.cli.node.Rehearsal "$scratch" &&
+      "${@:2}" -Xshare:dump -XX:SharedClassListFile="$scratch/classes" -XX:SharedArchiveFile="$archive.new" &&
+      mv "$archive.new" "$archive"
+  } >"$tools/rehearsal.log" 2>&1 || touch "$archive"
+  rm -rf "$scratch"
+}

@@ -34,6 +34,7 @@ public final class Report {
         addFreshness(meters.freshness());
         figure("commits_per_s", meters.commits().perSecond());
         addPercentiles("commit", meters.commits().takeTotal());
+        figure("commit_send_delay_p99_ms", meters.sendDelay().takeTotal().p99());
         figure("commit_retries", lumen.writers().retries());
         figure("commit_unknown_outcomes", lumen.writers().unknownOutcomes());
         figure("reads_per_s", meters.reads().perSecond());

@@ -33,7 +33,10 @@ import org.jspecify.annotations.Nullable;
 public final class Writers implements AutoCloseable {
     private static final int RATE_PER_LOOP = 20_000;
     /** There are connections enough for every commit to take this long before any has to queue. */
-    private static final double ROOM_SECONDS = 0.025;
+    private static final double ROOM_SECONDS = 0.1;
+
+    /** With 12,000 subscribers, this stays under the common limit of open files. */
+    private static final int MAX_CONNECTIONS = 4000;
 
     private static final Map<Source, Double> SHARES =
             Map.of(Source.CARRIERS, 0.15, Source.ORDERS, 0.25, Source.SHIPMENTS, 0.6);
@@ -161,7 +164,9 @@ public final class Writers implements AutoCloseable {
             this.loop = loop;
             this.pacer = new Pacer(loop, random, this, run.supervisor());
             SHARES.forEach((source, part) -> {
-                int size = Math.max(4, (int) (share * part * ROOM_SECONDS));
+                int size = Math.max(4, (int) (Math.min(rate * ROOM_SECONDS, MAX_CONNECTIONS)
+                        * part
+                        / loops.all().size()));
                 pools.put(source, new Pool(loop, gateways.forWriters(source), size, run.supervisor()::fail));
             });
         }
@@ -221,6 +226,7 @@ public final class Writers implements AutoCloseable {
                 unfinished.decrementAndGet();
                 return false;
             }
+            run.meters().sendDelay().finished(due, Clock.now());
             rowsChanged = 0;
             for (Change change : commit.changes()) {
                 List<Column> parameters = change.statement().parameters();

@@ -20,6 +20,7 @@ public final class Meters {
 
     private final Window window = new Window();
     private final Latency commits = new Latency(window);
+    private final Latency sendDelay = new Latency(window);
     private final Latency reads = new Latency(window);
     private final Map<String, Acks> acks = new HashMap<>();
     private final List<ViewFreshness> views = new CopyOnWriteArrayList<>();
@@ -40,6 +41,11 @@ public final class Meters {
 
     public Latency commits() {
         return commits;
+    }
+
+    /** The part of a commit's latency that passed before it was sent: the driver's own, or a wait for a connection. */
+    public Latency sendDelay() {
+        return sendDelay;
     }
 
     public Latency reads() {

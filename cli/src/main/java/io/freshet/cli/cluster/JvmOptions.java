@@ -25,6 +25,7 @@ final class JvmOptions {
                 "-Xmx" + heapMb + "m",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:+PerfDisableSharedMem", // Writes to a mapped file stall the collector while the disk is busy.
+                "-Dio.netty.jfr.enabled=false",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow"));
         boolean isLight = machine.isSmall() || heapMb < MIN_HEAP_FOR_G1_MB || node.role() == Role.CONTROLLER;
@@ -32,6 +33,7 @@ final class JvmOptions {
         if (machine.isSmall()) {
             options.add("-XX:TieredStopAtLevel=1");
         }
+        options.addAll(sharedClasses());
         for (String setting :
                 List.of("java_options", "java_options." + node.role().label())) {
             Arrays.stream(config.setting(setting, "").split("\\s+"))
@@ -57,6 +59,17 @@ final class JvmOptions {
             case WORKER -> ALL_WORKERS_SHARE / workers;
             case CONTROLLER, TOOL -> 1;
         };
+    }
+
+    /** The launcher's archive, if it made one. Moving it in memory would give each node a private copy. */
+    private static List<String> sharedClasses() {
+        String archive = System.getProperty("freshet.classes");
+        return archive == null
+                ? List.of()
+                : List.of(
+                        "-XX:SharedArchiveFile=" + archive,
+                        "-XX:+UnlockDiagnosticVMOptions",
+                        "-XX:ArchiveRelocationMode=0");
     }
 
     private static List<String> light() {

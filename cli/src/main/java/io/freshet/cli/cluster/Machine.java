@@ -1,19 +1,34 @@
 package io.freshet.cli.cluster;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.freshet.cli.CommandException;
+import io.freshet.runtime.config.ClusterConfig;
 import java.lang.management.ManagementFactory;
+import java.util.Objects;
 
 /** The cores and the memory that this process may use, and the cluster that suits them. */
 public record Machine(int cores, long memoryMb) {
-    /** Respects a container's limits and the CPU affinity. */
+    private static final int FEW_CORES = 4;
+    private static final String MEMORY_VARIABLE = "FRESHET_MEMORY_MB";
+
+    /** Respects a container's limits and the CPU affinity, or the memory that the user allows. */
     public static Machine current() {
+        String allowed = Objects.requireNonNullElse(System.getenv(MEMORY_VARIABLE), "");
+        CommandException.require(allowed.matches("\\d{0,9}"), MEMORY_VARIABLE + " must be a number of megabytes");
         OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-        return new Machine(Runtime.getRuntime().availableProcessors(), system.getTotalMemorySize() >> 20);
+        return new Machine(
+                Runtime.getRuntime().availableProcessors(),
+                allowed.isEmpty() ? system.getTotalMemorySize() >> 20 : Long.parseLong(allowed));
     }
 
     /** Too small for each node to have threads of its own that collect and compile in the background. */
     boolean isSmall() {
-        return cores <= 4 || memoryMb < 12_000;
+        return cores <= FEW_CORES || memoryMb < 12_000;
+    }
+
+    /** A new cluster's settings. Each moment wakes every node, so a small machine takes fewer. */
+    public ClusterConfig tune(ClusterConfig config) {
+        return cores <= FEW_CORES ? config.withSetting("moments.interval_ms", 100) : config;
     }
 
     int workers() {

@@ -32,7 +32,7 @@ final class LayoutOptions {
 
     /** A new cluster's file, with a secret and a password of its own. */
     ClusterConfig newConfig(Layout layout) {
-        return withSettings(Logins.withNewPassword(ClusterConfig.of(layout.nodes())));
+        return withSettings(Machine.current().tune(Logins.withNewPassword(ClusterConfig.of(layout.nodes()))));
     }
 
     ClusterConfig withSettings(ClusterConfig config) {
