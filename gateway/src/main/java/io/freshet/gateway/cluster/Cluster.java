@@ -1,11 +1,13 @@
 package io.freshet.gateway.cluster;
 
 import io.freshet.controller.client.ControllerClient;
+import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
+import io.freshet.gateway.settings.Settings;
 import io.freshet.mirror.Mirror;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.ViewDef;
@@ -37,6 +39,7 @@ public final class Cluster {
     private final Mirror mirror;
     private final Meters meters;
     private final long maxConnections;
+    private final long historyBase;
     private final Map<String, SourceWriter> writers = new HashMap<>();
     private final Map<String, SourceProbe> probes = new HashMap<>();
 
@@ -45,6 +48,7 @@ public final class Cluster {
         this.controller = controller;
         this.mirror = mirror;
         this.meters = meters;
+        this.historyBase = env.config().setting("history.base", 0);
         this.maxConnections = env.config().setting("gateway.max_connections", DEFAULT_MAX_CONNECTIONS);
     }
 
@@ -73,6 +77,25 @@ public final class Cluster {
         return controller.isConnected()
                 ? job.await(controller.refreshCatalog()).exceptionally(_ -> catalog())
                 : CompletableFuture.completedFuture(catalog());
+    }
+
+    /**
+     * The frontier that a session's reads must reflect.
+     *
+     * @throws SqlException 72000 if it is from before the sources were restored. Every later position is higher, so it
+     *     would seem to be reflected when its commits may be gone.
+     */
+    public Frontier minFrontier(Settings settings) {
+        Frontier frontier = settings.minFrontier();
+        for (String source : frontier.sources()) {
+            long position = frontier.position(source);
+            if (position > 0 && position < historyBase && env.config().sources().contains(source)) {
+                throw new SqlException(
+                        SqlState.SNAPSHOT_TOO_OLD,
+                        "freshet.min_frontier is from before source \"" + source + "\" was restored from a backup");
+            }
+        }
+        return frontier;
     }
 
     public boolean isOverConnectionLimit() {

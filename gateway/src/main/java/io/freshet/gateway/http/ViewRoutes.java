@@ -32,10 +32,7 @@ final class ViewRoutes {
         return cluster.withCurrentCatalog(job, () -> {
                     ViewRequest request = ViewRequest.parse(exchange, cluster.catalog(), name);
                     return job.await(cluster.mirror()
-                                    .read(
-                                            request.view(),
-                                            request.filter(),
-                                            request.settings().minFrontier()))
+                                    .read(request.view(), request.filter(), cluster.minFrontier(request.settings())))
                             .thenApply(rows -> new Contents(request.view(), rows));
                 })
                 .thenCompose(contents -> send(job, exchange, contents));
@@ -69,7 +66,7 @@ final class ViewRoutes {
                             request.view(),
                             request.filter(),
                             request.after(),
-                            request.settings().minFrontier(),
+                            cluster.minFrontier(request.settings()),
                             request.settings().progressInterval());
                     return feeds.open(job, subscription, lag -> {
                         if (exchange.hasBegun()) {

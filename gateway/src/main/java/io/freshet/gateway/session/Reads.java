@@ -82,7 +82,7 @@ final class Reads {
                 statement.view(),
                 Constants.fix(statement.filter(), bindings),
                 after(statement.after(), bindings),
-                session.settings.minFrontier(),
+                session.cluster.minFrontier(session.settings),
                 session.settings.progressInterval());
         return session.server.feeds().open(job, request, lag -> {
             session.notice(lag.message());

@@ -64,7 +64,7 @@ public final class Transaction implements ReadScope {
         explicit = true;
     }
 
-    TransactionModes modes() {
+    public TransactionModes modes() {
         return new TransactionModes(isolation, readOnly);
     }
 
@@ -151,7 +151,7 @@ public final class Transaction implements ReadScope {
 
     @Override
     public Frontier minFrontier() {
-        return settings.minFrontier();
+        return cluster.minFrontier(settings);
     }
 
     @Override

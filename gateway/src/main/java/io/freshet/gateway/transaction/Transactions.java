@@ -9,7 +9,6 @@ import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.net.Output;
 import io.freshet.gateway.settings.Settings;
 import io.freshet.gateway.wire.Backend.TransactionStatus;
-import io.freshet.sql.ast.Command.TransactionModes;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +29,6 @@ public final class Transactions {
     private final Consumer<Boolean> onEnd;
     private @Nullable Transaction current;
     private boolean failed;
-    private TransactionModes failedModes = new TransactionModes(null, null);
 
     /** Starts outside any transaction. When one ends, {@code onEnd} is told whether it committed. */
     public Transactions(Cluster cluster, Settings settings, Output output, Consumer<Boolean> onEnd) {
@@ -65,11 +63,6 @@ public final class Transactions {
                     SqlState.IN_FAILED_SQL_TRANSACTION,
                     "current transaction is aborted, commands ignored until end of transaction block");
         }
-    }
-
-    /** The modes of the open or failed transaction. */
-    public TransactionModes modes() {
-        return failed ? failedModes : current().modes();
     }
 
     /** Makes a block of the open transaction. */
@@ -116,7 +109,6 @@ public final class Transactions {
     /** After an error: the transaction is undone, and a block then refuses everything but its end. */
     public void abort() {
         boolean block = inBlock();
-        failedModes = block ? modes() : failedModes;
         end(false);
         failed = block;
     }
