@@ -5,6 +5,7 @@ import io.freshet.core.Moment;
 import io.freshet.core.row.RowBatch;
 import io.freshet.dataflow.TableInput;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.Stage;
 import io.freshet.source.Selection;
 import io.freshet.source.SourceReader;
 import io.freshet.source.SourceReader.RowStream;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +68,7 @@ final class Gate {
     private final List<TableInput> inputs;
     private final KeyRange range;
     private final Listener listener;
+    private final LongConsumer waits;
     private final Map<String, Feed> changeFeeds = new TreeMap<>();
     private final ArrayDeque<Step> steps = new ArrayDeque<>();
     private @Nullable Feed snapshotFeed;
@@ -77,6 +80,7 @@ final class Gate {
         this.range = range;
         this.listener = listener;
         this.last = start;
+        this.waits = Stage.GATE.recorder(env);
         // A source whose tables were all optimised away is still in the frontier, so it is still gated.
         for (String source : start.frontier().sources()) {
             int[] ofSource = IntStream.range(0, inputs.size())
@@ -92,11 +96,17 @@ final class Gate {
     /** Starts to read the step that ends at this moment. */
     void add(Moment moment) {
         Step step = new Step(moment, moment.frontier().equals(last.frontier()));
+        long releasedAt = env.nanoTime();
+        Runnable onComplete = () -> {
+            if (step.awaited.isEmpty()) {
+                waits.accept(env.nanoTime() - releasedAt);
+            }
+        };
         changeFeeds.forEach((source, feed) -> {
             long after = last.frontier().position(source);
             long upto = moment.frontier().position(source);
             if (upto != after) {
-                feed.stream.changes(after, upto, feed.sink(step, () -> {}));
+                feed.stream.changes(after, upto, feed.sink(step, onComplete));
             }
         });
         steps.add(step);

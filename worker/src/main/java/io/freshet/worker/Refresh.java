@@ -49,8 +49,10 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
     private final Gate gate;
     private final Exchange exchange;
     private final @Nullable Lead lead;
+    private final StepTimes times;
     private State state = State.READING;
     private Moment step;
+    private boolean idle;
     private boolean moreInput;
     private boolean turnScheduled;
     private long computed;
@@ -60,6 +62,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
         this.run = run;
         this.onFailure = onFailure;
         this.step = run.start();
+        this.times = new StepTimes(env);
         this.dataflow = group.open(range.index(), Limits.NONE);
         this.gate = new Gate(env, group.inputs(), range, run.start(), this);
         this.exchange = new Exchange(env, run, range, this);
@@ -173,10 +176,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
     private boolean act() {
         return switch (state) {
             case READING -> read();
-            case EXCHANGING -> {
-                List<byte[]> received = exchange.receiveStage();
-                yield received != null && afterStage(dataflow.nextStage(received));
-            }
+            case EXCHANGING -> nextStage();
             case HELPING -> afterStage(dataflow.beginPass(false));
             case DELIVERING -> deliver();
             case CLOSED -> false;
@@ -189,7 +189,9 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
             return false;
         }
         step = portion.moment();
-        if (portion.idle()) {
+        idle = portion.idle();
+        times.mark();
+        if (idle) {
             state = State.DELIVERING;
             return true;
         }
@@ -199,7 +201,17 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
         return afterStage(dataflow.beginPass(moreInput));
     }
 
+    private boolean nextStage() {
+        List<byte[]> received = exchange.receiveStage();
+        if (received == null) {
+            return false;
+        }
+        times.exchanged();
+        return afterStage(dataflow.nextStage(received));
+    }
+
     private boolean afterStage(List<byte[]> outgoing) {
+        times.computed();
         if (!outgoing.isEmpty()) {
             exchange.sendStage(outgoing);
             state = State.EXCHANGING;
@@ -227,6 +239,8 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
             lead.deliver(0, piece);
         }
         if (piece.last()) {
+            times.computed();
+            times.endStep(computed > 0 && !idle);
             computed = step.seq();
             state = State.READING;
         }

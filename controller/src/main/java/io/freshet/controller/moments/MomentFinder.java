@@ -5,6 +5,7 @@ import io.freshet.controller.moments.Source.Pace;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.Stage;
 import io.freshet.runtime.Timer;
 import io.freshet.source.SourceProbe;
 import java.time.Duration;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -53,6 +55,7 @@ public final class MomentFinder {
     private final List<Request> requests = new ArrayList<>();
     private final Map<String, Long> loggedAt = new HashMap<>();
     private final Timer ticker;
+    private final LongConsumer delays;
     private long lastAttemptMicros;
     private boolean closed;
 
@@ -68,6 +71,7 @@ public final class MomentFinder {
         this.clocks = clocks;
         this.tickMicros = tickMicros;
         this.proposer = proposer;
+        this.delays = Stage.MOMENT.recorder(env);
         probes.forEach((name, probe) -> {
             sources.add(new Source(name, probe));
             loggedAt.put(name, tickMicros.getAsLong());
@@ -91,6 +95,7 @@ public final class MomentFinder {
 
     /** Tells the finder of each entry that reaches the log. */
     public void logged(Moment entry) {
+        delays.accept((tickMicros.getAsLong() - entry.tickMicros()) * 1000);
         entry.frontier().sources().forEach(source -> loggedAt.put(source, tickMicros.getAsLong()));
         List<String> wanted = sources.stream()
                 .filter(source -> source.pace() != Pace.SILENT || sinceLogged(source.name()) < WIDE_WAIT_MICROS)

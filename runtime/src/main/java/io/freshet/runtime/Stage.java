@@ -1,0 +1,25 @@
+package io.freshet.runtime;
+
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+
+/** The parts of a change's journey from commit to subscriber, each timed as {@code freshet.stage}. */
+public enum Stage {
+    /** From the start of an attempt until its moment is logged. */
+    MOMENT,
+    /** From a step's release until the replicas have delivered its changes. */
+    GATE,
+    /** A key range's time in its dataflow, for one step. */
+    COMPUTE,
+    /** A key range's wait for the other ranges' rows, in one step. */
+    EXCHANGE,
+    /** From a step's submission until its store has applied it. */
+    APPLY;
+
+    /** Records durations of this stage, in nanoseconds. */
+    public LongConsumer recorder(Env env) {
+        var timer = env.metrics().timer("freshet.stage", "stage", name().toLowerCase(Locale.ROOT));
+        return nanos -> timer.record(nanos, TimeUnit.NANOSECONDS);
+    }
+}
