@@ -4,6 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.consensus.client.GoOnWithout;
+import io.freshet.consensus.storage.Ledger;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.net.CallClient;
 import io.freshet.runtime.net.Outcome;
@@ -71,6 +72,28 @@ class BadDiskTest {
         ReplicatedGroup<Integer> deposed = group.member(leader.name()).group;
         assertThat(deposed.isLeader()).as("it does not know yet").isTrue();
         assertThat(group.sim.<Boolean>await(deposed::readBarrier)).isFalse();
+    }
+
+    /** The whole-cluster simulation found this, with a flipped bit after a run of failed elections. */
+    @Test
+    void theOnlyMemberWithTheDataWinsThoughItsTermIsTheLowest() {
+        group.settle();
+        second.kill();
+        leader.kill();
+        for (SimNode node : List.of(leader, second)) {
+            node.disk().wipe();
+            node.start(env -> {
+                new Ledger(env, 1 << 20, _ -> {}).setBallot(50, null);
+                return env;
+            });
+            group.sim.runFor(ofSeconds(1));
+            node.kill();
+        }
+        group.start(leader.name());
+        group.start(second.name());
+        group.commit(1);
+        group.settle();
+        assertThat(group.history).hasSize(301);
     }
 
     @Test

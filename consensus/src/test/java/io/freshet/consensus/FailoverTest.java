@@ -73,6 +73,16 @@ class FailoverTest {
     }
 
     @Test
+    void aLeaderThatLosesPowerAndWinsAgainIsFoundAtOnce() {
+        assertThat(worstOutage((each, leader) -> {
+                    leader.losePower();
+                    leader.restart();
+                    each.sim.runFor(ofMillis(400));
+                }))
+                .isLessThan(ofSeconds(1));
+    }
+
+    @Test
     void aLeaderThatWasOnlySlowCostsItsCallersNoDoubt() {
         group.commit(1);
         SimNode leader = group.leader();

@@ -41,8 +41,12 @@ final class SimulatedGroup implements ListNode.Observer {
         sim = new Simulation(seed, config.withSetting("consensus.checkpoint_bytes", 2000 << Math.floorMod(seed, 8)));
         sim.afterEachEvent(LoggedErrors::failOnAny);
         names = config.names(Role.CONTROLLER);
-        names.forEach(name -> sim.node(name).start(env -> new ListNode(env, this)));
+        names.forEach(this::start);
         client = newClient("client");
+    }
+
+    void start(String name) {
+        sim.node(name).start(env -> new ListNode(env, this));
     }
 
     LeaderClient<Request, Size> newClient(String name) {

@@ -40,7 +40,7 @@ public final class LeaderLink<Q, R> {
 
     private final Env env;
     private final Protocol<Q, R> protocol;
-    private final Protocol<SessionFrame.Data, SessionFrame> carrier;
+    private final Protocol<SessionFrame, SessionFrame> carrier;
     private final Listener<R> listener;
     private final List<String> members;
     private final @Nullable Attempt[] waiting;
@@ -106,8 +106,9 @@ public final class LeaderLink<Q, R> {
     }
 
     private void tick() {
-        if (session != null && reading) {
-            session.quietTicks++;
+        if (session != null && reading && ++session.quietTicks == SILENT_TICKS) {
+            // If the leader's machine has restarted, only a write finds out that the link is gone.
+            session.link.send(new SessionFrame.Heartbeat());
         }
         if (!isResponsive()) {
             search();
@@ -173,7 +174,7 @@ public final class LeaderLink<Q, R> {
     /** A link to one member: waiting for its welcome, or carrying the session. */
     private final class Attempt implements Link.Listener<SessionFrame> {
         private final int member;
-        private final Link<SessionFrame.Data> link;
+        private final Link<SessionFrame> link;
         private int quietTicks;
 
         Attempt(int member) {

@@ -50,7 +50,7 @@ public final class LeaderSessions {
         }
     }
 
-    private final class Session<Q, R> implements Link<R>, Link.Listener<SessionFrame.Data> {
+    private final class Session<Q, R> implements Link<R>, Link.Listener<SessionFrame> {
         private final Link<SessionFrame> link;
         private final Protocol<Q, R> protocol;
         private final Network.Acceptor<Q, R> acceptor;
@@ -76,8 +76,8 @@ public final class LeaderSessions {
         }
 
         @Override
-        public void onMessage(SessionFrame.Data data) {
-            if (listener != null) {
+        public void onMessage(SessionFrame frame) {
+            if (listener != null && frame instanceof SessionFrame.Data data) {
                 listener.onMessage(protocol.requests().decode(data.body()));
             }
         }

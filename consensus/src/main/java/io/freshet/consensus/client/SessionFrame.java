@@ -3,7 +3,7 @@ package io.freshet.consensus.client;
 import io.freshet.runtime.net.Protocol;
 import java.time.Duration;
 
-/** What a member sends on a session's link. The client sends only {@link Data}, and only after {@link Welcome}. */
+/** What travels on a session's link. The client sends nothing before the member's {@link Welcome}. */
 sealed interface SessionFrame {
     /** How often a leader shows that it is alive on a session that is otherwise quiet. */
     Duration HEARTBEAT = Duration.ofMillis(75);
@@ -14,11 +14,11 @@ sealed interface SessionFrame {
     /** One message of the protocol that the session carries. */
     record Data(byte[] body) implements SessionFrame {}
 
-    /** The leader is still there. */
+    /** The sender is still there. */
     record Heartbeat() implements SessionFrame {}
 
     /** The protocol of the links that carry sessions of another. */
-    static Protocol<Data, SessionFrame> carrying(Protocol<?, ?> protocol) {
-        return Protocol.of(protocol.name() + "/leader", protocol.version(), Data.class, SessionFrame.class);
+    static Protocol<SessionFrame, SessionFrame> carrying(Protocol<?, ?> protocol) {
+        return Protocol.of(protocol.name() + "/leader", protocol.version(), SessionFrame.class, SessionFrame.class);
     }
 }

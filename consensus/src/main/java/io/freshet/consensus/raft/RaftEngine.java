@@ -71,6 +71,7 @@ public final class RaftEngine {
     private final RaftState state;
     private LogPosition syncing = LogPosition.START;
     private int lastTermWithLeader;
+    private long modestUntil;
 
     /** An engine that has not started. */
     public RaftEngine(Env env, List<String> members, Ledger ledger, Tuning tuning, Host host) {
@@ -133,7 +134,7 @@ public final class RaftEngine {
             case RaftMessage.Append append -> node.handle(Models.toLibrary(sender, append));
             case RaftMessage.Accepted accepted -> node.handle(Models.toLibrary(sender, accepted));
             case RaftMessage.Canvass canvass -> node.handle(Models.toLibrary(sender, canvass));
-            case RaftMessage.Vote vote -> node.handle(Models.toLibrary(sender, vote));
+            case RaftMessage.Vote vote -> counted(sender, vote);
             case RaftMessage.Rejected rejected -> executor.execute(() -> rejected(sender, rejected));
             case RaftMessage.Behind behind -> behind(member, behind);
         }
@@ -185,6 +186,31 @@ public final class RaftEngine {
             });
             resend(member);
         }
+    }
+
+    // MicroRaft ignores the term in a refused trial. If the members with later terms may not stand, because their logs
+    // are behind, the one member that can win would never ask for a term high enough.
+    private void counted(Endpoint member, RaftMessage.Vote vote) {
+        if (vote.trial() && vote.term() > state.term() + 1) {
+            executor.execute(() -> node.toFollower(vote.term()));
+        } else {
+            node.handle(Models.toLibrary(member, vote));
+        }
+    }
+
+    // MicroRaft stands for election at its next beat even if it has just voted, and so unseats its own choice.
+    private void sendAsFollower(String member, RaftMessage message) {
+        if (message instanceof RaftMessage.Vote vote && vote.granted() && !vote.trial()) {
+            waitForChosenLeader();
+            ledger.whenDurable(this::waitForChosenLeader);
+        }
+        if (!(message instanceof RaftMessage.Canvass canvass && canvass.trial()) || clock.millis() >= modestUntil) {
+            sendWhenDurable(member, message);
+        }
+    }
+
+    private void waitForChosenLeader() {
+        modestUntil = clock.millis() + RaftClock.toMillis(SHORTEST_ELECTION.plus(ELECTION_SPREAD));
     }
 
     private void behind(String leader, RaftMessage.Behind behind) {
@@ -261,7 +287,7 @@ public final class RaftEngine {
                     long index = Math.max(window.evictedUpTo(), state.log().snapshotIndex());
                     host.send(member, new RaftMessage.Behind(state.term(), index));
                 }
-                default -> sendWhenDurable(member, Models.fromLibrary(message, state.commitIndex()));
+                default -> sendAsFollower(member, Models.fromLibrary(message, state.commitIndex()));
             }
         }
 
