@@ -13,6 +13,15 @@ public final class ErrorRows {
         return row.length() > 0 && RowFormat.tag(row.data(), row.offset()) == RowFormat.ERROR;
     }
 
+    static boolean anyIn(RowBatch rows) {
+        for (RowBatch.Cursor row = rows.cursor(); row.next(); ) {
+            if (isError(row)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     static SqlError errorOf(RowBatch.Cursor row) {
         return new RowReader().wrap(row).error(0);
     }

@@ -10,16 +10,16 @@ import java.util.List;
 
 /**
  * All the rows of a view, in buckets by the hash of a key. A change is only appended to its bucket, and a bucket is
- * added up when it has grown by half. So a change costs the same whether its key has one row or a million, and what a
+ * added up when it has doubled. So a change costs the same whether its key has one row or a million, and what a
  * lookup returns is immutable. The table grows by splitting one bucket at a time (linear hashing).
  */
 final class RowIndex {
-    private static final int BYTES_PER_BUCKET = 4 << 10;
+    private static final int BYTES_PER_BUCKET = 8 << 10;
     private static final int SLACK_BYTES = 512;
 
     private final KeyColumns columns;
     private final RowBuilder scratch = new RowBuilder();
-    private final List<Bucket> buckets = new ArrayList<>(List.of(new Bucket()));
+    private final List<Bucket> buckets = new ArrayList<>();
     private long byteSize;
 
     private static final class Bucket {
@@ -40,12 +40,15 @@ final class RowIndex {
             sealed.clear();
             sealed.addAll(rows);
             bytes = Batches.byteSize(rows);
-            addUpAt = bytes + bytes / 2 + SLACK_BYTES;
+            addUpAt = 2 * bytes + SLACK_BYTES;
         }
     }
 
-    RowIndex(KeyColumns columns) {
+    RowIndex(KeyColumns columns, long expectedBytes) {
         this.columns = columns;
+        for (long bytes = 0; bytes <= expectedBytes + expectedBytes / 2; bytes += BYTES_PER_BUCKET) {
+            buckets.add(new Bucket());
+        }
     }
 
     KeyColumns columns() {
@@ -56,12 +59,24 @@ final class RowIndex {
         return byteSize;
     }
 
-    void add(RowBatch.Cursor row) {
+    /**
+     * Adds changes, none of them an error.
+     *
+     * @param distinct whether these are mostly rows that it doesn't have, so that adding up would gain nothing
+     */
+    void add(RowBatch changes, boolean distinct) {
+        for (RowBatch.Cursor row = changes.cursor(); row.next(); ) {
+            add(row, distinct);
+        }
+    }
+
+    private void add(RowBatch.Cursor row, boolean distinct) {
         Bucket bucket = buckets.get(bucketOf(hashOf(row)));
         int before = bucket.open.byteSize();
         int added = bucket.open.add(row).byteSize() - before;
         bucket.bytes += added;
         byteSize += added;
+        bucket.addUpAt += distinct ? 2L * added : 0;
         if (bucket.bytes > bucket.addUpAt || bucket.open.byteSize() > Batches.PIECE_BYTES) {
             compact(bucket);
         }

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public final class ViewContents {
     private static final int MAX_INDEXES = 4;
     private static final long MIN_BYTES_TO_INDEX = 16 << 10;
+    /** Every read scans the recent changes, which takes some microseconds at this size. */
+    private static final long MAX_RECENT_BYTES = 32 << 10;
+
     private static final Duration UNUSED_AFTER = Duration.ofMinutes(1);
 
     private final Env env;
@@ -22,34 +25,42 @@ public final class ViewContents {
     private final List<Use> indexes = new ArrayList<>();
 
     private final RowBag errors = new RowBag();
+    /** Changes that no index has yet. Indexing them in bulk touches each bucket less often, and delays no delivery. */
+    private final List<RowBatch> recent = new ArrayList<>();
+
+    private long recentBytes;
 
     private static final class Use {
         final RowIndex index;
         boolean complete;
         long usedNanos;
 
-        Use(KeyColumns columns, boolean complete, long now) {
-            this.index = new RowIndex(columns);
+        Use(RowIndex index, boolean complete, long now) {
+            this.index = index;
             this.complete = complete;
             this.usedNanos = now;
         }
     }
 
     /** Empty contents, to be indexed by these columns. */
-    public ViewContents(Env env, KeyColumns columns) {
+    public ViewContents(Env env, KeyColumns columns, long expectedBytes) {
         this.env = env;
-        indexes.add(new Use(columns, true, env.nanoTime()));
+        indexes.add(new Use(new RowIndex(columns, expectedBytes), true, env.nanoTime()));
+    }
+
+    /** Adds a piece of the snapshot that the contents start from. */
+    public void load(RowBatch piece) {
+        indexes.getFirst().index.add(takeErrors(piece), true);
     }
 
     public void add(RowBatch changes) {
-        for (RowBatch.Cursor row = changes.cursor(); row.next(); ) {
-            if (ErrorRows.isError(row)) {
-                errors.add(RowBatch.builder().add(row).build());
-            } else {
-                for (int i = 0; i < indexes.size(); i++) {
-                    indexes.get(i).index.add(row);
-                }
-            }
+        boolean wasDue = recentBytes > MAX_RECENT_BYTES;
+        recent.add(takeErrors(changes));
+        recentBytes += changes.byteSize();
+        if (recentBytes > 2L * Batches.PIECE_BYTES) {
+            indexRecent();
+        } else if (!wasDue && recentBytes > MAX_RECENT_BYTES) {
+            env.schedule(Duration.ZERO, this::indexRecent);
         }
     }
 
@@ -67,11 +78,12 @@ public final class ViewContents {
     /** Changes that add up to the errors and at least the rows that pass the filter. */
     public Changes candidates(Filter filter) {
         Use use = filter.keyColumns().isEmpty() ? null : find(filter.keyColumns());
+        Changes unindexed = Changes.of(List.copyOf(recent)).plus(errors());
         if (use == null || !use.complete) {
-            return Changes.of(indexes.getFirst().index.all()).plus(errors());
+            return Changes.of(indexes.getFirst().index.all()).plus(unindexed);
         }
         use.usedNanos = env.nanoTime();
-        return Changes.of(use.index.lookUp(filter.key())).plus(errors());
+        return Changes.of(use.index.lookUp(filter.key())).plus(unindexed);
     }
 
     /**
@@ -88,10 +100,32 @@ public final class ViewContents {
         if (filter.keyColumns().isEmpty() || source.byteSize() < MIN_BYTES_TO_INDEX || !makeRoom()) {
             return true;
         }
-        Use added = new Use(filter.keyColumns(), false, env.nanoTime());
+        Use added = new Use(new RowIndex(filter.keyColumns(), source.byteSize()), false, env.nanoTime());
         indexes.add(added);
         fill(added, Pieces.of(source.all()), onBuilt);
         return false;
+    }
+
+    private void indexRecent() {
+        for (Use use : indexes) {
+            recent.forEach(changes -> use.index.add(changes, false));
+        }
+        recent.clear();
+        recentBytes = 0;
+    }
+
+    /** Keeps the batch's errors, and returns the rest. */
+    private RowBatch takeErrors(RowBatch changes) {
+        if (!ErrorRows.anyIn(changes)) {
+            return changes;
+        }
+        RowBatch.Builder rows = RowBatch.builder();
+        RowBatch.Builder errorRows = RowBatch.builder();
+        for (RowBatch.Cursor row = changes.cursor(); row.next(); ) {
+            (ErrorRows.isError(row) ? errorRows : rows).add(row);
+        }
+        errors.add(errorRows.build());
+        return rows.build();
     }
 
     /** Changes that arrive meanwhile go straight to the new index, since a sum doesn't depend on order. */
@@ -104,9 +138,7 @@ public final class ViewContents {
                     onBuilt.run();
                     return;
                 }
-                for (RowBatch.Cursor row = batch.cursor(); row.next(); ) {
-                    use.index.add(row);
-                }
+                use.index.add(batch, true);
                 bytes += batch.byteSize();
             }
             fill(use, rows, onBuilt);

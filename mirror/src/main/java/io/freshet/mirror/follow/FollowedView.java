@@ -27,10 +27,11 @@ public final class FollowedView {
     private final int handle;
     private final KeyColumns firstIndex;
     private final List<Waiting> waiting = new ArrayList<>();
+    private final List<Waiting> awaitingRecall = new ArrayList<>();
     /** The pieces of the next step that are already in the contents. */
     private final List<RowBatch> incoming = new ArrayList<>();
 
-    private final List<RowBatch> recalled = new ArrayList<>();
+    private final Recall recall = new Recall();
     private ViewContents contents;
     private ViewHistory history;
     private @Nullable ViewContents snapshot;
@@ -38,8 +39,6 @@ public final class FollowedView {
     private List<Frontier> tombstones = List.of();
     private volatile @Nullable Moment moment;
     private boolean live;
-    private @Nullable Frontier recalling;
-    private @Nullable Frontier notKept;
     private long usedNanos;
 
     private record Waiting(Request request, long confirmation) {}
@@ -50,7 +49,7 @@ public final class FollowedView {
         this.ref = ref;
         this.handle = handle;
         this.firstIndex = firstIndex;
-        this.contents = new ViewContents(env, firstIndex);
+        this.contents = new ViewContents(env, firstIndex, 0);
         this.history = new ViewHistory(feed.pins(), Frontier.EMPTY);
     }
 
@@ -90,20 +89,13 @@ public final class FollowedView {
         return contents.prepare(filter, this::answerWaiting);
     }
 
-    /** What has changed since a frontier that the view's own covers. */
+    /** What has changed since a frontier that the view's own covers. Only a request's attempt may ask. */
     public Past since(Frontier frontier) {
         Changes changes = history.since(frontier);
         if (changes != null) {
             return new Past.Known(changes);
         }
-        if (!history.oldest().covers(frontier) || frontier.equals(notKept)) {
-            return new Past.Unknown();
-        }
-        if (recalling == null) {
-            recalling = frontier;
-            feed.send(new Feed.Recall(handle, frontier, history.oldest()));
-        }
-        return new Past.Recalling();
+        return history.oldest().covers(frontier) && recall.want(frontier) ? new Past.Recalling() : new Past.Unknown();
     }
 
     int handle() {
@@ -122,16 +114,33 @@ public final class FollowedView {
 
     void answerWaiting() {
         Moment now = moment;
-        if (live && now != null && !waiting.isEmpty()) {
-            waiting.removeIf(entry -> entry.request.isAbandoned()
-                    || (feed.isConfirmed(entry.confirmation) && entry.request.attempt(this, now)));
+        if (!live || now == null || waiting.isEmpty()) {
+            return;
         }
+        waiting.removeIf(
+                entry -> entry.request.isAbandoned() || (feed.isConfirmed(entry.confirmation) && settle(entry, now)));
+        Frontier wanted = recall.start();
+        if (wanted != null) {
+            feed.send(new Feed.Recall(handle, wanted, history.oldest()));
+        }
+    }
+
+    /** Returns whether the request was answered, or set aside until the recall that it needs has ended. */
+    private boolean settle(Waiting entry, Moment now) {
+        int wishes = recall.wishes();
+        if (entry.request.attempt(this, now)) {
+            return true;
+        }
+        return recall.wishes() > wishes && awaitingRecall.add(entry);
     }
 
     /** Clears out abandoned requests, and returns how long it is since anybody needed the view. */
     long sweep() {
         waiting.removeIf(entry -> entry.request.isAbandoned());
-        if (!waiting.isEmpty() || history.isPinned() || (watcher != null && watcher.isInUse())) {
+        if (!waiting.isEmpty()
+                || !awaitingRecall.isEmpty()
+                || history.isPinned()
+                || (watcher != null && watcher.isInUse())) {
             usedNanos = env.nanoTime();
         }
         return env.nanoTime() - usedNanos;
@@ -142,14 +151,14 @@ public final class FollowedView {
         answerWaiting();
     }
 
-    void onReset(List<Frontier> lastFrontiers) {
+    void onReset(long byteSize, List<Frontier> lastFrontiers) {
         tombstones = lastFrontiers;
-        snapshot = new ViewContents(env, firstIndex);
+        snapshot = new ViewContents(env, firstIndex, byteSize);
     }
 
     void onPiece(RowBatch changes) {
         if (snapshot != null) {
-            snapshot.add(changes);
+            snapshot.load(changes);
             return;
         }
         contents.add(changes);
@@ -187,7 +196,7 @@ public final class FollowedView {
             watcher.onAdvanced(quiet.to(), quiet.movesFrontier());
         }
         answerWaiting();
-        if (recalling == null) {
+        if (live && awaitingRecall.isEmpty()) {
             history.trim(quiet.to());
         }
     }
@@ -197,26 +206,29 @@ public final class FollowedView {
     }
 
     void onEarlierPiece(RowBatch changes) {
-        recalled.add(changes);
+        recall.add(changes);
     }
 
     void onEarlier(Frontier from, Moment to) {
-        history.prepend(new ViewStep(from, to, List.copyOf(recalled)));
-        recalled.clear();
+        history.prepend(new ViewStep(from, to, recall.takeStep()));
     }
 
     void onRecalled(boolean kept) {
-        notKept = kept ? null : recalling;
-        recalling = null;
+        recall.end(kept);
+        stopAwaitingRecall();
         answerWaiting();
-        notKept = null;
+    }
+
+    private void stopAwaitingRecall() {
+        waiting.addAll(awaitingRecall);
+        awaitingRecall.clear();
     }
 
     void onDisconnected() {
         live = false;
         snapshot = null;
-        recalling = null;
-        recalled.clear();
+        recall.abandon();
+        stopAwaitingRecall();
         incoming.forEach(changes -> contents.add(Batches.negate(changes)));
         incoming.clear();
         if (watcher != null) {
@@ -227,6 +239,7 @@ public final class FollowedView {
     void onDropped() {
         SqlError error = new SqlError(SqlState.UNDEFINED_TABLE, "view \"" + ref.name() + "\" has been dropped");
         live = false;
+        stopAwaitingRecall();
         waiting.forEach(entry -> entry.request.fail(error));
         waiting.clear();
         if (watcher != null) {

@@ -125,7 +125,7 @@ public final class ShardFeed {
             return;
         }
         switch (item) {
-            case Feed.Reset reset -> view.onReset(reset.tombstones());
+            case Feed.Reset reset -> view.onReset(reset.byteSize(), reset.tombstones());
             case Feed.Piece piece -> view.onPiece(piece.rows());
             case Feed.Advance advance -> view.onAdvance(advance.moment());
             case Feed.Live live -> resume(view, live.token());

@@ -65,6 +65,9 @@ final class ViewHistory {
         if (frontier.equals(current)) {
             return Changes.NONE;
         }
+        if (!frontier.covers(oldest())) {
+            return sinceAnchor(frontier);
+        }
         List<RowBatch> changes = new ArrayList<>();
         for (ViewStep step : steps.reversed()) {
             changes.addAll(step.changes());
@@ -72,7 +75,7 @@ final class ViewHistory {
                 return Changes.of(changes);
             }
         }
-        return frontier.equals(anchoredTo) ? null : sinceAnchor(frontier);
+        return null;
     }
 
     void trim(Moment now) {
@@ -85,7 +88,7 @@ final class ViewHistory {
     }
 
     private @Nullable Changes sinceAnchor(Frontier frontier) {
-        Changes changes = anchors.isEmpty() ? null : since(anchoredTo);
+        Changes changes = anchors.isEmpty() || frontier.equals(anchoredTo) ? null : since(anchoredTo);
         for (int i = anchors.size() - 1; i >= 0 && changes != null; i--) {
             changes = changes.plus(Changes.of(anchors.get(i).changes));
             if (anchors.get(i).from.equals(frontier)) {

@@ -37,7 +37,7 @@ class ViewContentsTest {
     private final Simulation sim = new Simulation(1, SimClusters.of(List.of(), 1, 0, 0));
     private final Env env = sim.tool("gateway");
     private final ViewContents contents =
-            new ViewContents(env, Filter.compile(VIEW, Exprs.TRUE).keyColumns());
+            new ViewContents(env, Filter.compile(VIEW, Exprs.TRUE).keyColumns(), 0);
 
     @Test
     void anIndexFindsEqualNumbersHoweverTheyAreWritten() {

@@ -59,9 +59,10 @@ public final class Feed {
     /**
      * The pieces up to the next {@link Advance} are whole contents instead of a delta.
      *
+     * @param byteSize about how big they are
      * @param tombstones the last frontiers of earlier views of the same name
      */
-    public record Reset(int handle, List<Frontier> tombstones) implements Item {}
+    public record Reset(int handle, long byteSize, List<Frontier> tombstones) implements Item {}
 
     public record Piece(int handle, RowBatch rows) implements Item {}
 

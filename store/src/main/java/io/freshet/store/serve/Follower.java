@@ -113,7 +113,9 @@ final class Follower {
     private Pieces<Feed.Item> snapshot(StoredView view, Moment moment) {
         return Pieces.concat(List.of(
                 Pieces.one(new Feed.Reset(
-                        handle, shard.directory().tombstones(view.ref().name()))),
+                        handle,
+                        view.byteSize(),
+                        shard.directory().tombstones(view.ref().name()))),
                 view.snapshot().map(rows -> new Feed.Piece(handle, rows)),
                 Pieces.one(new Feed.Advance(handle, moment))));
     }

@@ -60,6 +60,10 @@ public final class StoredView {
         return contents.snapshot();
     }
 
+    public long byteSize() {
+        return contents.byteSize();
+    }
+
     RowBag contents() {
         return contents;
     }
