@@ -43,7 +43,7 @@ final class Readers implements Pacer.Load {
         this.desks = desks;
         this.random = random;
         this.sampleInterval = sampleInterval;
-        this.pool = new Pool(loop, gateways.shared(), Math.max(8, desks.size() / 200), run.supervisor()::fail);
+        this.pool = new Pool(loop, gateways.shared(), Math.max(32, desks.size() / 50), run.supervisor()::fail);
     }
 
     @Override

@@ -34,6 +34,8 @@ public record Tick(
                 worstMs(),
                 commitP99Ms,
                 readP99Ms);
-        return viewsStalled == 0 ? figures : (figures + " | " + viewsStalled + " views behind " + reason).strip();
+        return viewsStalled == 0
+                ? figures
+                : (figures + " | " + viewsStalled + " views behind " + reason).stripTrailing();
     }
 }

@@ -83,7 +83,7 @@ public final class NewHistory {
 
     private void load(Env env, String source) throws IOException {
         List<TableDef> tables = manifest.tablesOf(source);
-        SourceWriter writer = CompletableFuture.supplyAsync(() -> SourceWriter.connect(env, source), env::execute)
+        SourceWriter writer = CompletableFuture.supplyAsync(() -> SourceWriter.connect(env, source), env)
                 .join();
         RecordFile.read(backup.rowsFile(source), TableRows.class, chunk -> {
             Operation rows = new Operation.Load(tables.get(chunk.table()), chunk.rows());

@@ -38,8 +38,8 @@ final class SourceDump implements SourceReader.Sink<TableRows> {
     /** Gives the number of rows. */
     static CompletableFuture<Long> start(
             Env env, String source, List<TableDef> tables, long position, RecordFile<TableRows> file) {
-        return CompletableFuture.supplyAsync(() -> new SourceDump(env, source, tables, file), env::execute)
-                .thenComposeAsync(dump -> dump.read(position), env::execute);
+        return CompletableFuture.supplyAsync(() -> new SourceDump(env, source, tables, file), env)
+                .thenComposeAsync(dump -> dump.read(position), env);
     }
 
     @Override

@@ -37,7 +37,7 @@ public final class Admin implements AutoCloseable {
 
     /** A new client of the controller. */
     public ControllerClient controller() {
-        return CompletableFuture.supplyAsync(() -> new ControllerClient(env, _ -> {}), env::execute)
+        return CompletableFuture.supplyAsync(() -> new ControllerClient(env, _ -> {}), env)
                 .join();
     }
 
