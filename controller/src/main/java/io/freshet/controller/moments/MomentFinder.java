@@ -56,6 +56,8 @@ public final class MomentFinder {
     private final Map<String, Long> loggedAt = new HashMap<>();
     private final Timer ticker;
     private final LongConsumer delays;
+    private Frontier heads = Frontier.EMPTY;
+    private long movedAtMicros;
     private long lastAttemptMicros;
     private boolean closed;
 
@@ -77,7 +79,7 @@ public final class MomentFinder {
             loggedAt.put(name, tickMicros.getAsLong());
         });
         long interval = env.config().setting("moments.interval_ms", DEFAULT_INTERVAL_MILLIS);
-        this.ticker = env.every(Duration.ofMillis(interval), this::attempt);
+        this.ticker = env.every(Duration.ofMillis(interval), this::tick);
     }
 
     /** Gives a logged moment that was taken after this call, and is behind no other. */
@@ -96,6 +98,10 @@ public final class MomentFinder {
     /** Tells the finder of each entry that reaches the log. */
     public void logged(Moment entry) {
         delays.accept((tickMicros.getAsLong() - entry.tickMicros()) * 1000);
+        if (!heads.equals(log.heads())) {
+            heads = log.heads();
+            movedAtMicros = entry.tickMicros();
+        }
         entry.frontier().sources().forEach(source -> loggedAt.put(source, tickMicros.getAsLong()));
         List<String> wanted = sources.stream()
                 .filter(source -> source.pace() != Pace.SILENT || sinceLogged(source.name()) < WIDE_WAIT_MICROS)
@@ -119,6 +125,26 @@ public final class MomentFinder {
     public void close() {
         closed = true;
         ticker.cancel();
+    }
+
+    private void tick() {
+        long now = tickMicros.getAsLong();
+        boolean idle = now - movedAtMicros > IDLE_INTERVAL_MICROS
+                && requests.isEmpty()
+                && sources.stream().allMatch(source -> sinceLogged(source.name()) < IDLE_INTERVAL_MICROS);
+        if (!idle) {
+            attempt();
+            return;
+        }
+        // An attempt wakes every voter of every source, whereas a glance asks only the primaries.
+        for (Source source : sources) {
+            source.glance(position -> {
+                if (!log.heads().covers(Frontier.of(source.name(), position))) {
+                    movedAtMicros = tickMicros.getAsLong();
+                    attempt();
+                }
+            });
+        }
     }
 
     private void attempt() {

@@ -2,6 +2,8 @@ package io.freshet.controller.moments;
 
 import io.freshet.source.SourceProbe;
 import java.time.Duration;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** A source as the search for moments knows it: its probe, and how quickly it has been answering. */
 final class Source {
@@ -24,6 +26,7 @@ final class Source {
 
     private final String name;
     private final SourceProbe probe;
+    private SourceProbe.@Nullable Attempt lastGlance;
     private int misses;
     private boolean silent;
 
@@ -38,6 +41,14 @@ final class Source {
 
     SourceProbe probe() {
         return probe;
+    }
+
+    /** Asks for the head without holding the source. The answer may never come. */
+    void glance(LongConsumer position) {
+        if (lastGlance != null) {
+            lastGlance.abandon();
+        }
+        lastGlance = probe.begin(Duration.ZERO, position);
     }
 
     Pace pace() {
