@@ -12,9 +12,11 @@ import org.jspecify.annotations.Nullable;
 /** Sends each run the logged moments that serve its sources. */
 public final class ScheduleFeeds {
     private final MomentLog log;
+    private final Runnable onDrained;
     private final Set<Feed> feeds = new LinkedHashSet<>();
 
-    public ScheduleFeeds(MomentLog log) {
+    public ScheduleFeeds(MomentLog log, Runnable onDrained) {
+        this.onDrained = onDrained;
         this.log = log;
     }
 
@@ -33,6 +35,7 @@ public final class ScheduleFeeds {
         private final Link<Schedule.Event> link;
         private @Nullable Moment served;
         private long examined;
+        private boolean busy;
 
         Feed(Link<Schedule.Event> link) {
             this.link = link;
@@ -40,6 +43,13 @@ public final class ScheduleFeeds {
 
         @Override
         public void onMessage(Schedule.Follow follow) {
+            if (follow.computed()) {
+                busy &= !follow.last().equals(served);
+                if (feeds.stream().noneMatch(feed -> feed.busy)) {
+                    onDrained.run();
+                }
+                return;
+            }
             served = follow.last();
             examined = served.seq();
             if (!log.keepsAfter(examined)
@@ -70,6 +80,7 @@ public final class ScheduleFeeds {
             }
             served = last;
             if (!next.isEmpty()) {
+                busy = true;
                 link.send(new Schedule.Moments(next));
             }
         }
