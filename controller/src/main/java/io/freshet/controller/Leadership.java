@@ -73,12 +73,11 @@ final class Leadership {
                 clocks,
                 tick,
                 (frontier, time, at) -> propose(new Command.AddMoment(frontier, time, at), _ -> {}));
-        schedules = new ScheduleFeeds(state.moments(), finder::drained);
+        schedules = new ScheduleFeeds(state.moments());
         workers = new Workers(
                 env.config().names(Role.WORKER).size(), standbys > 0 ? PATIENCE_WITH_STANDBY : PATIENCE_ALONE);
         sizes = new TableSizes(env, probes);
         planner = new Planner(state.moments(), 1 + standbys, env.random());
-        planner.largestGroup = Math.toIntExact(env.config().setting("groups.largest", Integer.MAX_VALUE));
         dispatcher = new Dispatcher(workers);
         watchers = new Watchers(env, state, finder, tick);
         stores = new StoreAdmin(env, this::confirmLastSeq);

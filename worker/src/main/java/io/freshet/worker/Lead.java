@@ -40,11 +40,9 @@ final class Lead {
     private Phase phase = Phase.FILLING;
     private boolean outOfLog;
     private long rank;
-    private final boolean reportsDrain;
 
     Lead(Env env, Run run, List<ViewDef> views, Runnable onProgress) {
         this.onProgress = onProgress;
-        this.reportsDrain = env.config().setting("moments.pace", "interval").equals("drain");
         this.scheduled = run.start();
         this.owed = run.workers().stream().mapToInt(_ -> 1).toArray();
         this.publisher =
@@ -72,9 +70,6 @@ final class Lead {
         publisher.offer(range, piece);
         if (piece.last()) {
             owed[range]--;
-            if (reportsDrain && mostOwed() == 0 && backlog.isEmpty()) {
-                schedule.send(new Schedule.Follow(scheduled, true));
-            }
             if (piece.moment().seq() == start.seq() && ++filledRanges == owed.length) {
                 phase = Phase.CATCHING_UP;
             }
@@ -135,7 +130,7 @@ final class Lead {
     private final class Follower implements LeaderLink.Listener<Schedule.Event> {
         @Override
         public void onConnected(String leader) {
-            schedule.send(new Schedule.Follow(scheduled, false));
+            schedule.send(new Schedule.Follow(scheduled));
         }
 
         @Override

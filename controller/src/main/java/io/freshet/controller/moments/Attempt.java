@@ -42,7 +42,6 @@ final class Attempt {
     private final Map<Source, Long> positions = new LinkedHashMap<>();
     private final Map<String, Long> confirmed = new TreeMap<>();
     private @Nullable Timer deadline;
-    boolean holding = true;
     private int unconfirmed;
     private int reported;
     private boolean settled;
@@ -67,7 +66,7 @@ final class Attempt {
                 .multipliedBy(2);
         long askedAt = env.nanoTime();
         for (Source source : wave.sources()) {
-            parts.put(source, source.probe().begin(holding ? hold : Duration.ZERO, position -> {
+            parts.put(source, source.probe().begin(hold, position -> {
                 source.answered(Duration.ofNanos(env.nanoTime() - askedAt));
                 positions.put(source, position);
                 if (positions.keySet().containsAll(wave.sources())) {

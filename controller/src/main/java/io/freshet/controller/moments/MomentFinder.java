@@ -57,7 +57,6 @@ public final class MomentFinder {
     private final Timer ticker;
     private final LongConsumer delays;
     private Frontier heads = Frontier.EMPTY;
-    private final long[] found = new long[2];
     private long movedAtMicros;
     private long lastAttemptMicros;
     private boolean closed;
@@ -172,22 +171,7 @@ public final class MomentFinder {
         return sources.stream().filter(source -> source.pace() == pace).toList();
     }
 
-    /** With {@code moments.pace=drain}: every run has computed the last moment. */
-    public void drained() {
-        if (env.config().setting("moments.pace", "interval").equals("drain")
-                && tickMicros.getAsLong() - movedAtMicros < IDLE_INTERVAL_MICROS) {
-            attempt();
-        }
-    }
-
-    /** With {@code moments.free_attempts}, so many attempts without a hold must fail before one holds. */
     private void start(Object kind, List<Wave> waves, Duration confirmPatience) {
-        start(kind, waves, confirmPatience, env.config().setting("moments.free_attempts", 0));
-    }
-
-    private void start(Object kind, List<Wave> waves, Duration confirmPatience, long freeAttempts) {
-        boolean holding = freeAttempts == 0;
-        int asked = waves.stream().mapToInt(wave -> wave.sources().size()).sum();
         if (!running.add(kind)) {
             return;
         }
@@ -195,13 +179,6 @@ public final class MomentFinder {
         Attempt.Listener listener = new Attempt.Listener() {
             @Override
             public void onMoment(Frontier frontier) {
-                if (!holding && !closed && frontier.sources().size() < asked) {
-                    env.execute(() -> start(kind, waves, confirmPatience, freeAttempts - 1));
-                    return;
-                }
-                if (++found[holding ? 1 : 0] % 500 == 0) {
-                    org.slf4j.LoggerFactory.getLogger(MomentFinder.class).info("Free {}, held {}", found[0], found[1]);
-                }
                 if (!closed && isWorthLogging(frontier, startedAt)) {
                     clocks.medianMicros().ifPresent(time -> proposer.propose(frontier, time, startedAt));
                 }
@@ -212,9 +189,7 @@ public final class MomentFinder {
                 running.remove(kind);
             }
         };
-        Attempt attempt = new Attempt(env, waves, confirmPatience, listener);
-        attempt.holding = holding;
-        attempt.start();
+        new Attempt(env, waves, confirmPatience, listener).start();
     }
 
     private boolean isWorthLogging(Frontier frontier, long startedAt) {

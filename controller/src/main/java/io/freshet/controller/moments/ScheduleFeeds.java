@@ -12,11 +12,9 @@ import org.jspecify.annotations.Nullable;
 /** Sends each run the logged moments that serve its sources. */
 public final class ScheduleFeeds {
     private final MomentLog log;
-    private final Runnable onDrained;
     private final Set<Feed> feeds = new LinkedHashSet<>();
 
-    public ScheduleFeeds(MomentLog log, Runnable onDrained) {
-        this.onDrained = onDrained;
+    public ScheduleFeeds(MomentLog log) {
         this.log = log;
     }
 
@@ -35,7 +33,6 @@ public final class ScheduleFeeds {
         private final Link<Schedule.Event> link;
         private @Nullable Moment served;
         private long examined;
-        private boolean busy;
 
         Feed(Link<Schedule.Event> link) {
             this.link = link;
@@ -43,13 +40,6 @@ public final class ScheduleFeeds {
 
         @Override
         public void onMessage(Schedule.Follow follow) {
-            if (follow.computed()) {
-                busy &= !follow.last().equals(served);
-                if (feeds.stream().noneMatch(feed -> feed.busy)) {
-                    onDrained.run();
-                }
-                return;
-            }
             served = follow.last();
             examined = served.seq();
             if (!log.keepsAfter(examined)
@@ -80,7 +70,6 @@ public final class ScheduleFeeds {
             }
             served = last;
             if (!next.isEmpty()) {
-                busy = true;
                 link.send(new Schedule.Moments(next));
             }
         }

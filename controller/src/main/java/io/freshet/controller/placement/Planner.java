@@ -42,9 +42,6 @@ public final class Planner {
     private final Set<Long> unborn = new HashSet<>();
     private final Map<Long, Birth> births = new HashMap<>();
     private final Map<Long, Duration> startedAt = new HashMap<>();
-    /** The most views in a group. */
-    public int largestGroup = Integer.MAX_VALUE;
-
     private Duration now = Duration.ZERO;
     private Duration catalogChangedAt = Duration.ZERO;
 
@@ -191,7 +188,7 @@ public final class Planner {
             if (latest == null) {
                 return;
             }
-            boolean calm = largestGroup == Integer.MAX_VALUE && groups.stream().allMatch(Group::isPublishing);
+            boolean calm = groups.stream().allMatch(Group::isPublishing);
             List<Group> merged = calm ? Regrouping.toMerge(groups, quiet) : List.of();
             if (!merged.isEmpty()) {
                 startGroup(
@@ -233,11 +230,7 @@ public final class Planner {
         }
 
         private void startGroup(List<Long> views, Moment start) {
-            for (List<Long> part : views.stream()
-                    .gather(java.util.stream.Gatherers.windowFixed(Math.min(largestGroup, views.size())))
-                    .toList()) {
-                started.addAll(factory.complete(nextGroup++, part, start, List.of()));
-            }
+            started.addAll(factory.complete(nextGroup++, views, start, List.of()));
         }
 
         private void stop(List<Run> runs) {

@@ -12,7 +12,7 @@ public final class Schedule {
     private Schedule() {}
 
     /** Asks for every moment after this one that serves its sources. */
-    public record Follow(Moment last, boolean computed) {}
+    public record Follow(Moment last) {}
 
     public sealed interface Event {}
 
