@@ -1,5 +1,9 @@
 package io.freshet.dataflow;
 
+import io.freshet.dataflow.operator.recursion.FixpointOperator;
+import io.freshet.dataflow.operator.window.WindowOperator;
+import io.freshet.dataflow.operator.ThresholdOperator;
+import io.freshet.dataflow.operator.ClockOperator;
 import io.freshet.core.Check;
 import io.freshet.core.Hashing;
 import io.freshet.core.KeyRange;
@@ -47,7 +51,10 @@ final class Circuit {
     private final List<ExchangeOperator> exchanges = new ArrayList<>();
     private final Map<Node, Operator> operators = new HashMap<>();
 
-    Circuit(Program program, KeyRange here, Workspace workspace) {
+    private final Map<Integer, Operator> feedbacks = new HashMap<>();
+private final ClockOperator clock = new ClockOperator();
+
+Circuit(Program program, KeyRange here, Workspace workspace) {
         this.here = here;
         this.workspace = workspace;
         this.stages = Stream.generate(() -> new Stage(new ArrayList<>(), new ArrayList<>(), new Outbox(here.count())))
@@ -57,9 +64,7 @@ final class Circuit {
             Operator operator = create(step);
             operators.put(step.node(), operator);
             stages.get(step.stage()).operators.add(operator);
-            if (!(operator instanceof JoinOperator)) {
-                step.node().inputs().forEach(input -> operatorOf(input).addReader(operator));
-            }
+            connect(step.node(), operator);
         }
     }
 
@@ -79,6 +84,30 @@ final class Circuit {
     void deliver(Parcel parcel) {
         workspace.checkpoint().run();
         exchanges.get(parcel.exchange()).receive(parcel.rows());
+    }
+
+    void setTime(long microsSince1970) {
+        if (here.contains(NO_KEY)) {
+            clock.set(microsSince1970);
+        }
+    }
+
+    private void connect(Node node, Operator operator) {
+        switch (operator) {
+            case JoinOperator _ -> {} // It listens to its indexes.
+            case ThresholdOperator threshold -> {
+                operatorOf(node.input()).addReader(threshold);
+                operatorOf(node.inputs().getLast()).addReader(threshold.boundInput());
+            }
+            default -> node.inputs().forEach(input -> operatorOf(input).addReader(operator));
+        }
+        if (node.op() instanceof Op.Fixpoint fixpoint) {
+            operator.addReader(feedback(fixpoint.loop()));
+        }
+    }
+
+    private Operator feedback(int loop) {
+        return feedbacks.computeIfAbsent(loop, _ -> new Relay());
     }
 
     private Operator create(Program.Step step) {
@@ -102,7 +131,12 @@ final class Circuit {
             case Op.Aggregate aggregate ->
                 new AggregateOperator(aggregate, node.input().types(), columns, workspace);
             case Op.TopK top -> new TopKOperator(top, node.input().types(), columns, workspace);
-            case Op.Boundary boundary ->
+            case Op.Window window -> new WindowOperator(window, node.input().types(), columns, workspace);
+case Op.Threshold threshold -> new ThresholdOperator(threshold, node.types().get(threshold.column()), columns, workspace);
+case Op.Clock _ -> clock;
+case Op.Fixpoint fixpoint -> FixpointOperator.of(fixpoint, workspace);
+case Op.Feedback feedback -> feedback(feedback.loop());
+case Op.Boundary boundary ->
                 boundary.consolidates() ? new ConsolidateOperator(columns, workspace) : new Relay();
             case Op.Exchange exchange -> exchange(step, exchange.keys(), false, columns);
             case Op.Broadcast _ -> exchange(step, List.of(), true, columns);

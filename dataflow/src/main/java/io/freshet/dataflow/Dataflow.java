@@ -1,5 +1,6 @@
 package io.freshet.dataflow;
 
+import io.freshet.dataflow.lower.Time;
 import io.freshet.core.Check;
 import io.freshet.core.KeyRange;
 import io.freshet.dataflow.graph.Graph;
@@ -52,7 +53,8 @@ public final class Dataflow {
             Map<Long, Long> tableRows,
             Set<Technique> techniques) {
         Graph graph = new Graph();
-        Program program = Optimizer.optimize(graph, lower(graph, views, definitions), ranges, tableRows, techniques);
+        List<Node> results = Time.replaceNow(graph, lower(graph, views, definitions));
+Program program = Optimizer.optimize(graph, results, ranges, tableRows, techniques);
         return new Dataflow(program, views.stream().map(ViewDef::id).toList(), ranges);
     }
 

@@ -39,7 +39,7 @@ class ViewFilesTest {
     private final List<ViewDef> views = new ArrayList<>();
 
     @ParameterizedTest
-    @ValueSource(strings = {"joins", "aggregates", "top", "families", "errors"})
+    @ValueSource(strings = {"joins", "aggregates", "top", "families", "errors", "windows", "recursion", "time"})
     void everyBuildAgreesWithPostgres(String file) throws IOException, SQLException {
         try (Oracle oracle = new Oracle()) {
             oracle.execute("CREATE SCHEMA s; CREATE TABLE clock AS SELECT timestamptz 'epoch' AS now;");

@@ -36,7 +36,12 @@ final class Facts {
                                 .toList(),
                         aggregate.folds().stream().map(Fold::type).toList());
             case Op.TopK top when top.numbered() -> concat(inputs.getFirst().types(), List.of(SqlType.INT8));
-            case Op.Union _ -> unionTypes(inputs);
+            case Op.Window window -> concat(inputs.getFirst().types(), window.functions().stream().map(WindowFunction::type).toList());
+case Op.Threshold _ -> concat(inputs.getFirst().types(), List.of(SqlType.BOOLEAN));
+case Op.Clock _ -> List.of(SqlType.TIMESTAMPTZ);
+case Op.Fixpoint fixpoint -> fixpoint.types();
+case Op.Feedback feedback -> feedback.types();
+case Op.Union _ -> unionTypes(inputs);
             default -> inputs.getFirst().types();
         };
     }
@@ -45,7 +50,12 @@ final class Facts {
     static BitSet failingColumns(Op op, List<Node> inputs) {
         BitSet failing = new BitSet();
         switch (op) {
-            case Op.Source _ -> {}
+            case Op.Source _, Op.Clock _, Op.Fixpoint _, Op.Feedback _ -> {}
+case Op.Window window -> markWindow(window, inputs.getFirst(), failing);
+case Op.Threshold threshold -> {
+ failing.or(inputs.getFirst().failing());
+ failing.set(inputs.getFirst().width(), failing.get(threshold.column()) || inputs.getLast().failing().get(0));
+}
             case Op.Constant constant -> constant.rows().forEach(row -> markFailures(row, 0, failing));
             case Op.Project project -> {
                 for (int i = 0; i < project.outputs().size(); i++) {
@@ -81,7 +91,8 @@ final class Facts {
             case Op.Source(Plan.TableScan scan) ->
                 List.of(Set.copyOf(scan.table().primaryKey()));
             case Op.Constant constant when constant.rows().size() <= 1 -> List.of(Set.of());
-            case Op.Source _, Op.Constant _, Op.Union _, Op.Lookup _ -> List.of();
+            case Op.Clock _ -> List.of(Set.of());
+case Op.Source _, Op.Constant _, Op.Union _, Op.Lookup _, Op.Fixpoint _, Op.Feedback _ -> List.of();
             case Op.Project project -> projectedKeys(project, inputs.getFirst());
             case Op.Join join -> joinedKeys(join, inputs.getFirst(), inputs.getLast());
             case Op.Aggregate aggregate ->
@@ -116,9 +127,25 @@ final class Facts {
             failing.set(column++, input.get(key));
         }
         for (Fold fold : aggregate.folds()) {
-            boolean overflows = fold.kind() == Fold.Kind.SUM || fold.kind() == Fold.Kind.AVERAGE;
-            failing.set(column++, overflows || (fold.column() != Fold.ROWS && input.get(fold.column())));
+            failing.set(column++, mayFail(fold, input));
         }
+    }
+
+    private static void markWindow(Op.Window window, Node input, BitSet failing) {
+        failing.or(input.failing());
+        int column = input.width();
+        for (WindowFunction function : window.functions()) {
+            failing.set(column++, function instanceof WindowFunction.Folded folded
+                    ? mayFail(folded.fold(), input.failing())
+                    : function.arguments().stream().anyMatch(input.failing()::get));
+        }
+    }
+
+    private static boolean mayFail(Fold fold, BitSet input) {
+        return switch (fold.kind()) {
+            case COUNT, TOTAL, MIN, MAX -> fold.columns().stream().anyMatch(input::get);
+            default -> true;
+        };
     }
 
     private static List<Set<Integer>> projectedKeys(Op.Project project, Node input) {

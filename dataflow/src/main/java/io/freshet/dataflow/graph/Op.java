@@ -1,5 +1,6 @@
 package io.freshet.dataflow.graph;
 
+import io.freshet.expr.Comparison;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.SqlType;
@@ -56,6 +57,24 @@ public sealed interface Op {
             boolean numbered,
             boolean ties)
             implements Op {}
+
+    /** Each row with each function's result. {@code ties} is as in {@link TopK}. */
+    record Window(List<Integer> partition, List<SortKey> order, List<WindowFunction> functions, boolean ties) implements Op {}
+
+    /** Each row of the first input, with how a column of it compares to the second input's one value. */
+    record Threshold(int column, Comparison comparison) implements Op {}
+
+    /** One row, the time. */
+    record Clock() implements Op {}
+
+    /**
+     * A recursion's result, from the rows of its base and its step. Rows end with the round that derives them. For UNION,
+     * those that come in go on with the canonical form of each column.
+     */
+    record Fixpoint(int loop, boolean distinct, List<SqlType> types) implements Op {}
+
+    /** The result of the same loop's {@link Fixpoint}, for its step to read. It keeps the graph free of cycles. */
+    record Feedback(int loop, List<SqlType> types) implements Op {}
 
     record Union() implements Op {}
 

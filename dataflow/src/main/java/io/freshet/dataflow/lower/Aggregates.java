@@ -1,5 +1,7 @@
 package io.freshet.dataflow.lower;
 
+import static io.freshet.dataflow.lower.Lists.concat;
+
 import io.freshet.dataflow.graph.Fold;
 import io.freshet.dataflow.graph.Graph;
 import io.freshet.dataflow.graph.Node;
@@ -9,8 +11,8 @@ import io.freshet.expr.Exprs;
 import io.freshet.plan.AggregateCall;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Lowers GROUP BY to plain folds over groups of identically encoded keys. */
 final class Aggregates {
@@ -20,15 +22,18 @@ final class Aggregates {
         this.graph = graph;
     }
 
-    Node aggregate(Node input, List<Expr> keyExprs, List<AggregateCall> aggregateCalls) {
-        Calls calls = new Calls(keyExprs.size());
-        List<Expr> results = aggregateCalls.stream().map(calls::add).toList();
+    Node aggregate(Node input, List<Expr> keyExprs, List<AggregateCall> calls) {
+        List<Measure> measures = new ArrayList<>();
+        Function<Measure, Expr> resultOf =
+                measure -> new Expr.Column(keyExprs.size() + Lists.intern(measures, measure), measure.type());
+        List<Expr> results =
+                calls.stream().map(call -> Calls.express(input, call, resultOf)).toList();
         Graph.Extended keyed = graph.extend(input, keyExprs);
         Node checked = Keys.checked(graph, keyed.node(), keyed.places());
         List<Expr> keys = keyed.places().stream().map(checked::column).toList();
-        Node grouped = calls.measures().stream().anyMatch(Measure::distinct)
-                ? groupDistinct(checked, keys, calls.measures())
-                : group(checked, keys, calls.measures());
+        Node grouped = measures.stream().anyMatch(Measure::needsDistinctValues)
+                ? groupDistinct(checked, keys, measures)
+                : group(checked, keys, measures);
         return graph.project(grouped, concat(grouped.columns().subList(0, keys.size()), results));
     }
 
@@ -38,28 +43,37 @@ final class Aggregates {
      */
     private Node groupDistinct(Node input, List<Expr> keys, List<Measure> measures) {
         List<Node> branches = new ArrayList<>();
-        if (!measures.stream().allMatch(Measure::distinct)) {
-            Stream<Expr> arguments = measures.stream().map(m -> m.distinct() ? nullFor(m) : m.argument());
-            branches.add(graph.project(input, concat(keys, arguments.toList())));
+        if (!measures.stream().allMatch(Measure::needsDistinctValues)) {
+            branches.add(branch(input, keys, measures, m -> m.needsDistinctValues() ? nulls(m) : m.arguments()));
         }
-        List<Expr> distinct = measures.stream()
-                .filter(Measure::distinct)
-                .map(Measure::argument)
+        List<List<Expr>> distinct = measures.stream()
+                .filter(Measure::needsDistinctValues)
+                .map(Measure::arguments)
                 .distinct()
                 .toList();
-        for (Expr argument : distinct) {
-            Node values = group(input, concat(keys, List.of(argument)), List.of());
-            Stream<Expr> arguments = measures.stream()
-                    .map(m -> m.distinct() && m.argument().equals(argument) ? values.column(keys.size()) : nullFor(m));
-            branches.add(graph.project(values, concat(values.columns().subList(0, keys.size()), arguments.toList())));
+        for (List<Expr> argument : distinct) {
+            Node values = group(input, concat(keys, argument), List.of());
+            List<Expr> value = List.of(values.column(keys.size()));
+            branches.add(branch(
+                    values,
+                    values.columns().subList(0, keys.size()),
+                    measures,
+                    m -> m.needsDistinctValues() && m.arguments().equals(argument) ? value : nulls(m)));
         }
         Node all = branches.size() == 1 ? branches.getFirst() : graph.add(new Op.Union(), branches);
-        return group(
-                all,
-                all.columns().subList(0, keys.size()),
-                IntStream.range(0, measures.size())
-                        .mapToObj(i -> measures.get(i).over(all.column(keys.size() + i)))
-                        .toList());
+        List<Measure> plain = new ArrayList<>();
+        int next = keys.size();
+        for (Measure measure : measures) {
+            plain.add(measure.over(all.columns().subList(next, next + measure.arguments().size())));
+            next += measure.arguments().size();
+        }
+        return group(all, all.columns().subList(0, keys.size()), plain);
+    }
+
+    private Node branch(Node rows, List<Expr> keys, List<Measure> measures, Function<Measure, List<Expr>> arguments) {
+        return graph.project(
+                rows,
+                concat(keys, measures.stream().map(arguments).flatMap(List::stream).toList()));
     }
 
     /** The keys and then the measures. Equal keys that are written differently are shown as the least of them. */
@@ -71,29 +85,24 @@ final class Aggregates {
                 outputs.add(outputs.size());
             } else {
                 outputs.add(keys.size() + measures.size());
-                measures.add(new Measure(Fold.Kind.MIN, key, false, key.type()));
+                measures.add(Measure.of(Fold.Kind.MIN, key, false, key.type()));
             }
         }
         IntStream.range(0, requested.size()).forEach(i -> outputs.add(keys.size() + i));
 
         List<Expr> values = new ArrayList<>(keys.stream().map(Keys::canonical).toList());
-        measures.stream().filter(m -> !m.countsRows()).forEach(m -> values.add(m.argument()));
+        measures.forEach(measure -> values.addAll(measure.inputs()));
         Graph.Extended extended = graph.extend(input, values);
         List<Fold> folds = measures.stream()
-                .map(m -> new Fold(
-                        m.kind(),
-                        m.countsRows() ? Fold.ROWS : extended.places().get(values.indexOf(m.argument())),
-                        m.type()))
+                .map(measure -> measure.fold(value -> extended.places().get(values.indexOf(value))))
                 .toList();
         Op op = new Op.Aggregate(List.copyOf(extended.places().subList(0, keys.size())), folds);
         return graph.select(graph.add(op, extended.node()), outputs);
     }
 
-    private static Expr nullFor(Measure measure) {
-        return Exprs.nullOf(measure.argument().type());
-    }
-
-    private static List<Expr> concat(List<Expr> first, List<Expr> second) {
-        return Stream.concat(first.stream(), second.stream()).toList();
+    private static List<Expr> nulls(Measure measure) {
+        return measure.arguments().stream()
+                .<Expr>map(argument -> Exprs.nullOf(argument.type()))
+                .toList();
     }
 }

@@ -52,8 +52,7 @@ final class Filters {
             result = input.op() instanceof Op.Filter filter
                     ? push(
                             input.input(),
-                            Stream.concat(filter.conditions().stream(), conditions.stream())
-                                    .toList())
+                            Lists.concat(filter.conditions(), conditions))
                     : place(pushInto(input, request.conditions, staying), staying);
             done.put(request, result);
         }
@@ -79,10 +78,28 @@ final class Filters {
                     List<Condition> moved = take(node, conditions, placesBelow(node, side), staying);
                     inputs.add(push(node.inputs().get(side), moved));
                 }
-                staying.addAll(conditions);
-                yield graph.add(node.op(), inputs);
+                if (node.op() instanceof Op.Join join && join.kind().keepsRight() && join.keys().isEmpty() && Thresholds.isSingleRow(inputs.getLast())) {
+    inputs.set(0, compareWithSingleRow(inputs.getFirst(), inputs.getLast(), conditions));
+}
+staying.addAll(conditions); yield graph.add(node.op(), inputs);
             }
         };
+    }
+
+    /** Takes out the conditions that compare rows with a scalar subquery, and applies them to the rows as thresholds. */
+    private Node compareWithSingleRow(Node rows, Node single, List<Condition> conditions) {
+        int width = rows.width();
+        Thresholds thresholds = new Thresholds(
+                graph,
+                rows,
+                expr -> Equality.readsOnly(expr, column -> column < width),
+                expr -> Equality.readsOnly(expr, column -> column >= width),
+                single,
+                bound -> Exprs.shiftColumns(bound, -width));
+        List<Condition> taken = conditions.stream().filter(c -> thresholds.canReplaceAll(c.expr())).toList();
+        conditions.removeAll(taken);
+        List<Condition> replaced = taken.stream().map(c -> c.map(thresholds::replace)).toList();
+        return graph.project(graph.filter(thresholds.rows(), replaced), rows.columns());
     }
 
     /** Where each column is in one input, if filtering that input by it is the same as filtering the node. */
@@ -95,7 +112,8 @@ final class Filters {
             case Op.Aggregate(List<Integer> keys, var _) ->
                 column -> column < keys.size() ? keys.get(column) : NOT_BELOW;
             case Op.TopK top -> column -> top.partition().contains(column) ? column : NOT_BELOW;
-            default -> _ -> NOT_BELOW;
+            case Op.Window window -> column -> window.partition().contains(column) ? column : NOT_BELOW;
+default -> _ -> NOT_BELOW;
         };
     }
 

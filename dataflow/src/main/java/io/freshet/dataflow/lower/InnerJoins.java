@@ -66,7 +66,7 @@ final class InnerJoins {
             when join.kind() == JoinKind.INNER -> {
                 List<Expr> left = flatten(join.left());
                 List<Expr> right = flatten(join.right());
-                yield restrict(Stream.concat(left.stream(), right.stream()).toList(), join.condition());
+                yield restrict(Lists.concat(left, right), join.condition());
             }
             case Plan.Project project
             when project.outputs().stream().allMatch(Expr.Column.class::isInstance) -> {

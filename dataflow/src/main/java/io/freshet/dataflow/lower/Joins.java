@@ -1,5 +1,7 @@
 package io.freshet.dataflow.lower;
 
+import static io.freshet.dataflow.lower.Lists.concat;
+
 import io.freshet.dataflow.graph.Graph;
 import io.freshet.dataflow.graph.JoinKey;
 import io.freshet.dataflow.graph.Node;
@@ -164,9 +166,5 @@ final class Joins {
 
     private static List<Expr> nulls(Node side) {
         return side.types().stream().<Expr>map(Exprs::nullOf).toList();
-    }
-
-    private static List<Expr> concat(List<Expr> first, List<Expr> second) {
-        return Stream.concat(first.stream(), second.stream()).toList();
     }
 }

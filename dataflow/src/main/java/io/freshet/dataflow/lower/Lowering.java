@@ -31,7 +31,9 @@ public final class Lowering {
     /** By identity, since a plan that uses a WITH query twice at each level is small only as a graph. */
     private final IdentityHashMap<Plan, Node> lowered = new IdentityHashMap<>();
 
-    public Lowering(Graph graph) {
+    private int loops;
+
+public Lowering(Graph graph) {
         this.graph = graph;
         this.filters = new Filters(graph);
         this.joins = new Joins(graph, filters);
@@ -72,8 +74,9 @@ public final class Lowering {
                         new Op.Union(),
                         union.branches().stream().map(this::lower).toList());
             case Plan.TopK top -> topK(top, lower(top.input()));
-            case Plan.Window _ -> throw SqlException.unsupported("this window function");
-            case Plan.Recursive _, Plan.RecursiveScan _ -> throw SqlException.unsupported("WITH RECURSIVE");
+            case Plan.Window window -> Windows.lower(graph, window, lower(window.input()));
+case Plan.Recursive recursive -> recursion(new Recursion(graph, recursive));
+case Plan.RecursiveScan _ -> throw SqlException.unsupported("this form of a recursive term");
         };
     }
 
@@ -90,7 +93,17 @@ public final class Lowering {
         return node.op() instanceof Op.Aggregate || node.op() instanceof Op.TopK || node.op() instanceof Op.Source;
     }
 
+    private Node recursion(Recursion recursion) {
+        int loop = loops++;
+        lowered.put(recursion.scan(), graph.add(new Op.Feedback(loop, recursion.scan().types())));
+        return recursion.lower(loop, this::lower);
+    }
+
     private Node constant(Plan.Values values) {
+        if (values.rows().stream().flatMap(List::stream).anyMatch(Exprs::usesNow)) {
+            Node unit = graph.add(new Op.Constant(List.of(), List.of(List.of())));
+            return graph.add(new Op.Union(), values.rows().stream().map(row -> graph.project(unit, row)).toList());
+        }
         List<List<Datum>> rows = values.rows().stream()
                 .map(row -> row.stream().map(Lowering::valueOf).toList())
                 .toList();

@@ -4,15 +4,32 @@ import io.freshet.dataflow.graph.Fold;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
+import io.freshet.plan.SortKey;
+import java.util.List;
+import java.util.function.Function;
 
-/** A fold of an expression. {@code count(*)} is the count of the literal TRUE. */
-record Measure(Fold.Kind kind, Expr argument, boolean distinct, SqlType type) {
-    boolean countsRows() {
-        return kind == Fold.Kind.COUNT && argument.equals(Exprs.TRUE);
+/** A {@link Fold} of expressions. {@code count(*)} is the count of the literal TRUE. */
+record Measure(Fold.Kind kind, List<Expr> arguments, List<SortKey> order, boolean distinct, SqlType type) {
+    static Measure of(Fold.Kind kind, Expr argument, boolean distinct, SqlType type) {
+        return new Measure(kind, List.of(argument), List.of(), distinct, type);
     }
 
-    /** The same fold of all the values of another expression. */
-    Measure over(Expr other) {
-        return new Measure(kind, other, false, type);
+    /** Whether its values must be made distinct before they are folded. */
+    boolean needsDistinctValues() {
+        return distinct && !kind.isList();
+    }
+
+    /** The expressions that need a column. */
+    List<Expr> inputs() {
+        return kind == Fold.Kind.COUNT && arguments.equals(List.of(Exprs.TRUE)) ? List.of() : arguments;
+    }
+
+    /** The same measure of other expressions, whose values are already distinct if they need to be. */
+    Measure over(List<Expr> others) {
+        return new Measure(kind, others, order, distinct && kind.isList(), type);
+    }
+
+    Fold fold(Function<Expr, Integer> columnOf) {
+        return new Fold(kind, inputs().stream().map(columnOf).toList(), order, distinct, type);
     }
 }

@@ -27,7 +27,7 @@ public final class Results {
                 .toArray(Changes[]::new);
     }
 
-    static boolean hasError(Vector values, int size) {
+    public static boolean hasError(Vector values, int size) {
         byte[] tags = values.tags();
         for (int row = 0; row < size; row++) {
             if (tags[row] == RowFormat.ERROR) {

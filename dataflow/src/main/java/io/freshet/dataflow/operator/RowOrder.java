@@ -14,7 +14,7 @@ import java.util.List;
  * A total order of a partition's rows, as {@link TreeKeys}. Ties break by the other columns from left to right, and
  * between equal values that are written differently, by their encoding.
  */
-final class RowOrder {
+public final class RowOrder {
     /** After every byte that a value's sort key can start with. */
     private static final byte ERROR_RANK = 3;
 
@@ -23,8 +23,8 @@ final class RowOrder {
     private final ValueOrder[] orders;
     private final RowBuilder encoded = new RowBuilder();
 
-    /** @param stored the columns that a key ends with */
-    RowOrder(List<SqlType> types, int[] stored, List<Integer> partition, List<SortKey> order, boolean ties) {
+    /** An order whose keys end with the {@code stored} columns. */
+    public RowOrder(List<SqlType> types, int[] stored, List<Integer> partition, List<SortKey> order, boolean ties) {
         List<SortKey> keys = new ArrayList<>(order);
         for (int column : stored) {
             boolean decided = partition.contains(column) || order.stream().anyMatch(key -> key.column() == column);
@@ -40,7 +40,7 @@ final class RowOrder {
     }
 
     /** Replaces the contents of {@code key} with the key of a row. */
-    void write(int partition, Chunk chunk, int row, ByteArrayList key) {
+    public void write(int partition, Chunk chunk, int row, ByteArrayList key) {
         TreeKeys.start(key, partition);
         for (int i = 0; i < columns.length; i++) {
             Vector values = chunk.vector(columns[i]);

@@ -7,7 +7,7 @@ import io.freshet.dataflow.state.StateStore;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /** Sums the counts of equal rows during a step, and then gives out those that didn't cancel, oldest first. */
-final class Tally {
+public final class Tally {
     private static final int COUNT = 0;
     private static final int LISTED = 1;
     private static final int KEPT_CAPACITY = 1 << 14;
@@ -16,7 +16,7 @@ final class Tally {
     private final IntArrayList order = new IntArrayList();
     private int taken;
 
-    Tally(StateStore store) {
+    public Tally(StateStore store) {
         this.rows = store.table(2);
     }
 
@@ -24,7 +24,7 @@ final class Tally {
         return order.isEmpty();
     }
 
-    void add(RowBuilder row, long diff) {
+    public void add(RowBuilder row, long diff) {
         add(row.data(), 0, row.length(), (int) Hashing.hash(row.data(), 0, row.length()), diff);
     }
 
@@ -46,7 +46,7 @@ final class Tally {
      * Takes the next row into {@code row} and returns its count, or returns 0 when the tally is empty again. Nothing may
      * be added in between.
      */
-    long take(RowBuilder row) {
+    public long take(RowBuilder row) {
         while (taken < order.size()) {
             int entry = order.getInt(taken++);
             long count = rows.word(entry, COUNT);

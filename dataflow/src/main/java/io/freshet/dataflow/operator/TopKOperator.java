@@ -183,7 +183,7 @@ public final class TopKOperator extends Operator {
         long rows = 0;
         for (boolean more = inShown.seek(suffixStart); more && inShown.prefix() == partition; more = inShown.next()) {
             inShown.copyKey(key);
-            suffix.add(inShown.count(), key.elements(), TreeKeys.rowOffset(key), TreeKeys.rowLength(key));
+            TreeKeys.addRow(key, inShown.count(), suffix);
             rows += inShown.count();
         }
         return rows;

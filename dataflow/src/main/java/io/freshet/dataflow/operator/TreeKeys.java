@@ -1,5 +1,9 @@
 package io.freshet.dataflow.operator;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.VarHandle;
+import java.lang.invoke.MethodHandles;
+import io.freshet.core.row.RowBatch;
 import io.freshet.dataflow.state.SortedBag;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 
@@ -8,7 +12,9 @@ import it.unimi.dsi.fastutil.bytes.ByteArrayList;
  * row and its length. The row breaks the remaining ties, and can be read back from the key's end.
  */
 public final class TreeKeys {
-    private TreeKeys() {}
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
+private TreeKeys() {}
 
     /** Replaces the contents with the least key of a group. */
     public static ByteArrayList start(ByteArrayList key, int group) {
@@ -22,12 +28,13 @@ public final class TreeKeys {
         appendInt(key, length);
     }
 
+    /** Adds the row that a key ends with to a batch. */
+    public static void addRow(ByteArrayList key, long count, RowBatch.Builder batch) {
+        batch.add(count, key.elements(), rowOffset(key), rowLength(key));
+    }
+
     public static int rowLength(ByteArrayList key) {
-        int length = 0;
-        for (int at = key.size() - Integer.BYTES; at < key.size(); at++) {
-            length = length << Byte.SIZE | (key.getByte(at) & 0xFF);
-        }
-        return length;
+        return readInt(key, key.size() - Integer.BYTES);
     }
 
     public static int rowOffset(ByteArrayList key) {
@@ -45,8 +52,13 @@ public final class TreeKeys {
     }
 
     public static void appendInt(ByteArrayList key, int value) {
-        for (int shift = Integer.SIZE - Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
-            key.add((byte) (value >>> shift));
-        }
+        int at = key.size();
+        
+        key.size(at + Integer.BYTES);
+        INTS.set(key.elements(), at, value);
+    }
+
+    public static int readInt(ByteArrayList key, int at) {
+        return (int) INTS.get(key.elements(), at);
     }
 }

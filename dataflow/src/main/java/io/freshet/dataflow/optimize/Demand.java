@@ -23,7 +23,7 @@ final class Demand {
         int width = node.inputs().get(side).width();
         BitSet read = live.get(0, width);
         switch (node.op()) {
-            case Op.Source _, Op.Constant _, Op.Union _, Op.Boundary _, Op.Broadcast _ -> {}
+            case Op.Source _, Op.Constant _, Op.Clock _, Op.Feedback _, Op.Union _, Op.Boundary _, Op.Broadcast _ -> {}
             case Op.Filter filter -> {
                 filter.conditions().forEach(condition -> read.or(Exprs.columns(condition.expr())));
                 addTag(filter.audience(), read);
@@ -48,16 +48,22 @@ final class Demand {
                 read.clear();
                 aggregate.keys().forEach(read::set);
                 live.get(aggregate.keys().size(), node.width()).stream()
-                        .map(fold -> aggregate.folds().get(fold).column())
-                        .filter(column -> column != Fold.ROWS)
-                        .forEach(read::set);
+                        .forEach(fold -> aggregate.folds().get(fold).columns().forEach(read::set));
             }
             case Op.TopK top -> {
                 read.set(0, top.ties() ? width : 0);
                 top.partition().forEach(read::set);
                 top.order().forEach(key -> read.set(key.column()));
             }
-            case Op.Output output -> {
+            case Op.Window window -> {
+ read.set(0, window.ties() ? width : 0);
+ window.partition().forEach(read::set);
+ window.order().forEach(key -> read.set(key.column()));
+ window.functions().forEach(function -> function.columns().forEach(read::set));
+}
+case Op.Threshold threshold -> read.set(side == 0 ? threshold.column() : 0);
+case Op.Fixpoint _ -> read.set(0, width);
+case Op.Output output -> {
                 read.set(0, output.width());
                 addTag(output.audience(), read);
             }

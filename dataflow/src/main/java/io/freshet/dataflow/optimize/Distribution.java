@@ -1,5 +1,6 @@
 package io.freshet.dataflow.optimize;
 
+import java.util.HashSet;
 import io.freshet.dataflow.graph.Graph;
 import io.freshet.dataflow.graph.JoinKey;
 import io.freshet.dataflow.graph.Node;
@@ -27,7 +28,10 @@ final class Distribution {
     /** The columns by whose hash a node's rows are placed. With none they are all in one range; absent, anywhere. */
     private final Map<Node, List<Integer>> hashedBy = new HashMap<>();
 
-    private int copies;
+    /** The nodes between a recursion's feedback and its fixpoint. */
+private final Set<Node> inLoop = new HashSet<>();
+
+private int copies;
 
     Distribution(Graph graph, Estimates estimates, int ranges, Set<Technique> techniques) {
         this.graph = graph;
@@ -37,18 +41,41 @@ final class Distribution {
     }
 
     Node place(Node node, List<Node> inputs) {
-        return switch (node.op()) {
+ if (node.op() instanceof Op.Feedback || inputs.stream().anyMatch(inLoop::contains)) {
+   return placeInLoop(node, inputs);
+ }
+ return switch (node.op()) {
             case Op.Source _ -> node;
-            case Op.Constant _ -> placed(node, Optional.of(List.of()));
+            case Op.Constant _, Op.Clock _ -> placed(node, Optional.of(List.of()));
             case Op.Project project -> placed(graph.add(project, inputs), follow(inputs.getFirst(), project.outputs()));
             case Op.Aggregate aggregate -> aggregate(aggregate, inputs.getFirst());
             case Op.TopK top -> topK(top, inputs.getFirst());
             case Op.Join join -> join(join, inputs.getFirst(), inputs.getLast());
+case Op.Window window -> {
+  Node rows = isGrouped(inputs.getFirst(), window.partition()) ? inputs.getFirst() : exchange(inputs.getFirst(), window.partition());
+  yield placed(graph.add(window, rows), hashOf(rows));
+}
+case Op.Threshold threshold -> {
+  Node bound = ranges == 1 ? inputs.getLast() : graph.add(new Op.Broadcast(), inputs.getLast());
+  yield placed(graph.add(threshold, inputs.getFirst(), bound), hashOf(inputs.getFirst()));
+}
             default -> {
                 boolean alike = inputs.stream().map(this::hashOf).distinct().count() == 1;
                 yield placed(graph.add(node.op(), inputs), alike ? hashOf(inputs.getFirst()) : Optional.empty());
             }
         };
+    }
+
+    /** A loop goes round without waiting for a stage, so all that it reads is brought to one range. */
+    private Node placeInLoop(Node node, List<Node> inputs) {
+        List<Node> gathered = inputs.stream().map(input -> ranges == 1 ? input : exchange(input, List.of())).toList();
+        Node result = node.op() instanceof Op.Join join
+                ? indexed(join, gathered.getFirst(), gathered.getLast())
+                : graph.add(node.op(), gathered);
+        if (!(node.op() instanceof Op.Fixpoint)) {
+            inLoop.add(result);
+        }
+        return placed(result, Optional.of(List.of()));
     }
 
     private Node aggregate(Op.Aggregate aggregate, Node input) {

@@ -41,7 +41,7 @@ final class EarlyAggregation {
         return aggregate.folds().stream().allMatch(fold -> switch (fold.kind()) {
             case COUNT, TOTAL, MIN, MAX -> true;
             case SUM -> fold.type().kind() == TypeKind.INT8 || fold.type().kind() == TypeKind.NUMERIC;
-            case AVERAGE -> false;
+            default -> false;
         });
     }
 
@@ -51,7 +51,7 @@ final class EarlyAggregation {
         List<Fold> folds = new ArrayList<>();
         for (Fold fold : aggregate.folds()) {
             Fold.Kind kind = fold.kind() == Fold.Kind.COUNT ? Fold.Kind.TOTAL : fold.kind();
-            folds.add(new Fold(kind, keys + folds.size(), fold.type()));
+            folds.add(Fold.of(kind, keys + folds.size(), fold.type()));
         }
         return new Op.Aggregate(IntStream.range(0, keys).boxed().toList(), folds);
     }
@@ -113,10 +113,10 @@ final class EarlyAggregation {
         /** A padded row must give each fold a NULL, as it will when it is padded with NULL partial results. */
         private boolean canMove(Fold fold) {
             boolean padded = side == 1 && join.kind() == JoinKind.LEFT;
-            if (fold.column() == Fold.ROWS) {
+            if (fold.countsRows()) {
                 return !padded;
             }
-            Expr argument = columns.get(fold.column());
+            Expr argument = columns.get(fold.columns().getFirst());
             return Exprs.columns(argument).stream().allMatch(this::isOwn)
                     && (!padded || argument instanceof Expr.Column);
         }
@@ -135,16 +135,10 @@ final class EarlyAggregation {
         }
 
         private Node partial(List<Integer> keys) {
-            List<Expr> arguments = aggregate.folds().stream()
-                    .filter(fold -> fold.column() != Fold.ROWS)
-                    .map(this::argument)
-                    .toList();
-            Graph.Extended extended = graph.extend(rows, arguments);
+            List<Integer> read = aggregate.folds().stream().flatMap(fold -> fold.columns().stream()).toList();
+            Graph.Extended extended = graph.extend(rows, read.stream().map(column -> Exprs.shiftColumns(columns.get(column), -offset)).toList());
             List<Fold> folds = aggregate.folds().stream()
-                    .map(fold -> fold.column() == Fold.ROWS
-                            ? fold
-                            : new Fold(
-                                    fold.kind(), extended.places().get(arguments.indexOf(argument(fold))), fold.type()))
+                    .map(fold -> fold.map(column -> extended.places().get(read.indexOf(column))))
                     .toList();
             return belowJoins(new Op.Aggregate(keys, folds), extended.node());
         }
@@ -165,10 +159,6 @@ final class EarlyAggregation {
             }
             outputs.addAll(joined.columns().subList(offset + keys.size(), offset + partial.width()));
             return graph.add(merging(aggregate), graph.project(joined, outputs));
-        }
-
-        private Expr argument(Fold fold) {
-            return Exprs.shiftColumns(columns.get(fold.column()), -offset);
         }
 
         private boolean isOwn(int column) {

@@ -1,5 +1,6 @@
 package io.freshet.dataflow.optimize;
 
+import java.util.function.Function;
 import io.freshet.dataflow.graph.Fold;
 import io.freshet.dataflow.graph.Graph;
 import io.freshet.dataflow.graph.Node;
@@ -20,11 +21,13 @@ final class EmptyInput {
         List<Expr> arguments = new ArrayList<>();
         List<Fold> folds = new ArrayList<>();
         for (Fold fold : ((Op.Aggregate) aggregate.op()).folds()) {
-            Expr argument = fold.column() == Fold.ROWS ? Exprs.TRUE : input.column(fold.column());
-            if (!arguments.contains(argument)) {
+            Function<Expr, Integer> columnOf = argument -> {
                 arguments.add(argument);
-            }
-            folds.add(new Fold(fold.kind(), arguments.indexOf(argument), fold.type()));
+                return arguments.indexOf(argument);
+            };
+            folds.add(fold.countsRows()
+                    ? Fold.of(fold.kind(), columnOf.apply(Exprs.TRUE), fold.type())
+                    : fold.map(column -> columnOf.apply(input.column(column))));
         }
         Node rows = graph.project(input, arguments);
         Node seed = graph.add(new Op.Constant(rows.types(), List.of(Collections.nCopies(rows.width(), Datum.NULL))));

@@ -77,7 +77,8 @@ final class Estimates {
     private double guess(Node node) {
         return switch (node.op()) {
             case Op.Source _ -> tableRows(node).orElse(UNKNOWN_ROWS);
-            case Op.Constant constant -> constant.rows().size();
+            case Op.Feedback _ -> UNKNOWN_ROWS;
+case Op.Constant constant -> constant.rows().size();
             case Op.Filter filter -> rows(node.input()) * share(filter.conditions());
             case Op.Lookup lookup
             when lookup.keys().isEmpty() ->

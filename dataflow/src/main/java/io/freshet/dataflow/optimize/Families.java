@@ -95,7 +95,10 @@ final class Families {
      * and stays untagged, or different for all.
      */
     private static List<List<Node>> split(List<Node> kin) {
-        if (!(kin.getFirst().op() instanceof Op.Join join)) {
+        if (kin.getFirst().op() instanceof Op.Threshold) {
+ return List.copyOf(groups(kin, node -> node.inputs().getLast()));
+}
+if (!(kin.getFirst().op() instanceof Op.Join join)) {
             return List.of(kin);
         }
         List<List<Node>> parts = new ArrayList<>();
@@ -154,6 +157,12 @@ final class Families {
                         graph.add(op, tagged(members, 0)), aggregate.keys().size());
             }
             case Op.TopK top -> topK(top, members);
+case Op.Window window -> {
+  int tag = first.input().width();
+  Op op = new Op.Window(with(window.partition(), tag), window.order(), window.functions(), window.ties());
+  yield moveToEnd(graph.add(op, tagged(members, 0)), tag);
+}
+case Op.Threshold threshold -> moveToEnd(graph.add(threshold, tagged(members, 0), memberships.alone(first.inputs().getLast())), first.input().width());
             default ->
                 graph.add(
                         first.op(),

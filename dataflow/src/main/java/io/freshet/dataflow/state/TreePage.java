@@ -21,7 +21,8 @@ final class TreePage {
 
     final long[] cells = new long[CAPACITY * WORDS];
     final TreePage[] children;
-    int size;
+    private final boolean leaf;
+int size;
 
     @Nullable
     TreePage previous;
@@ -30,11 +31,12 @@ final class TreePage {
     TreePage next;
 
     TreePage(boolean leaf) {
-        this.children = leaf ? NO_CHILDREN : new TreePage[CAPACITY];
+        this.leaf = leaf;
+this.children = leaf ? NO_CHILDREN : new TreePage[CAPACITY];
     }
 
     boolean isLeaf() {
-        return children == NO_CHILDREN;
+        return leaf;
     }
 
     long get(int cell, int word) {

@@ -4,10 +4,10 @@ import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.Vector;
 import io.freshet.dataflow.graph.Fold;
 
-/** The retractable state, in every group, of some aggregates of one column. */
+/** The retractable state, in every group, of some aggregates of the same columns. */
 interface Accumulator {
-    /** Adds the first {@code size} values to their groups. NULLs and ERRORs are skipped. */
-    void add(int[] groups, Vector values, long[] diffs, int size);
+    /** Adds the first {@code size} rows to their groups, except those that start with NULL or hold an ERROR. */
+    void add(int[] groups, Vector[] inputs, long[] diffs, int size);
 
     /** Appends an aggregate of a group whose input is whole. */
     void appendResult(int group, Fold fold, RowBuilder out);

@@ -121,11 +121,8 @@ public final class AggregateOperator extends Operator {
         if (exists && !unchanged) {
             write(group, 1, newResults.data(), 0, newResults.length());
         }
-        if (exists) {
-            table.setWord(group, Groups.DIRTY, 0);
-        } else {
-            groups.remove(group);
-        }
+        table.setWord(group, Groups.DIRTY, 0);
+groups.removeIfEmpty(group);
     }
 
     private void write(int group, long diff, byte[] results, int start, int end) {

@@ -1,5 +1,6 @@
 package io.freshet.dataflow.operator.aggregate;
 
+import io.freshet.dataflow.operator.Results;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.Vector;
 import io.freshet.dataflow.batch.Chunk;
@@ -9,9 +10,9 @@ import io.freshet.dataflow.state.SortedBag;
 import io.freshet.dataflow.state.StateStore;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 
-/** An accumulator with its column. While a group has an ERROR in that column, its result is the least such error. */
+/** An accumulator with its columns. While a group has an ERROR in them, its result is the least such error. */
 final class Argument {
-    private final int column;
+    private final int[] columns;
     private final Accumulator accumulator;
     private final SortedBag errors;
     private final SortedBag.Cursor cursor;
@@ -19,19 +20,35 @@ final class Argument {
     private final RowBuilder encoded = new RowBuilder();
     private boolean everFailed;
 
-    Argument(int column, Accumulator accumulator, StateStore store) {
-        this.column = column;
+    Argument(int[] columns, Accumulator accumulator, StateStore store) {
+        this.columns = columns;
         this.accumulator = accumulator;
         this.errors = store.sortedBag();
         this.cursor = errors.cursor();
     }
 
+    /** The first of the inputs that has an ERROR in this row, or -1. */
+    static int firstError(Vector[] inputs, int row) {
+        for (int i = 0; i < inputs.length; i++) {
+            if (inputs[i].isError(row)) {
+                return i;
+            }
+        }
+        return -1;
+    }
+
     void add(int[] groups, Chunk chunk) {
-        Vector values = chunk.vector(column);
-        accumulator.add(groups, values, chunk.diffs(), chunk.size());
-        for (int row = 0; row < chunk.size(); row++) {
-            if (values.isError(row)) {
-                encoded.clear().add(values, row);
+        Vector[] inputs = new Vector[columns.length];
+        boolean failed = false;
+        for (int i = 0; i < inputs.length; i++) {
+            inputs[i] = chunk.vector(columns[i]);
+            failed |= Results.hasError(inputs[i], chunk.size());
+        }
+        accumulator.add(groups, inputs, chunk.diffs(), chunk.size());
+        for (int row = 0; failed && row < chunk.size(); row++) {
+            int input = firstError(inputs, row);
+            if (input >= 0 && !inputs[0].isNull(row)) {
+                encoded.clear().add(inputs[input], row);
                 TreeKeys.appendRow(TreeKeys.start(key, groups[row]), encoded.data(), 0, encoded.length());
                 errors.add(key, chunk.diffs()[row]);
                 everFailed = true;

@@ -10,7 +10,8 @@ record Count(KeyedTable table, int slot, boolean totals) implements Accumulator 
     static final int WORDS = 1;
 
     @Override
-    public void add(int[] groups, Vector values, long[] diffs, int size) {
+    public void add(int[] groups, Vector[] inputs, long[] diffs, int size) {
+Vector values = inputs[0];
         for (int row = 0; row < size; row++) {
             if (!values.isNull(row) && !values.isError(row)) {
                 table.addWord(groups[row], slot, totals ? diffs[row] * values.word(row) : diffs[row]);

@@ -1,5 +1,7 @@
 package io.freshet.dataflow.operator.aggregate;
 
+import io.freshet.dataflow.operator.Columns;
+import io.freshet.plan.SortKey;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.graph.Fold;
@@ -10,7 +12,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The groups of one aggregation and their accumulators. Folds that can share an accumulator, like min and max, do. */
-final class Groups {
+public final class Groups {
     /** The slot of a group's number of rows. */
     static final int ROWS = 0;
     /** The slot that says whether the group changed in this step. */
@@ -21,7 +23,7 @@ final class Groups {
         TOTAL(Count.WORDS),
         SUM(Sum.WORDS),
         WORD_EXTREMES(WordExtremes.WORDS),
-        EXTREMES(0);
+        EXTREMES(0), SPREAD(Spread.WORDS), LIST(0);
 
         private final int words;
 
@@ -30,7 +32,7 @@ final class Groups {
         }
     }
 
-    private record Need(Method method, int column) {}
+    private record Need(Method method, List<Integer> columns, List<SortKey> order) {}
 
     private final KeyedTable table;
     private final Fold[] folds;
@@ -38,9 +40,9 @@ final class Groups {
     /** For each fold, where its result comes from; null for {@code count(*)}. */
     private final @Nullable Argument[] sources;
 
-    Groups(List<Fold> folds, List<SqlType> types, StateStore store) {
+    public Groups(List<Fold> folds, List<SqlType> types, StateStore store) {
         List<Need> needs = folds.stream()
-                .filter(fold -> fold.column() != Fold.ROWS)
+                .filter(fold -> !fold.countsRows())
                 .map(fold -> need(fold, types))
                 .distinct()
                 .toList();
@@ -51,23 +53,23 @@ final class Groups {
         this.arguments = new Argument[needs.size()];
         for (int i = 0; i < arguments.length; i++) {
             Need need = needs.get(i);
-            Accumulator accumulator = accumulator(need.method, types.get(need.column), table, slot, store);
-            arguments[i] = new Argument(need.column, accumulator, store);
+            List<SqlType> own = need.columns.stream().map(types::get).toList();
+arguments[i] = new Argument(Columns.toArray(need.columns), accumulator(need, own, table, slot, store), store);
             slot += need.method.words;
         }
         this.sources = new Argument[folds.size()];
         for (int i = 0; i < sources.length; i++) {
             Fold fold = folds.get(i);
-            sources[i] = fold.column() == Fold.ROWS ? null : arguments[needs.indexOf(need(fold, types))];
+            sources[i] = fold.countsRows() ? null : arguments[needs.indexOf(need(fold, types))];
         }
     }
 
-    KeyedTable table() {
+    public KeyedTable table() {
         return table;
     }
 
     /** Adds each row of the chunk to the group that is given for it. */
-    void add(int[] groups, Chunk chunk) {
+    public void add(int[] groups, Chunk chunk) {
         for (int row = 0; row < chunk.size(); row++) {
             table.addWord(groups[row], ROWS, chunk.diffs()[row]);
         }
@@ -76,7 +78,7 @@ final class Groups {
         }
     }
 
-    void appendResults(int group, RowBuilder out) {
+    public void appendResults(int group, RowBuilder out) {
         for (int i = 0; i < folds.length; i++) {
             Argument source = sources[i];
             if (source == null) {
@@ -87,7 +89,8 @@ final class Groups {
         }
     }
 
-    void remove(int group) {
+    public void removeIfEmpty(int group) {
+if (table.word(group, ROWS) != 0) { return; }
         for (Argument argument : arguments) {
             argument.release(group);
         }
@@ -99,18 +102,23 @@ final class Groups {
             case COUNT -> Method.COUNT;
             case TOTAL -> Method.TOTAL;
             case SUM, AVERAGE -> Method.SUM;
-            case MIN, MAX -> types.get(fold.column()).kind().isPlainWord() ? Method.WORD_EXTREMES : Method.EXTREMES;
+            case MIN, MAX -> types.get(fold.columns().getFirst()).kind().isPlainWord() ? Method.WORD_EXTREMES : Method.EXTREMES;
+case VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP -> Method.SPREAD;
+case STRING, ARRAY -> Method.LIST;
         };
-        return new Need(method, fold.column());
+        return new Need(method, fold.columns(), fold.order());
     }
 
-    private static Accumulator accumulator(Method method, SqlType type, KeyedTable table, int slot, StateStore store) {
-        return switch (method) {
+    private static Accumulator accumulator(Need need, List<SqlType> types, KeyedTable table, int slot, StateStore store) {
+SqlType type = types.getFirst();
+return switch (need.method) {
             case COUNT -> new Count(table, slot, false);
             case TOTAL -> new Count(table, slot, true);
             case SUM -> new Sum(table, slot, type, store);
             case WORD_EXTREMES -> new WordExtremes(table, slot, store.sortedBag());
             case EXTREMES -> new Extremes(type, store.sortedBag());
+case SPREAD -> new Spread(table, slot, type, store);
+case LIST -> new Listing(need.order, types, store.sortedBag());
         };
     }
 }

@@ -37,7 +37,8 @@ final class WordExtremes implements Accumulator {
     }
 
     @Override
-    public void add(int[] groups, Vector values, long[] diffs, int size) {
+    public void add(int[] groups, Vector[] inputs, long[] diffs, int size) {
+Vector values = inputs[0];
         for (int row = 0; row < size; row++) {
             if (values.tag(row) == RowFormat.WORD) {
                 int group = groups[row];
@@ -71,10 +72,7 @@ final class WordExtremes implements Accumulator {
 
     private long valueAtCursor() {
         cursor.copyKey(key);
-        long value = 0;
-        for (int at = Integer.BYTES; at < key.size(); at++) {
-            value = value << Byte.SIZE | (key.getByte(at) & 0xFF);
-        }
-        return value ^ Long.MIN_VALUE;
+        long high = TreeKeys.readInt(key, Integer.BYTES) ^ Integer.MIN_VALUE;
+        return high << Integer.SIZE | Integer.toUnsignedLong(TreeKeys.readInt(key, 2 * Integer.BYTES));
     }
 }

@@ -1,0 +1,112 @@
+package io.freshet.dataflow.lower;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.dataflow.graph.Condition;
+import io.freshet.dataflow.graph.Graph;
+import io.freshet.dataflow.graph.Node;
+import io.freshet.dataflow.graph.Op;
+import io.freshet.expr.Comparison;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.resolve.Resolver;
+import io.freshet.plan.JoinKind;
+import io.freshet.plan.Plan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** Lowers WITH RECURSIVE. Each row carries the round in which it was derived, as a last column, all through the step. */
+final class Recursion {
+    /** A query that never ends fails here, and recovers when the data that made it endless is mended. */
+    private static final int MAX_ROUNDS = 100_000;
+
+    private final Graph graph;
+    private final Plan.Recursive plan;
+    private final Plan scan;
+
+    Recursion(Graph graph, Plan.Recursive plan) {
+        this.graph = graph;
+        this.plan = plan;
+        this.scan = new Plan.RecursiveScan(Lists.concat(plan.types(), List.of(SqlType.INT8)));
+    }
+
+    /** What the step reads in place of the plan's own scan. */
+    Plan scan() {
+        return scan;
+    }
+
+    /** @param lowering must lower {@link #scan} to the feedback of this number */
+    Node lower(int loop, Function<Plan, Node> lowering) {
+        int width = plan.types().size();
+        Node base = lowering.apply(plan.base());
+        Node step = lowering.apply(carryRound(plan.step()));
+        Expr round = step.column(width);
+        Expr tooDeep = Resolver.raise(
+                SqlState.PROGRAM_LIMIT_EXCEEDED, "recursive query takes over " + MAX_ROUNDS + " rounds", SqlType.INT8);
+        Expr next = new Expr.Case(
+                List.of(new Expr.When(
+                        new Expr.Compare(Comparison.LESS, round, Exprs.int8(MAX_ROUNDS)),
+                        new Resolver().operator("+", round, Exprs.int8(1)))),
+                tooDeep,
+                SqlType.INT8);
+        Node fixpoint = graph.add(
+                new Op.Fixpoint(loop, plan.distinct(), scan.types()), arrivals(base, Exprs.int8(0)), arrivals(step, next));
+        return graph.project(fixpoint, fixpoint.columns().subList(0, width));
+    }
+
+    /** The rows as a fixpoint takes them: their columns, their round and, for UNION, their canonical columns. */
+    private Node arrivals(Node rows, Expr round) {
+        List<Expr> columns = columnsOf(plan.types());
+        List<Expr> outputs = new ArrayList<>(columns);
+        outputs.add(round);
+        if (plan.distinct()) {
+            columns.forEach(column -> outputs.add(Keys.canonical(column)));
+        }
+        Node arrivals = graph.project(rows, outputs);
+        return Keys.checked(graph, arrivals, IntStream.range(0, arrivals.width()).boxed().toList());
+    }
+
+    /** The same plan with the round after its columns. */
+    private Plan carryRound(Plan part) {
+        return switch (part) {
+            case Plan.RecursiveScan _ -> scan;
+            case Plan.Filter filter -> new Plan.Filter(carryRound(filter.input()), filter.predicate());
+            case Plan.Project project -> {
+                Expr round = new Expr.Column(project.input().types().size(), SqlType.INT8);
+                yield new Plan.Project(carryRound(project.input()), Lists.concat(project.outputs(), List.of(round)));
+            }
+            case Plan.UnionAll union ->
+                new Plan.UnionAll(union.branches().stream().map(this::carryRound).toList());
+            case Plan.Join join when join.kind() == JoinKind.INNER && isRecursive(join.right()) ->
+                new Plan.Join(join.kind(), join.left(), carryRound(join.right()), join.condition());
+            case Plan.Join join when join.kind() != JoinKind.FULL && !isRecursive(join.right()) -> carryOnLeft(join);
+            default -> throw SqlException.unsupported("this form of a recursive term");
+        };
+    }
+
+    private Plan carryOnLeft(Plan.Join join) {
+        int round = join.left().types().size();
+        Expr condition = Exprs.remapColumns(join.condition(), column -> column < round ? column : column + 1);
+        Plan joined = new Plan.Join(join.kind(), carryRound(join.left()), join.right(), condition);
+        List<Expr> outputs = new ArrayList<>(columnsOf(joined.types()));
+        outputs.add(outputs.remove(round));
+        return new Plan.Project(joined, outputs);
+    }
+
+    private static boolean isRecursive(Plan part) {
+        return switch (part) {
+            case Plan.RecursiveScan _ -> true;
+            case Plan.Recursive inner -> isRecursive(inner.base());
+            default -> part.inputs().stream().anyMatch(Recursion::isRecursive);
+        };
+    }
+
+    private static List<Expr> columnsOf(List<SqlType> types) {
+        return IntStream.range(0, types.size())
+                .<Expr>mapToObj(column -> new Expr.Column(column, types.get(column)))
+                .toList();
+    }
+}

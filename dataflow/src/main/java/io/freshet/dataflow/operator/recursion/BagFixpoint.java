@@ -1,0 +1,31 @@
+package io.freshet.dataflow.operator.recursion;
+
+import io.freshet.dataflow.batch.Chunk;
+import io.freshet.dataflow.batch.PackedRows;
+import io.freshet.dataflow.graph.Op;
+import io.freshet.dataflow.operator.Workspace;
+import java.util.stream.IntStream;
+
+/** UNION ALL: dR(0) = d(base), and dR(n + 1) = d(step(R(n))). */
+final class BagFixpoint extends FixpointOperator {
+    private final PackedRows rows;
+
+    BagFixpoint(Op.Fixpoint fixpoint, Workspace workspace) {
+        super(fixpoint, workspace);
+        this.rows = new PackedRows(IntStream.range(0, width).toArray(), 0);
+    }
+
+    @Override
+    public void accept(Chunk changes) {
+        rows.pack(changes);
+        for (int row = 0; row < changes.size(); row++) {
+            int round = (int) changes.vector(width).word(row);
+            schedule(round, rows.data(), rows.start(row), rows.length(row), changes.diffs()[row]);
+        }
+    }
+
+    @Override
+    void settle(int round, byte[] row, int offset, int length, long count) {
+        output.addRow(count).addEncoded(row, offset, length).addWord(round);
+    }
+}

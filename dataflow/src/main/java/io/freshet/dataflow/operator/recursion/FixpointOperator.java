@@ -1,0 +1,63 @@
+package io.freshet.dataflow.operator.recursion;
+
+import io.freshet.dataflow.batch.ChunkWriter;
+import io.freshet.dataflow.batch.Layout;
+import io.freshet.dataflow.graph.Op;
+import io.freshet.dataflow.operator.Operator;
+import io.freshet.dataflow.operator.TreeKeys;
+import io.freshet.dataflow.operator.Workspace;
+import io.freshet.dataflow.state.SortedBag;
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+
+/**
+ * Takes the rows of a recursion's base and step, and gives its result, which the step reads too. What it gives in one
+ * round comes back for a later one, so the flush goes through the rounds until nothing is left to do.
+ */
+public abstract sealed class FixpointOperator extends Operator permits BagFixpoint, SetFixpoint {
+    /** The number of columns before the round. */
+    final int width;
+    /** Takes rows followed by their rounds. */
+    final ChunkWriter output;
+
+    private final SortedBag agenda;
+    private final SortedBag.Cursor next;
+    private final ByteArrayList task = new ByteArrayList();
+    private final ByteArrayList scheduled = new ByteArrayList();
+
+    FixpointOperator(Op.Fixpoint fixpoint, Workspace workspace) {
+        this.width = fixpoint.types().size() - 1;
+        this.agenda = workspace.store().sortedBag();
+        this.next = agenda.cursor();
+        this.output = new ChunkWriter(Layout.whole(width + 1), chunk -> {
+            workspace.checkpoint().run();
+            emit(chunk);
+        });
+    }
+
+    public static FixpointOperator of(Op.Fixpoint fixpoint, Workspace workspace) {
+        return fixpoint.distinct() ? new SetFixpoint(fixpoint, workspace) : new BagFixpoint(fixpoint, workspace);
+    }
+
+    @Override
+    public final void flush() {
+        while (next.seek(TreeKeys.start(task, 0))) {
+            int round = next.prefix();
+            while (TreeKeys.seekFirst(next, round, task)) {
+                long count = next.count();
+                next.copyKey(task);
+                agenda.add(task, -count);
+                settle(round, task.elements(), Integer.BYTES, task.size() - Integer.BYTES, count);
+            }
+            output.flush();
+        }
+    }
+
+    /** Adds to a row's count in a round's agenda. */
+    final void schedule(int round, byte[] row, int offset, int length, long count) {
+        TreeKeys.start(scheduled, round).addElements(Integer.BYTES, row, offset, length);
+        agenda.add(scheduled, count);
+    }
+
+    /** Deals with a scheduled row, once all changes to this round and those before have arrived. */
+    abstract void settle(int round, byte[] row, int offset, int length, long count);
+}

@@ -1,0 +1,90 @@
+package io.freshet.dataflow.operator.window;
+
+import io.freshet.core.Check;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.dataflow.graph.WindowFunction;
+import io.freshet.dataflow.operator.Tally;
+import io.freshet.dataflow.state.StateStore;
+import io.freshet.expr.Datum;
+import io.freshet.expr.SqlType;
+import io.freshet.plan.WindowCall;
+import io.freshet.plan.WindowCall.Edge;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Computes a window's functions over the two versions of a segment. */
+final class Functions {
+    /**
+     * What lies before a segment that runs to its partition's end.
+     *
+     * @param pick gives the value that a pick from the partition's start finds there
+     */
+    record Prefix(long rows, long peerGroups, Function<WindowFunction.Pick, Datum> pick) {}
+
+    private final List<WindowFunction> functions;
+    /** The state of each function that is an aggregate. */
+    private final @Nullable SlidingFold[] folds;
+
+    private final List<SlidingFold> allFolds = new ArrayList<>();
+    private final RowBuilder row = new RowBuilder();
+
+    Functions(List<WindowFunction> functions, List<SqlType> types, StateStore store) {
+        this.functions = functions;
+        this.folds = new SlidingFold[functions.size()];
+        for (int i = 0; i < folds.length; i++) {
+            if (functions.get(i) instanceof WindowFunction.Folded folded) {
+                allFolds.add(new SlidingFold(folded, types, store));
+                folds[i] = allFolds.getLast();
+            }
+        }
+    }
+
+    /** Retracts each row of the old version with its results, and inserts each of the new. */
+    void compare(int partition, Prefix prefix, Segment old, Segment current, Tally changes) {
+        allFolds.forEach(fold -> fold.begin(partition, old));
+        evaluate(prefix, old, -1, changes);
+        allFolds.forEach(fold -> fold.leave(old));
+        evaluate(prefix, current, 1, changes);
+        allFolds.forEach(fold -> fold.finish(current));
+    }
+
+    private void evaluate(Prefix prefix, Segment segment, long diff, Tally changes) {
+        for (int at = 0; at < segment.size(); at++) {
+            segment.appendRow(at, row.clear());
+            for (int i = 0; i < folds.length; i++) {
+                switch (functions.get(i)) {
+                    case WindowFunction.Rank rank -> row.addWord(rank(rank, prefix, segment, at));
+                    case WindowFunction.Pick pick -> pick(pick, prefix, segment, at);
+                    case WindowFunction.Folded _ -> Check.notNull(folds[i], "a fold").appendResult(segment, at, row);
+                }
+            }
+            changes.add(row, diff);
+        }
+    }
+
+    private static long rank(WindowFunction.Rank rank, Prefix prefix, Segment segment, int at) {
+        return switch (rank.ranking()) {
+            case ROW_NUMBER -> prefix.rows + at + 1;
+            case RANK -> prefix.rows + segment.firstPeer(at) + 1;
+            case DENSE_RANK -> prefix.peerGroups + segment.peerGroup(at) + 1;
+        };
+    }
+
+    private void pick(WindowFunction.Pick pick, Prefix prefix, Segment segment, int at) {
+        long start = pick.frame().start() instanceof Edge.Unbounded ? -prefix.rows : segment.start(pick.frame(), at);
+        long end = segment.end(pick.frame(), at);
+        boolean last = pick.place() == WindowCall.Pick.LAST;
+        if (end - start < (last ? 1 : pick.place()) || (last && end == 0)) {
+            row.addNull();
+            return;
+        }
+        long picked = last ? end - 1 : start + pick.place() - 1;
+        if (picked < 0) {
+            prefix.pick.apply(pick).addTo(row);
+        } else {
+            row.add(segment.rows().vector(pick.column()), (int) picked);
+        }
+    }
+}

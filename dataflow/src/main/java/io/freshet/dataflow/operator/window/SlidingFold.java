@@ -1,0 +1,87 @@
+package io.freshet.dataflow.operator.window;
+
+import io.freshet.core.Hashing;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.dataflow.batch.Chunk;
+import io.freshet.dataflow.batch.Column;
+import io.freshet.dataflow.graph.WindowFunction;
+import io.freshet.dataflow.operator.aggregate.Groups;
+import io.freshet.dataflow.state.StateStore;
+import io.freshet.expr.SqlType;
+import io.freshet.plan.WindowCall.Edge;
+import io.freshet.plan.WindowCall.Frame;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An aggregate of a moving frame, kept by adding and retracting the rows that its edges pass. For a frame that starts with
+ * the partition, it rests holding all the partition's rows. Retracting a segment at the end then gives the aggregate of
+ * everything before it, without a visit to those rows.
+ */
+final class SlidingFold {
+    private final Frame frame;
+    private final boolean cumulative;
+    private final Groups groups;
+    private final RowBuilder key = new RowBuilder();
+    private int group;
+    // The rows of the current segment that are in the aggregate.
+    private int start;
+    private int end;
+
+    SlidingFold(WindowFunction.Folded function, List<SqlType> types, StateStore store) {
+        this.frame = function.frame();
+        this.cumulative = frame.start() instanceof Edge.Unbounded;
+        this.groups = new Groups(List.of(function.fold()), types, store);
+    }
+
+    /** Starts on a segment as it was before the change. */
+    void begin(int partition, Segment old) {
+        key.clear().addWord(partition);
+        group = groups.table().findOrAdd(key.data(), 0, key.length(), (int) Hashing.hash(key.data(), 0, key.length()));
+        start = 0;
+        end = cumulative ? old.size() : 0;
+    }
+
+    void appendResult(Segment segment, int row, RowBuilder out) {
+        int first = segment.start(frame, row);
+        moveTo(segment, first, Math.max(first, segment.end(frame, row)));
+        groups.appendResults(group, out);
+    }
+
+    /** Lets go of all the segment's rows, ready for another version of it. */
+    void leave(Segment segment) {
+        moveTo(segment, start, start);
+        start = 0;
+        end = 0;
+    }
+
+    /** Finishes with the segment as it is after the change. */
+    void finish(Segment segment) {
+        moveTo(segment, start, cumulative ? segment.size() : start);
+        groups.removeIfEmpty(group);
+    }
+
+    private void moveTo(Segment segment, int newStart, int newEnd) {
+        add(segment, end, newEnd);
+        add(segment, newStart, start);
+        start = newStart;
+        end = newEnd;
+    }
+
+    /** Adds the rows from one place to another, or retracts them if the second comes first. */
+    private void add(Segment segment, int from, int to) {
+        int last = Math.max(from, to);
+        for (int first = Math.min(from, to); first < last; first += Chunk.ROWS) {
+            int[] rows = IntStream.range(first, Math.min(last, first + Chunk.ROWS)).toArray();
+            long[] diffs = new long[rows.length];
+            Arrays.fill(diffs, from < to ? 1 : -1);
+            int[] groupOfRow = new int[rows.length];
+            Arrays.fill(groupOfRow, group);
+            @Nullable Column[] columns = new Column[segment.rows().columns().length];
+            segment.rows().gatherInto(columns, 0, rows, rows.length);
+            groups.add(groupOfRow, new Chunk(rows.length, diffs, columns));
+        }
+    }
+}

@@ -1,0 +1,62 @@
+package io.freshet.dataflow.operator.window;
+
+import io.freshet.core.row.RowBatch;
+import io.freshet.dataflow.operator.TreeKeys;
+import io.freshet.dataflow.state.SortedBag;
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import java.util.Arrays;
+
+/**
+ * Consecutive rows of a partition, with their counts.
+ *
+ * @param cut whether the partition goes on beyond them, away from the change
+ */
+record Stretch(RowBatch rows, boolean cut) {
+    /** The entries from one key to another, both included. */
+    static Stretch between(SortedBag.Cursor cursor, ByteArrayList from, ByteArrayList to) {
+        RowBatch.Builder rows = RowBatch.builder();
+        ByteArrayList key = new ByteArrayList();
+        for (boolean more = cursor.seek(from); more; more = cursor.next()) {
+            cursor.copyKey(key);
+            if (compare(key, to) > 0) {
+                break;
+            }
+            TreeKeys.addRow(key, cursor.count(), rows);
+        }
+        return new Stretch(rows.build(), false);
+    }
+
+    /** At most {@code limit} of the partition's entries that come just before a key. */
+    static Stretch before(SortedBag.Cursor cursor, int partition, ByteArrayList end, int limit) {
+        ByteArrayList first = new ByteArrayList();
+        int count = 0;
+        boolean more = cursor.seekBefore(end) && cursor.prefix() == partition;
+        for (; more && count < limit; more = cursor.previous() && cursor.prefix() == partition) {
+            cursor.copyKey(first);
+            count++;
+        }
+        return new Stretch(from(cursor, partition, first, count).rows, more);
+    }
+
+    /** At most {@code limit} of the partition's entries that come just after a key. */
+    static Stretch after(SortedBag.Cursor cursor, int partition, ByteArrayList start, int limit) {
+        ByteArrayList successor = new ByteArrayList(start);
+        successor.add((byte) 0);
+        return from(cursor, partition, successor, limit);
+    }
+
+    static int compare(ByteArrayList first, ByteArrayList second) {
+        return Arrays.compareUnsigned(first.elements(), 0, first.size(), second.elements(), 0, second.size());
+    }
+
+    private static Stretch from(SortedBag.Cursor cursor, int partition, ByteArrayList start, int limit) {
+        RowBatch.Builder rows = RowBatch.builder();
+        ByteArrayList key = new ByteArrayList();
+        boolean more = cursor.seek(start) && cursor.prefix() == partition;
+        for (; more && rows.size() < limit; more = cursor.next() && cursor.prefix() == partition) {
+            cursor.copyKey(key);
+            TreeKeys.addRow(key, cursor.count(), rows);
+        }
+        return new Stretch(rows.build(), more);
+    }
+}
