@@ -1,9 +1,5 @@
 package io.freshet.dataflow;
 
-import io.freshet.dataflow.operator.recursion.FixpointOperator;
-import io.freshet.dataflow.operator.window.WindowOperator;
-import io.freshet.dataflow.operator.ThresholdOperator;
-import io.freshet.dataflow.operator.ClockOperator;
 import io.freshet.core.Check;
 import io.freshet.core.Hashing;
 import io.freshet.core.KeyRange;
@@ -12,6 +8,7 @@ import io.freshet.dataflow.StageMessage.Parcel;
 import io.freshet.dataflow.batch.Layout;
 import io.freshet.dataflow.graph.Node;
 import io.freshet.dataflow.graph.Op;
+import io.freshet.dataflow.operator.ClockOperator;
 import io.freshet.dataflow.operator.Columns;
 import io.freshet.dataflow.operator.ConsolidateOperator;
 import io.freshet.dataflow.operator.ConstantOperator;
@@ -24,9 +21,12 @@ import io.freshet.dataflow.operator.Operator;
 import io.freshet.dataflow.operator.OutputOperator;
 import io.freshet.dataflow.operator.ProjectOperator;
 import io.freshet.dataflow.operator.Relay;
+import io.freshet.dataflow.operator.ThresholdOperator;
 import io.freshet.dataflow.operator.TopKOperator;
 import io.freshet.dataflow.operator.Workspace;
 import io.freshet.dataflow.operator.aggregate.AggregateOperator;
+import io.freshet.dataflow.operator.recursion.FixpointOperator;
+import io.freshet.dataflow.operator.window.WindowOperator;
 import io.freshet.dataflow.optimize.Program;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -52,9 +52,9 @@ final class Circuit {
     private final Map<Node, Operator> operators = new HashMap<>();
 
     private final Map<Integer, Operator> feedbacks = new HashMap<>();
-private final ClockOperator clock = new ClockOperator();
+    private final ClockOperator clock = new ClockOperator();
 
-Circuit(Program program, KeyRange here, Workspace workspace) {
+    Circuit(Program program, KeyRange here, Workspace workspace) {
         this.here = here;
         this.workspace = workspace;
         this.stages = Stream.generate(() -> new Stage(new ArrayList<>(), new ArrayList<>(), new Outbox(here.count())))
@@ -132,11 +132,12 @@ Circuit(Program program, KeyRange here, Workspace workspace) {
                 new AggregateOperator(aggregate, node.input().types(), columns, workspace);
             case Op.TopK top -> new TopKOperator(top, node.input().types(), columns, workspace);
             case Op.Window window -> new WindowOperator(window, node.input().types(), columns, workspace);
-case Op.Threshold threshold -> new ThresholdOperator(threshold, node.types().get(threshold.column()), columns, workspace);
-case Op.Clock _ -> clock;
-case Op.Fixpoint fixpoint -> FixpointOperator.of(fixpoint, workspace);
-case Op.Feedback feedback -> feedback(feedback.loop());
-case Op.Boundary boundary ->
+            case Op.Threshold threshold ->
+                new ThresholdOperator(threshold, node.types().get(threshold.column()), columns, workspace);
+            case Op.Clock _ -> clock;
+            case Op.Fixpoint fixpoint -> FixpointOperator.of(fixpoint, workspace);
+            case Op.Feedback feedback -> feedback(feedback.loop());
+            case Op.Boundary boundary ->
                 boundary.consolidates() ? new ConsolidateOperator(columns, workspace) : new Relay();
             case Op.Exchange exchange -> exchange(step, exchange.keys(), false, columns);
             case Op.Broadcast _ -> exchange(step, List.of(), true, columns);

@@ -1,12 +1,12 @@
 package io.freshet.dataflow;
 
-import io.freshet.dataflow.lower.Time;
 import io.freshet.core.Check;
 import io.freshet.core.KeyRange;
 import io.freshet.dataflow.graph.Graph;
 import io.freshet.dataflow.graph.Node;
 import io.freshet.dataflow.graph.Op;
 import io.freshet.dataflow.lower.Lowering;
+import io.freshet.dataflow.lower.Time;
 import io.freshet.dataflow.optimize.Optimizer;
 import io.freshet.dataflow.optimize.Program;
 import io.freshet.dataflow.optimize.Technique;
@@ -54,7 +54,7 @@ public final class Dataflow {
             Set<Technique> techniques) {
         Graph graph = new Graph();
         List<Node> results = Time.replaceNow(graph, lower(graph, views, definitions));
-Program program = Optimizer.optimize(graph, results, ranges, tableRows, techniques);
+        Program program = Optimizer.optimize(graph, results, ranges, tableRows, techniques);
         return new Dataflow(program, views.stream().map(ViewDef::id).toList(), ranges);
     }
 

@@ -57,9 +57,9 @@ final class RunningRange implements RangeDataflow {
 
     @Override
     public void setTime(long microsSince1970) {
-Check.that(nextStage == 0, "the time was set in the middle of a pass");
-circuit.setTime(microsSince1970);
-}
+        Check.that(nextStage == 0, "the time was set in the middle of a pass");
+        circuit.setTime(microsSince1970);
+    }
 
     @Override
     public List<byte[]> beginPass(boolean moreInput) {

@@ -1,5 +1,6 @@
 package io.freshet.dataflow.graph;
 
+import io.freshet.expr.Comparison;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.SqlType;
@@ -7,6 +8,7 @@ import io.freshet.plan.JoinKind;
 import io.freshet.plan.Plan;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -36,12 +38,15 @@ final class Facts {
                                 .toList(),
                         aggregate.folds().stream().map(Fold::type).toList());
             case Op.TopK top when top.numbered() -> concat(inputs.getFirst().types(), List.of(SqlType.INT8));
-            case Op.Window window -> concat(inputs.getFirst().types(), window.functions().stream().map(WindowFunction::type).toList());
-case Op.Threshold _ -> concat(inputs.getFirst().types(), List.of(SqlType.BOOLEAN));
-case Op.Clock _ -> List.of(SqlType.TIMESTAMPTZ);
-case Op.Fixpoint fixpoint -> fixpoint.types();
-case Op.Feedback feedback -> feedback.types();
-case Op.Union _ -> unionTypes(inputs);
+            case Op.Window window ->
+                concat(
+                        inputs.getFirst().types(),
+                        window.functions().stream().map(WindowFunction::type).toList());
+            case Op.Threshold _ -> concat(inputs.getFirst().types(), List.of(SqlType.BOOLEAN));
+            case Op.Clock _ -> List.of(SqlType.TIMESTAMPTZ);
+            case Op.Fixpoint fixpoint -> fixpoint.types();
+            case Op.Feedback feedback -> feedback.types();
+            case Op.Union _ -> unionTypes(inputs);
             default -> inputs.getFirst().types();
         };
     }
@@ -51,11 +56,14 @@ case Op.Union _ -> unionTypes(inputs);
         BitSet failing = new BitSet();
         switch (op) {
             case Op.Source _, Op.Clock _, Op.Fixpoint _, Op.Feedback _ -> {}
-case Op.Window window -> markWindow(window, inputs.getFirst(), failing);
-case Op.Threshold threshold -> {
- failing.or(inputs.getFirst().failing());
- failing.set(inputs.getFirst().width(), failing.get(threshold.column()) || inputs.getLast().failing().get(0));
-}
+            case Op.Window window -> markWindow(window, inputs.getFirst(), failing);
+            case Op.Threshold threshold -> {
+                failing.or(inputs.getFirst().failing());
+                failing.set(
+                        inputs.getFirst().width(),
+                        failing.get(threshold.column())
+                                || inputs.getLast().failing().get(0));
+            }
             case Op.Constant constant -> constant.rows().forEach(row -> markFailures(row, 0, failing));
             case Op.Project project -> {
                 for (int i = 0; i < project.outputs().size(); i++) {
@@ -92,11 +100,17 @@ case Op.Threshold threshold -> {
                 List.of(Set.copyOf(scan.table().primaryKey()));
             case Op.Constant constant when constant.rows().size() <= 1 -> List.of(Set.of());
             case Op.Clock _ -> List.of(Set.of());
-case Op.Source _, Op.Constant _, Op.Union _, Op.Lookup _, Op.Fixpoint _, Op.Feedback _ -> List.of();
+            case Op.Source _, Op.Constant _, Op.Union _, Op.Lookup _, Op.Fixpoint _, Op.Feedback _ -> List.of();
             case Op.Project project -> projectedKeys(project, inputs.getFirst());
             case Op.Join join -> joinedKeys(join, inputs.getFirst(), inputs.getLast());
+            case Op.Filter filter -> filteredKeys(filter, inputs.getFirst());
+            case Op.TopK top when top.limits().equals(List.of(1L)) -> List.of(Set.copyOf(top.partition()));
             case Op.Aggregate aggregate ->
-                List.of(IntStream.range(0, aggregate.keys().size()).boxed().collect(Collectors.toSet()));
+                List.of(IntStream.range(0, aggregate.keys().size())
+                        .filter(key ->
+                                !isConstant(inputs.getFirst(), aggregate.keys().get(key)))
+                        .boxed()
+                        .collect(Collectors.toSet()));
             default -> inputs.getFirst().uniqueKeys();
         };
     }
@@ -135,9 +149,11 @@ case Op.Source _, Op.Constant _, Op.Union _, Op.Lookup _, Op.Fixpoint _, Op.Feed
         failing.or(input.failing());
         int column = input.width();
         for (WindowFunction function : window.functions()) {
-            failing.set(column++, function instanceof WindowFunction.Folded folded
-                    ? mayFail(folded.fold(), input.failing())
-                    : function.arguments().stream().anyMatch(input.failing()::get));
+            failing.set(
+                    column++,
+                    function instanceof WindowFunction.Folded folded
+                            ? mayFail(folded.fold(), input.failing())
+                            : function.arguments().stream().anyMatch(input.failing()::get));
         }
     }
 
@@ -146,6 +162,27 @@ case Op.Source _, Op.Constant _, Op.Union _, Op.Lookup _, Op.Fixpoint _, Op.Feed
             case COUNT, TOTAL, MIN, MAX -> fold.columns().stream().anyMatch(input::get);
             default -> true;
         };
+    }
+
+    /** A column that must equal a constant no longer tells rows apart, if equal values are encoded alike. */
+    private static List<Set<Integer>> filteredKeys(Op.Filter filter, Node input) {
+        Set<Integer> fixed = new HashSet<>();
+        for (Condition condition : filter.conditions()) {
+            if (condition.mode() == Condition.Mode.HOLDS
+                    && condition.expr() instanceof Expr.Compare(Comparison operator, Expr.Column column, Expr.Literal _)
+                    && operator == Comparison.EQUAL
+                    && column.type().hasUniqueEncoding()) {
+                fixed.add(column.index());
+            }
+        }
+        return input.uniqueKeys().stream()
+                .map(key ->
+                        key.stream().filter(column -> !fixed.contains(column)).collect(Collectors.toSet()))
+                .toList();
+    }
+
+    private static boolean isConstant(Node node, int column) {
+        return node.op() instanceof Op.Project project && project.outputs().get(column) instanceof Expr.Literal;
     }
 
     private static List<Set<Integer>> projectedKeys(Op.Project project, Node input) {

@@ -53,6 +53,11 @@ public final class Graph {
         return add(op, List.of(inputs));
     }
 
+    /** One row of no columns. */
+    public Node unit() {
+        return add(new Op.Constant(List.of(), List.of(List.of())));
+    }
+
     /** A filter, placed exactly here. */
     public Node filter(Node input, List<Condition> conditions) {
         return conditions.isEmpty() ? input : add(new Op.Filter(List.copyOf(conditions), Audience.NOBODY), input);

@@ -59,7 +59,8 @@ public sealed interface Op {
             implements Op {}
 
     /** Each row with each function's result. {@code ties} is as in {@link TopK}. */
-    record Window(List<Integer> partition, List<SortKey> order, List<WindowFunction> functions, boolean ties) implements Op {}
+    record Window(List<Integer> partition, List<SortKey> order, List<WindowFunction> functions, boolean ties)
+            implements Op {}
 
     /** Each row of the first input, with how a column of it compares to the second input's one value. */
     record Threshold(int column, Comparison comparison) implements Op {}

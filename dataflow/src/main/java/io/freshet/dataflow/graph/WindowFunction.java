@@ -21,7 +21,8 @@ public sealed interface WindowFunction {
     /** Its arguments, and the columns of its frame's edges. */
     default List<Integer> columns() {
         Stream<Integer> edges = Stream.of(frame().start(), frame().end())
-                .flatMap(edge -> edge instanceof Edge.AtValue(Expr.Column column) ? Stream.of(column.index()) : Stream.of());
+                .flatMap(edge ->
+                        edge instanceof Edge.AtValue(Expr.Column column) ? Stream.of(column.index()) : Stream.of());
         return Stream.concat(arguments().stream(), edges).toList();
     }
 

@@ -64,7 +64,8 @@ final class Aggregates {
         List<Measure> plain = new ArrayList<>();
         int next = keys.size();
         for (Measure measure : measures) {
-            plain.add(measure.over(all.columns().subList(next, next + measure.arguments().size())));
+            plain.add(measure.over(
+                    all.columns().subList(next, next + measure.arguments().size())));
             next += measure.arguments().size();
         }
         return group(all, all.columns().subList(0, keys.size()), plain);
@@ -73,7 +74,9 @@ final class Aggregates {
     private Node branch(Node rows, List<Expr> keys, List<Measure> measures, Function<Measure, List<Expr>> arguments) {
         return graph.project(
                 rows,
-                concat(keys, measures.stream().map(arguments).flatMap(List::stream).toList()));
+                concat(
+                        keys,
+                        measures.stream().map(arguments).flatMap(List::stream).toList()));
     }
 
     /** The keys and then the measures. Equal keys that are written differently are shown as the least of them. */

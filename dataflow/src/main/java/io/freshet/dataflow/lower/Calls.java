@@ -49,7 +49,8 @@ final class Calls {
             case ARRAY_AGG -> list(Fold.Kind.ARRAY, Exprs.TRUE, value(), call.type());
             case JSONB_AGG -> {
                 Expr element = value().type().isArray() ? toJsonb(value()) : value();
-                yield toJsonb(list(Fold.Kind.ARRAY, Exprs.TRUE, element, element.type().array()));
+                yield toJsonb(list(
+                        Fold.Kind.ARRAY, Exprs.TRUE, element, element.type().array()));
             }
         };
     }

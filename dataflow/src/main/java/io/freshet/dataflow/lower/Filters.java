@@ -14,7 +14,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
-import java.util.stream.Stream;
 
 /**
  * Pushes conditions as far down as they can go.
@@ -50,9 +49,7 @@ final class Filters {
         if (result == null) {
             List<Condition> staying = new ArrayList<>();
             result = input.op() instanceof Op.Filter filter
-                    ? push(
-                            input.input(),
-                            Lists.concat(filter.conditions(), conditions))
+                    ? push(input.input(), Lists.concat(filter.conditions(), conditions))
                     : place(pushInto(input, request.conditions, staying), staying);
             done.put(request, result);
         }
@@ -78,16 +75,32 @@ final class Filters {
                     List<Condition> moved = take(node, conditions, placesBelow(node, side), staying);
                     inputs.add(push(node.inputs().get(side), moved));
                 }
-                if (node.op() instanceof Op.Join join && join.kind().keepsRight() && join.keys().isEmpty() && Thresholds.isSingleRow(inputs.getLast())) {
-    inputs.set(0, compareWithSingleRow(inputs.getFirst(), inputs.getLast(), conditions));
-}
-staying.addAll(conditions); yield graph.add(node.op(), inputs);
+                if (node.op() instanceof Op.Join join
+                        && join.keys().isEmpty()
+                        && givesOneMatch(join, inputs.getLast())) {
+                    inputs.set(0, compareWithSingleRow(inputs.getFirst(), inputs.getLast(), conditions));
+                }
+                staying.addAll(conditions);
+                yield graph.add(node.op(), inputs);
             }
         };
     }
 
+    /** Whether a join without keys gives each left row exactly once. */
+    private static boolean givesOneMatch(Op.Join join, Node right) {
+        Node below = right;
+        while (below.op() instanceof Op.Project || below.op() instanceof Op.Boundary) {
+            below = below.input();
+        }
+        boolean neverEmpty =
+                below.op() instanceof Op.Aggregate aggregate && aggregate.keys().isEmpty();
+        return right.isUniqueOn(List.of())
+                && (join.kind() == JoinKind.LEFT || (join.kind() == JoinKind.INNER && neverEmpty));
+    }
+
     /** Takes out the conditions that compare rows with a scalar subquery, and applies them to the rows as thresholds. */
-    private Node compareWithSingleRow(Node rows, Node single, List<Condition> conditions) {
+    private Node compareWithSingleRow(Node rows, Node atMostOne, List<Condition> conditions) {
+        Node single = graph.add(new Op.Join(JoinKind.LEFT, List.of()), graph.unit(), atMostOne);
         int width = rows.width();
         Thresholds thresholds = new Thresholds(
                 graph,
@@ -96,9 +109,12 @@ staying.addAll(conditions); yield graph.add(node.op(), inputs);
                 expr -> Equality.readsOnly(expr, column -> column >= width),
                 single,
                 bound -> Exprs.shiftColumns(bound, -width));
-        List<Condition> taken = conditions.stream().filter(c -> thresholds.canReplaceAll(c.expr())).toList();
+        List<Condition> taken = conditions.stream()
+                .filter(c -> thresholds.canReplaceAll(c.expr()))
+                .toList();
         conditions.removeAll(taken);
-        List<Condition> replaced = taken.stream().map(c -> c.map(thresholds::replace)).toList();
+        List<Condition> replaced =
+                taken.stream().map(c -> c.map(thresholds::replace)).toList();
         return graph.project(graph.filter(thresholds.rows(), replaced), rows.columns());
     }
 
@@ -113,7 +129,7 @@ staying.addAll(conditions); yield graph.add(node.op(), inputs);
                 column -> column < keys.size() ? keys.get(column) : NOT_BELOW;
             case Op.TopK top -> column -> top.partition().contains(column) ? column : NOT_BELOW;
             case Op.Window window -> column -> window.partition().contains(column) ? column : NOT_BELOW;
-default -> _ -> NOT_BELOW;
+            default -> _ -> NOT_BELOW;
         };
     }
 

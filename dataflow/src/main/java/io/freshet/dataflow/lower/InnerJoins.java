@@ -11,7 +11,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
-import java.util.stream.Stream;
 
 /**
  * Lowers one run of filters and inner joins. Relations are joined in the order written, except that one with a key in

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Lowers outer, semi and anti joins on any condition to equijoins. When keys aren't enough, the matching pairs are found

@@ -33,7 +33,7 @@ public final class Lowering {
 
     private int loops;
 
-public Lowering(Graph graph) {
+    public Lowering(Graph graph) {
         this.graph = graph;
         this.filters = new Filters(graph);
         this.joins = new Joins(graph, filters);
@@ -75,8 +75,8 @@ public Lowering(Graph graph) {
                         union.branches().stream().map(this::lower).toList());
             case Plan.TopK top -> topK(top, lower(top.input()));
             case Plan.Window window -> Windows.lower(graph, window, lower(window.input()));
-case Plan.Recursive recursive -> recursion(new Recursion(graph, recursive));
-case Plan.RecursiveScan _ -> throw SqlException.unsupported("this form of a recursive term");
+            case Plan.Recursive recursive -> recursion(new Recursion(graph, recursive));
+            case Plan.RecursiveScan _ -> throw SqlException.unsupported("this form of a recursive term");
         };
     }
 
@@ -95,14 +95,20 @@ case Plan.RecursiveScan _ -> throw SqlException.unsupported("this form of a recu
 
     private Node recursion(Recursion recursion) {
         int loop = loops++;
-        lowered.put(recursion.scan(), graph.add(new Op.Feedback(loop, recursion.scan().types())));
+        lowered.put(
+                recursion.scan(),
+                graph.add(new Op.Feedback(loop, recursion.scan().types())));
         return recursion.lower(loop, this::lower);
     }
 
     private Node constant(Plan.Values values) {
         if (values.rows().stream().flatMap(List::stream).anyMatch(Exprs::usesNow)) {
-            Node unit = graph.add(new Op.Constant(List.of(), List.of(List.of())));
-            return graph.add(new Op.Union(), values.rows().stream().map(row -> graph.project(unit, row)).toList());
+
+            return graph.add(
+                    new Op.Union(),
+                    values.rows().stream()
+                            .map(row -> graph.project(graph.unit(), row))
+                            .toList());
         }
         List<List<Datum>> rows = values.rows().stream()
                 .map(row -> row.stream().map(Lowering::valueOf).toList())

@@ -2,7 +2,6 @@ package io.freshet.dataflow.lower;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import io.freshet.dataflow.graph.Condition;
 import io.freshet.dataflow.graph.Graph;
 import io.freshet.dataflow.graph.Node;
 import io.freshet.dataflow.graph.Op;
@@ -53,7 +52,9 @@ final class Recursion {
                 tooDeep,
                 SqlType.INT8);
         Node fixpoint = graph.add(
-                new Op.Fixpoint(loop, plan.distinct(), scan.types()), arrivals(base, Exprs.int8(0)), arrivals(step, next));
+                new Op.Fixpoint(loop, plan.distinct(), scan.types()),
+                arrivals(base, Exprs.int8(0)),
+                arrivals(step, next));
         return graph.project(fixpoint, fixpoint.columns().subList(0, width));
     }
 
@@ -66,7 +67,8 @@ final class Recursion {
             columns.forEach(column -> outputs.add(Keys.canonical(column)));
         }
         Node arrivals = graph.project(rows, outputs);
-        return Keys.checked(graph, arrivals, IntStream.range(0, arrivals.width()).boxed().toList());
+        return Keys.checked(
+                graph, arrivals, IntStream.range(0, arrivals.width()).boxed().toList());
     }
 
     /** The same plan with the round after its columns. */
@@ -79,8 +81,10 @@ final class Recursion {
                 yield new Plan.Project(carryRound(project.input()), Lists.concat(project.outputs(), List.of(round)));
             }
             case Plan.UnionAll union ->
-                new Plan.UnionAll(union.branches().stream().map(this::carryRound).toList());
-            case Plan.Join join when join.kind() == JoinKind.INNER && isRecursive(join.right()) ->
+                new Plan.UnionAll(
+                        union.branches().stream().map(this::carryRound).toList());
+            case Plan.Join join
+            when join.kind() == JoinKind.INNER && isRecursive(join.right()) ->
                 new Plan.Join(join.kind(), join.left(), carryRound(join.right()), join.condition());
             case Plan.Join join when join.kind() != JoinKind.FULL && !isRecursive(join.right()) -> carryOnLeft(join);
             default -> throw SqlException.unsupported("this form of a recursive term");

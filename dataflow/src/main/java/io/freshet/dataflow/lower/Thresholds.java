@@ -40,14 +40,6 @@ final class Thresholds {
         this.overSingle = overSingle;
     }
 
-    static boolean isSingleRow(Node node) {
-        Node below = node;
-        while (below.op() instanceof Op.Project || below.op() instanceof Op.Boundary) {
-            below = below.input();
-        }
-        return below.op() instanceof Op.Aggregate aggregate && aggregate.keys().isEmpty();
-    }
-
     /** The rows, with the columns that the expressions replaced so far read. */
     Node rows() {
         return rows;

@@ -46,11 +46,13 @@ public final class Time {
 
     private Node rewrite(Node node, List<Node> inputs) {
         return switch (node.op()) {
-            case Op.Project project when project.outputs().stream().anyMatch(Exprs::usesNow) -> {
+            case Op.Project project
+            when project.outputs().stream().anyMatch(Exprs::usesNow) -> {
                 Timeless timeless = timeless(inputs.getFirst(), project.outputs());
                 yield graph.project(timeless.input, timeless.exprs);
             }
-            case Op.Filter filter when filter.conditions().stream().anyMatch(c -> Exprs.usesNow(c.expr())) ->
+            case Op.Filter filter
+            when filter.conditions().stream().anyMatch(c -> Exprs.usesNow(c.expr())) ->
                 filter(inputs.getFirst(), filter.conditions());
             default -> graph.add(node.op(), inputs);
         };
@@ -64,7 +66,8 @@ public final class Time {
                 graph.filter(input, late.getOrDefault(false, List.of())),
                 remaining.stream().map(Condition::expr).toList());
         List<Condition> rewritten = IntStream.range(0, remaining.size())
-                .mapToObj(i -> new Condition(timeless.exprs.get(i), remaining.get(i).mode()))
+                .mapToObj(i ->
+                        new Condition(timeless.exprs.get(i), remaining.get(i).mode()))
                 .toList();
         return graph.project(graph.filter(timeless.input, rewritten), input.columns());
     }
@@ -77,8 +80,9 @@ public final class Time {
                 .toList();
         Node rows = thresholds.rows();
         List<Expr> times = new ArrayList<>();
-        List<Expr> results =
-                compared.stream().map(expr -> takeTimes(expr, rows.width(), times)).toList();
+        List<Expr> results = compared.stream()
+                .map(expr -> takeTimes(expr, rows.width(), times))
+                .toList();
         Op cross = new Op.Join(JoinKind.INNER, List.of());
         return new Timeless(times.isEmpty() ? rows : graph.add(cross, rows, graph.project(clock, times)), results);
     }
@@ -103,14 +107,16 @@ public final class Time {
         if (!(difference instanceof Expr.Call(String name, List<Expr> operands, SqlType _))
                 || !name.equals("-")
                 || operands.size() != 2
-                || operands.getFirst().type().kind() != operands.getLast().type().kind()) {
+                || operands.getFirst().type().kind()
+                        != operands.getLast().type().kind()) {
             return Optional.empty();
         }
         Expr first = operands.getFirst();
         Expr second = operands.getLast();
         return exactSpan(first.type().kind(), limit).flatMap(span -> {
             if (isOfTime(first) && isOfRow(second)) {
-                return Optional.of(new Expr.Compare(operator.flipped(), second, new Resolver().operator("-", first, span)));
+                return Optional.of(
+                        new Expr.Compare(operator.flipped(), second, new Resolver().operator("-", first, span)));
             }
             return isOfRow(first) && isOfTime(second)
                     ? Optional.of(new Expr.Compare(operator, first, new Resolver().operator("+", second, span)))

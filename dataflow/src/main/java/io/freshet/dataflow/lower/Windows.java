@@ -41,7 +41,8 @@ final class Windows {
         List<Integer> partition = window.partition().stream()
                 .map(column -> columnOf(Keys.canonical(input.column(column))))
                 .toList();
-        List<Integer> sorting = Lists.concat(partition, window.order().stream().map(SortKey::column).toList());
+        List<Integer> sorting = Lists.concat(
+                partition, window.order().stream().map(SortKey::column).toList());
         List<Expr> results = window.calls().stream().map(this::express).toList();
         Node rows = Keys.checked(graph, graph.project(input, columns), Lists.concat(sorting, deciding));
         Node result = graph.add(new Op.Window(partition, window.order(), functions, !rows.isUniqueOn(sorting)), rows);
@@ -55,7 +56,8 @@ final class Windows {
         return switch (call) {
             case WindowCall.Rank rank -> resultOf(new WindowFunction.Rank(rank.ranking()));
             case WindowCall.Pick pick ->
-                resultOf(new WindowFunction.Pick(columnOf(pick.value()), pick.place(), frame(pick.frame()), pick.type()));
+                resultOf(new WindowFunction.Pick(
+                        columnOf(pick.value()), pick.place(), frame(pick.frame()), pick.type()));
             case WindowCall.Aggregated aggregated ->
                 Calls.express(
                         input,
@@ -71,7 +73,12 @@ final class Windows {
                 .mapToObj(SortKey::ascending)
                 .toList();
         return new AggregateCall(
-                call.kind(), call.arguments(), false, call.filter(), Lists.concat(window.order(), wholeRow), call.type());
+                call.kind(),
+                call.arguments(),
+                false,
+                call.filter(),
+                Lists.concat(window.order(), wholeRow),
+                call.type());
     }
 
     private Frame frame(Frame frame) {

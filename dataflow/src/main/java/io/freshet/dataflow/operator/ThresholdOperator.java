@@ -15,6 +15,8 @@ import io.freshet.expr.SqlType;
 import io.freshet.expr.value.ValueOrder;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -33,9 +35,11 @@ public final class ThresholdOperator extends Operator {
     private final ChunkWriter output;
     private final SortedBag rows;
     private final SortedBag.Cursor cursor;
-    private final Tally boundChanges;
+    /** The contents of the second input: one value between steps, and a few within one. */
+    private final Map<Datum, Long> bounds = new LinkedHashMap<>();
+
     private final ByteArrayList key = new ByteArrayList();
-    private final RowBuilder scratch = new RowBuilder();
+
     private Bound bound = new Bound(Datum.NULL, new ByteArrayList());
 
     public ThresholdOperator(Op.Threshold threshold, SqlType type, Columns columns, Workspace workspace) {
@@ -46,11 +50,11 @@ public final class ThresholdOperator extends Operator {
         this.order = ValueOrder.of(type.withoutModifier());
         this.sieve = new Sieve(columns.input());
         this.packed = new PackedRows(kept, 0);
-        int[] places = IntStream.concat(IntStream.of(kept), IntStream.of(verdict)).toArray();
+        int[] places =
+                IntStream.concat(IntStream.of(kept), IntStream.of(verdict)).toArray();
         this.output = new ChunkWriter(new Layout(columns.width(), places), this::emit);
         this.rows = workspace.store().sortedBag();
         this.cursor = rows.cursor();
-        this.boundChanges = new Tally(workspace.store());
     }
 
     /** Takes changes to the bound. The first value applies at once, so that a fill needn't judge its rows twice. */
@@ -59,10 +63,13 @@ public final class ThresholdOperator extends Operator {
             @Override
             public void accept(Chunk changes) {
                 for (int row = 0; row < changes.size(); row++) {
-                    boundChanges.add(scratch.clear().add(changes.vector(0), row), changes.diffs()[row]);
+                    bounds.merge(
+                            Datum.of(changes.vector(0), row),
+                            changes.diffs()[row],
+                            (a, b) -> a + b == 0 ? null : a + b);
                 }
-                if (bound.value.isNull() && changes.size() == 1 && changes.diffs()[0] > 0) {
-                    move(Datum.of(changes.vector(0), 0));
+                if (bound.value.isNull() && bounds.size() == 1) {
+                    ThresholdOperator.this.flush();
                 }
             }
         };
@@ -91,11 +98,7 @@ public final class ThresholdOperator extends Operator {
 
     @Override
     public void flush() {
-        for (long diff = boundChanges.take(scratch); diff != 0; diff = boundChanges.take(scratch)) {
-            if (diff > 0) {
-                move(Datum.decode(scratch.data(), 0));
-            }
-        }
+        move(bounds.isEmpty() ? Datum.NULL : bounds.keySet().iterator().next());
     }
 
     private void move(Datum value) {
@@ -123,7 +126,8 @@ public final class ThresholdOperator extends Operator {
 
     private void write(long diff, Bound against) {
         verdict(against)
-                .addTo(output.addRow(diff).addEncoded(key.elements(), TreeKeys.rowOffset(key), TreeKeys.rowLength(key)));
+                .addTo(output.addRow(diff)
+                        .addEncoded(key.elements(), TreeKeys.rowOffset(key), TreeKeys.rowLength(key)));
     }
 
     /** The verdict on the value that {@link #key} starts with. */

@@ -1,11 +1,11 @@
 package io.freshet.dataflow.operator;
 
-import java.nio.ByteOrder;
-import java.lang.invoke.VarHandle;
-import java.lang.invoke.MethodHandles;
 import io.freshet.core.row.RowBatch;
 import io.freshet.dataflow.state.SortedBag;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
 /**
  * Builds the keys of sorted bags that hold many groups: the group's number, then bytes that sort, then perhaps an encoded
@@ -14,7 +14,7 @@ import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 public final class TreeKeys {
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
-private TreeKeys() {}
+    private TreeKeys() {}
 
     /** Replaces the contents with the least key of a group. */
     public static ByteArrayList start(ByteArrayList key, int group) {
@@ -53,7 +53,7 @@ private TreeKeys() {}
 
     public static void appendInt(ByteArrayList key, int value) {
         int at = key.size();
-        
+
         key.size(at + Integer.BYTES);
         INTS.set(key.elements(), at, value);
     }

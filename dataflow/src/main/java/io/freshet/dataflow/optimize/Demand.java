@@ -1,7 +1,6 @@
 package io.freshet.dataflow.optimize;
 
 import io.freshet.dataflow.graph.Audience;
-import io.freshet.dataflow.graph.Fold;
 import io.freshet.dataflow.graph.Node;
 import io.freshet.dataflow.graph.Op;
 import io.freshet.expr.Exprs;
@@ -56,14 +55,14 @@ final class Demand {
                 top.order().forEach(key -> read.set(key.column()));
             }
             case Op.Window window -> {
- read.set(0, window.ties() ? width : 0);
- window.partition().forEach(read::set);
- window.order().forEach(key -> read.set(key.column()));
- window.functions().forEach(function -> function.columns().forEach(read::set));
-}
-case Op.Threshold threshold -> read.set(side == 0 ? threshold.column() : 0);
-case Op.Fixpoint _ -> read.set(0, width);
-case Op.Output output -> {
+                read.set(0, window.ties() ? width : 0);
+                window.partition().forEach(read::set);
+                window.order().forEach(key -> read.set(key.column()));
+                window.functions().forEach(function -> function.columns().forEach(read::set));
+            }
+            case Op.Threshold threshold -> read.set(side == 0 ? threshold.column() : 0);
+            case Op.Fixpoint _ -> read.set(0, width);
+            case Op.Output output -> {
                 read.set(0, output.width());
                 addTag(output.audience(), read);
             }

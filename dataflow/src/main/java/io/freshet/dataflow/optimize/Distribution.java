@@ -1,6 +1,5 @@
 package io.freshet.dataflow.optimize;
 
-import java.util.HashSet;
 import io.freshet.dataflow.graph.Graph;
 import io.freshet.dataflow.graph.JoinKey;
 import io.freshet.dataflow.graph.Node;
@@ -8,6 +7,7 @@ import io.freshet.dataflow.graph.Op;
 import io.freshet.expr.Expr;
 import io.freshet.plan.JoinKind;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,9 +29,9 @@ final class Distribution {
     private final Map<Node, List<Integer>> hashedBy = new HashMap<>();
 
     /** The nodes between a recursion's feedback and its fixpoint. */
-private final Set<Node> inLoop = new HashSet<>();
+    private final Set<Node> inLoop = new HashSet<>();
 
-private int copies;
+    private int copies;
 
     Distribution(Graph graph, Estimates estimates, int ranges, Set<Technique> techniques) {
         this.graph = graph;
@@ -41,24 +41,26 @@ private int copies;
     }
 
     Node place(Node node, List<Node> inputs) {
- if (node.op() instanceof Op.Feedback || inputs.stream().anyMatch(inLoop::contains)) {
-   return placeInLoop(node, inputs);
- }
- return switch (node.op()) {
+        if (node.op() instanceof Op.Feedback || inputs.stream().anyMatch(inLoop::contains)) {
+            return placeInLoop(node, inputs);
+        }
+        return switch (node.op()) {
             case Op.Source _ -> node;
             case Op.Constant _, Op.Clock _ -> placed(node, Optional.of(List.of()));
             case Op.Project project -> placed(graph.add(project, inputs), follow(inputs.getFirst(), project.outputs()));
             case Op.Aggregate aggregate -> aggregate(aggregate, inputs.getFirst());
             case Op.TopK top -> topK(top, inputs.getFirst());
             case Op.Join join -> join(join, inputs.getFirst(), inputs.getLast());
-case Op.Window window -> {
-  Node rows = isGrouped(inputs.getFirst(), window.partition()) ? inputs.getFirst() : exchange(inputs.getFirst(), window.partition());
-  yield placed(graph.add(window, rows), hashOf(rows));
-}
-case Op.Threshold threshold -> {
-  Node bound = ranges == 1 ? inputs.getLast() : graph.add(new Op.Broadcast(), inputs.getLast());
-  yield placed(graph.add(threshold, inputs.getFirst(), bound), hashOf(inputs.getFirst()));
-}
+            case Op.Window window -> {
+                Node rows = isGrouped(inputs.getFirst(), window.partition())
+                        ? inputs.getFirst()
+                        : exchange(inputs.getFirst(), window.partition());
+                yield placed(graph.add(window, rows), hashOf(rows));
+            }
+            case Op.Threshold threshold -> {
+                Node bound = ranges == 1 ? inputs.getLast() : graph.add(new Op.Broadcast(), inputs.getLast());
+                yield placed(graph.add(threshold, inputs.getFirst(), bound), hashOf(inputs.getFirst()));
+            }
             default -> {
                 boolean alike = inputs.stream().map(this::hashOf).distinct().count() == 1;
                 yield placed(graph.add(node.op(), inputs), alike ? hashOf(inputs.getFirst()) : Optional.empty());
@@ -68,7 +70,9 @@ case Op.Threshold threshold -> {
 
     /** A loop goes round without waiting for a stage, so all that it reads is brought to one range. */
     private Node placeInLoop(Node node, List<Node> inputs) {
-        List<Node> gathered = inputs.stream().map(input -> ranges == 1 ? input : exchange(input, List.of())).toList();
+        List<Node> gathered = inputs.stream()
+                .map(input -> ranges == 1 ? input : exchange(input, List.of()))
+                .toList();
         Node result = node.op() instanceof Op.Join join
                 ? indexed(join, gathered.getFirst(), gathered.getLast())
                 : graph.add(node.op(), gathered);

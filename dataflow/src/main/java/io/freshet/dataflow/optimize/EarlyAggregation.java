@@ -135,8 +135,14 @@ final class EarlyAggregation {
         }
 
         private Node partial(List<Integer> keys) {
-            List<Integer> read = aggregate.folds().stream().flatMap(fold -> fold.columns().stream()).toList();
-            Graph.Extended extended = graph.extend(rows, read.stream().map(column -> Exprs.shiftColumns(columns.get(column), -offset)).toList());
+            List<Integer> read = aggregate.folds().stream()
+                    .flatMap(fold -> fold.columns().stream())
+                    .toList();
+            Graph.Extended extended = graph.extend(
+                    rows,
+                    read.stream()
+                            .map(column -> Exprs.shiftColumns(columns.get(column), -offset))
+                            .toList());
             List<Fold> folds = aggregate.folds().stream()
                     .map(fold -> fold.map(column -> extended.places().get(read.indexOf(column))))
                     .toList();

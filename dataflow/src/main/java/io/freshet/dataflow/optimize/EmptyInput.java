@@ -1,6 +1,5 @@
 package io.freshet.dataflow.optimize;
 
-import java.util.function.Function;
 import io.freshet.dataflow.graph.Fold;
 import io.freshet.dataflow.graph.Graph;
 import io.freshet.dataflow.graph.Node;
@@ -11,6 +10,7 @@ import io.freshet.expr.Exprs;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
 
 /** Gives an aggregate without keys its row for an empty input, by adding one row of NULLs that every fold skips. */
 final class EmptyInput {
@@ -25,9 +25,10 @@ final class EmptyInput {
                 arguments.add(argument);
                 return arguments.indexOf(argument);
             };
-            folds.add(fold.countsRows()
-                    ? Fold.of(fold.kind(), columnOf.apply(Exprs.TRUE), fold.type())
-                    : fold.map(column -> columnOf.apply(input.column(column))));
+            folds.add(
+                    fold.countsRows()
+                            ? Fold.of(fold.kind(), columnOf.apply(Exprs.TRUE), fold.type())
+                            : fold.map(column -> columnOf.apply(input.column(column))));
         }
         Node rows = graph.project(input, arguments);
         Node seed = graph.add(new Op.Constant(rows.types(), List.of(Collections.nCopies(rows.width(), Datum.NULL))));

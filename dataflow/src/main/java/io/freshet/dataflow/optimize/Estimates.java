@@ -78,7 +78,7 @@ final class Estimates {
         return switch (node.op()) {
             case Op.Source _ -> tableRows(node).orElse(UNKNOWN_ROWS);
             case Op.Feedback _ -> UNKNOWN_ROWS;
-case Op.Constant constant -> constant.rows().size();
+            case Op.Constant constant -> constant.rows().size();
             case Op.Filter filter -> rows(node.input()) * share(filter.conditions());
             case Op.Lookup lookup
             when lookup.keys().isEmpty() ->

@@ -96,9 +96,9 @@ final class Families {
      */
     private static List<List<Node>> split(List<Node> kin) {
         if (kin.getFirst().op() instanceof Op.Threshold) {
- return List.copyOf(groups(kin, node -> node.inputs().getLast()));
-}
-if (!(kin.getFirst().op() instanceof Op.Join join)) {
+            return List.copyOf(groups(kin, node -> node.inputs().getLast()));
+        }
+        if (!(kin.getFirst().op() instanceof Op.Join join)) {
             return List.of(kin);
         }
         List<List<Node>> parts = new ArrayList<>();
@@ -157,12 +157,18 @@ if (!(kin.getFirst().op() instanceof Op.Join join)) {
                         graph.add(op, tagged(members, 0)), aggregate.keys().size());
             }
             case Op.TopK top -> topK(top, members);
-case Op.Window window -> {
-  int tag = first.input().width();
-  Op op = new Op.Window(with(window.partition(), tag), window.order(), window.functions(), window.ties());
-  yield moveToEnd(graph.add(op, tagged(members, 0)), tag);
-}
-case Op.Threshold threshold -> moveToEnd(graph.add(threshold, tagged(members, 0), memberships.alone(first.inputs().getLast())), first.input().width());
+            case Op.Window window -> {
+                int tag = first.input().width();
+                Op op = new Op.Window(with(window.partition(), tag), window.order(), window.functions(), window.ties());
+                yield moveToEnd(graph.add(op, tagged(members, 0)), tag);
+            }
+            case Op.Threshold threshold ->
+                moveToEnd(
+                        graph.add(
+                                threshold,
+                                tagged(members, 0),
+                                memberships.alone(first.inputs().getLast())),
+                        first.input().width());
             default ->
                 graph.add(
                         first.op(),

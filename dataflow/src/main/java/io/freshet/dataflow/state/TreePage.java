@@ -22,7 +22,7 @@ final class TreePage {
     final long[] cells = new long[CAPACITY * WORDS];
     final TreePage[] children;
     private final boolean leaf;
-int size;
+    int size;
 
     @Nullable
     TreePage previous;
@@ -32,7 +32,7 @@ int size;
 
     TreePage(boolean leaf) {
         this.leaf = leaf;
-this.children = leaf ? NO_CHILDREN : new TreePage[CAPACITY];
+        this.children = leaf ? NO_CHILDREN : new TreePage[CAPACITY];
     }
 
     boolean isLeaf() {

@@ -122,7 +122,7 @@ public final class AggregateOperator extends Operator {
             write(group, 1, newResults.data(), 0, newResults.length());
         }
         table.setWord(group, Groups.DIRTY, 0);
-groups.removeIfEmpty(group);
+        groups.removeIfEmpty(group);
     }
 
     private void write(int group, long diff, byte[] results, int start, int end) {

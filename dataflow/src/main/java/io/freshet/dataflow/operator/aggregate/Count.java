@@ -11,7 +11,7 @@ record Count(KeyedTable table, int slot, boolean totals) implements Accumulator 
 
     @Override
     public void add(int[] groups, Vector[] inputs, long[] diffs, int size) {
-Vector values = inputs[0];
+        Vector values = inputs[0];
         for (int row = 0; row < size; row++) {
             if (!values.isNull(row) && !values.isError(row)) {
                 table.addWord(groups[row], slot, totals ? diffs[row] * values.word(row) : diffs[row]);

@@ -28,7 +28,7 @@ final class Extremes implements Accumulator {
 
     @Override
     public void add(int[] groups, Vector[] inputs, long[] diffs, int size) {
-Vector values = inputs[0];
+        Vector values = inputs[0];
         for (int row = 0; row < size; row++) {
             if (!values.isNull(row) && !values.isError(row)) {
                 order.appendSortKey(values, row, TreeKeys.start(key, groups[row]));

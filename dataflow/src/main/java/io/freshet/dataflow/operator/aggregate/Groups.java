@@ -1,13 +1,13 @@
 package io.freshet.dataflow.operator.aggregate;
 
-import io.freshet.dataflow.operator.Columns;
-import io.freshet.plan.SortKey;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.graph.Fold;
+import io.freshet.dataflow.operator.Columns;
 import io.freshet.dataflow.state.KeyedTable;
 import io.freshet.dataflow.state.StateStore;
 import io.freshet.expr.SqlType;
+import io.freshet.plan.SortKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +23,9 @@ public final class Groups {
         TOTAL(Count.WORDS),
         SUM(Sum.WORDS),
         WORD_EXTREMES(WordExtremes.WORDS),
-        EXTREMES(0), SPREAD(Spread.WORDS), LIST(0);
+        EXTREMES(0),
+        SPREAD(Spread.WORDS),
+        LIST(0);
 
         private final int words;
 
@@ -54,7 +56,8 @@ public final class Groups {
         for (int i = 0; i < arguments.length; i++) {
             Need need = needs.get(i);
             List<SqlType> own = need.columns.stream().map(types::get).toList();
-arguments[i] = new Argument(Columns.toArray(need.columns), accumulator(need, own, table, slot, store), store);
+            arguments[i] =
+                    new Argument(Columns.toArray(need.columns), accumulator(need, own, table, slot, store), store);
             slot += need.method.words;
         }
         this.sources = new Argument[folds.size()];
@@ -90,7 +93,9 @@ arguments[i] = new Argument(Columns.toArray(need.columns), accumulator(need, own
     }
 
     public void removeIfEmpty(int group) {
-if (table.word(group, ROWS) != 0) { return; }
+        if (table.word(group, ROWS) != 0) {
+            return;
+        }
         for (Argument argument : arguments) {
             argument.release(group);
         }
@@ -102,23 +107,25 @@ if (table.word(group, ROWS) != 0) { return; }
             case COUNT -> Method.COUNT;
             case TOTAL -> Method.TOTAL;
             case SUM, AVERAGE -> Method.SUM;
-            case MIN, MAX -> types.get(fold.columns().getFirst()).kind().isPlainWord() ? Method.WORD_EXTREMES : Method.EXTREMES;
-case VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP -> Method.SPREAD;
-case STRING, ARRAY -> Method.LIST;
+            case MIN, MAX ->
+                types.get(fold.columns().getFirst()).kind().isPlainWord() ? Method.WORD_EXTREMES : Method.EXTREMES;
+            case VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP -> Method.SPREAD;
+            case STRING, ARRAY -> Method.LIST;
         };
         return new Need(method, fold.columns(), fold.order());
     }
 
-    private static Accumulator accumulator(Need need, List<SqlType> types, KeyedTable table, int slot, StateStore store) {
-SqlType type = types.getFirst();
-return switch (need.method) {
+    private static Accumulator accumulator(
+            Need need, List<SqlType> types, KeyedTable table, int slot, StateStore store) {
+        SqlType type = types.getFirst();
+        return switch (need.method) {
             case COUNT -> new Count(table, slot, false);
             case TOTAL -> new Count(table, slot, true);
             case SUM -> new Sum(table, slot, type, store);
             case WORD_EXTREMES -> new WordExtremes(table, slot, store.sortedBag());
             case EXTREMES -> new Extremes(type, store.sortedBag());
-case SPREAD -> new Spread(table, slot, type, store);
-case LIST -> new Listing(need.order, types, store.sortedBag());
+            case SPREAD -> new Spread(table, slot, type, store);
+            case LIST -> new Listing(need.order, types, store.sortedBag());
         };
     }
 }

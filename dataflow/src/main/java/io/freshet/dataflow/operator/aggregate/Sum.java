@@ -51,7 +51,7 @@ final class Sum implements Accumulator {
 
     @Override
     public void add(int[] groups, Vector[] inputs, long[] diffs, int size) {
-Vector values = inputs[0];
+        Vector values = inputs[0];
         for (int row = 0; row < size; row++) {
             byte tag = values.tag(row);
             boolean done = tag == RowFormat.NULL

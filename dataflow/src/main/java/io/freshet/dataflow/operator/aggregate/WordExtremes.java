@@ -38,7 +38,7 @@ final class WordExtremes implements Accumulator {
 
     @Override
     public void add(int[] groups, Vector[] inputs, long[] diffs, int size) {
-Vector values = inputs[0];
+        Vector values = inputs[0];
         for (int row = 0; row < size; row++) {
             if (values.tag(row) == RowFormat.WORD) {
                 int group = groups[row];

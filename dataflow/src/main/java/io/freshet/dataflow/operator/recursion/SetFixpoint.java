@@ -39,7 +39,8 @@ final class SetFixpoint extends FixpointOperator {
     SetFixpoint(Op.Fixpoint fixpoint, Workspace workspace) {
         super(fixpoint, workspace);
         IntStream canonical = IntStream.rangeClosed(width + 1, 2 * width);
-        this.rows = new PackedRows(IntStream.concat(canonical, IntStream.range(0, width)).toArray(), width);
+        this.rows = new PackedRows(
+                IntStream.concat(canonical, IntStream.range(0, width)).toArray(), width);
         this.facts = workspace.store().table(2);
         this.shownRows = workspace.store().blobs();
         this.derivations = workspace.store().sortedBag();

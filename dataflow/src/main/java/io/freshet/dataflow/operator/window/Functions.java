@@ -57,7 +57,8 @@ final class Functions {
                 switch (functions.get(i)) {
                     case WindowFunction.Rank rank -> row.addWord(rank(rank, prefix, segment, at));
                     case WindowFunction.Pick pick -> pick(pick, prefix, segment, at);
-                    case WindowFunction.Folded _ -> Check.notNull(folds[i], "a fold").appendResult(segment, at, row);
+                    case WindowFunction.Folded _ ->
+                        Check.notNull(folds[i], "a fold").appendResult(segment, at, row);
                 }
             }
             changes.add(row, diff);

@@ -65,10 +65,10 @@ final class Segment {
     }
 
     int firstPeer(int row) {
-return peerStarts.getInt(peerGroups[row]);
-}
+        return peerStarts.getInt(peerGroups[row]);
+    }
 
-int peerGroup(int row) {
+    int peerGroup(int row) {
         return peerGroups[row];
     }
 

@@ -27,7 +27,10 @@ final class Shape {
         this.orders = window.order().stream()
                 .map(key -> ValueOrder.of(types.get(key.column()), key.descending(), key.nullsFirst()))
                 .toArray(ValueOrder[]::new);
-        this.frames = window.functions().stream().map(WindowFunction::frame).distinct().toList();
+        this.frames = window.functions().stream()
+                .map(WindowFunction::frame)
+                .distinct()
+                .toList();
         this.looksBackToStart = frames.stream().anyMatch(frame -> frame.start() instanceof Edge.Unbounded);
         this.looksAheadToEnd = frames.stream().anyMatch(frame -> frame.end() instanceof Edge.Unbounded);
     }

@@ -74,7 +74,8 @@ final class SlidingFold {
     private void add(Segment segment, int from, int to) {
         int last = Math.max(from, to);
         for (int first = Math.min(from, to); first < last; first += Chunk.ROWS) {
-            int[] rows = IntStream.range(first, Math.min(last, first + Chunk.ROWS)).toArray();
+            int[] rows =
+                    IntStream.range(first, Math.min(last, first + Chunk.ROWS)).toArray();
             long[] diffs = new long[rows.length];
             Arrays.fill(diffs, from < to ? 1 : -1);
             int[] groupOfRow = new int[rows.length];

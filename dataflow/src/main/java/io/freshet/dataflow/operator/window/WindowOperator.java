@@ -132,7 +132,8 @@ public final class WindowOperator extends Operator {
         Stretch newCore = Stretch.between(inRows, first, last);
         boolean toEnd = shape.looksBackToStart() || shape.looksAheadToEnd();
         for (int flank = FIRST_FLANK; ; flank *= 4) {
-            Stretch before = Stretch.before(inRows, partition, first, shape.looksAheadToEnd() ? Integer.MAX_VALUE : flank);
+            Stretch before =
+                    Stretch.before(inRows, partition, first, shape.looksAheadToEnd() ? Integer.MAX_VALUE : flank);
             Stretch after = Stretch.after(inRows, partition, last, toEnd ? Integer.MAX_VALUE : flank);
             Segment old = new Segment(shape, before, oldCore, after);
             Segment current = new Segment(shape, before, newCore, after);

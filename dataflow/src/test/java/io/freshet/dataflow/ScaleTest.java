@@ -1,0 +1,154 @@
+package io.freshet.dataflow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.core.row.RowBatch;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.plan.TableDef;
+import io.freshet.plan.ViewDef;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Big inputs and deep plans. Work is counted in checkpoints, of which there is one for each chunk of rows. */
+class ScaleTest {
+    private static final int ROWS = 100_000;
+    private static final int FEW_CHUNKS = 24;
+
+    private final Schema schema = new Schema("s")
+            .define("CREATE TABLE s.big (id integer PRIMARY KEY, k integer, v integer);"
+                    + "CREATE TABLE s.small (id integer PRIMARY KEY, k integer, v integer)");
+    private final TableDef big = schema.table("big");
+    private final TableDef small = schema.table("small");
+    private final Contents contents = new Contents();
+    private int chunks;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT big.id, small.k FROM s.big JOIN s.small ON small.id = big.k",
+                "SELECT big.id FROM s.big LEFT JOIN s.small ON small.id = big.k",
+                "SELECT id FROM s.big WHERE k IN (SELECT id FROM s.small WHERE v > 0)",
+                "SELECT id FROM s.big WHERE k NOT IN (SELECT id FROM s.small WHERE v > 0)",
+                "SELECT small.v, sum(big.v) FROM s.big JOIN s.small ON small.id = big.k GROUP BY small.v",
+                "SELECT id FROM s.big WHERE v > (SELECT max(v) FROM s.small)",
+                "SELECT k, min(v), max(v), count(DISTINCT v) FROM s.big GROUP BY k",
+                "SELECT id, rank() OVER (ORDER BY v), sum(v) OVER (ORDER BY v) FROM s.big",
+                "SELECT id, lag(v) OVER (ORDER BY v) FROM s.big",
+                "SELECT id FROM s.big ORDER BY v DESC LIMIT 50000"
+            })
+    void smallChangesUnderAHotKeyTakeLittleWork(String query) {
+        Ranges ranges = start(schema.view("v", query), 2, Long.MAX_VALUE);
+        ranges.feed(small, row(1, 1, 1, 5).build());
+        ranges.feed(big, rows(ROWS, _ -> 1));
+        ranges.completeStep(contents);
+        chunks = 0;
+        ranges.feed(big, row(-1, ROWS - 1, 1, ROWS - 1).build());
+        ranges.feed(small, row(-1, 1, 1, 5).addAll(row(1, 1, 1, 6).build()).build());
+        ranges.completeStep(contents);
+        assertThat(chunks).isLessThan(FEW_CHUNKS);
+    }
+
+    @Test
+    void exchangeThatOutgrowsItsMessagesTakesMorePasses() {
+        ViewDef view = schema.view(
+                "v", "SELECT count(*) FROM (SELECT DISTINCT repeat('x', 200) || id, id::bigint FROM s.big) q");
+        Ranges ranges = start(view, 2, Long.MAX_VALUE);
+        ranges.feed(big, rows(ROWS, id -> id));
+        assertThat(ranges.pass(false)).isFalse();
+        ranges.completeStep(contents);
+        assertThat(contents.lines(view)).containsExactly(Integer.toString(ROWS));
+    }
+
+    @Test
+    void stateIsGivenBackWhenTheRowsGo() {
+        ViewDef view = schema.view("v", "SELECT x.k, max(y.v) FROM s.big x JOIN s.big y ON x.id = y.v GROUP BY x.k");
+        Ranges ranges = start(view, 1, Long.MAX_VALUE);
+        RowBatch rows = rows(ROWS, id -> id);
+        ranges.feed(big, rows);
+        ranges.completeStep(contents);
+        long full = ranges.stateBytes();
+        RowBatch.Builder deletes = RowBatch.builder();
+        for (RowBatch.Cursor cursor = rows.cursor(); cursor.next(); ) {
+            deletes.add(-1, cursor.copyRow());
+        }
+        ranges.feed(big, deletes.build());
+        ranges.completeStep(contents);
+        assertThat(contents.lines(view)).isEmpty();
+        assertThat(ranges.stateBytes()).isLessThan(full / 10);
+    }
+
+    @Test
+    void viewsStackThousandsDeep() {
+        ViewDef top = schema.view("v0", "SELECT id, v FROM s.big");
+        for (int level = 1; level <= 3000; level++) {
+            top = schema.view("v" + level, "SELECT id, v + 1 AS v FROM v" + (level - 1) + " WHERE id >= 0");
+        }
+        Ranges ranges = start(top, 2, Long.MAX_VALUE);
+        ranges.feed(big, row(1, 1, 0, 0).build());
+        ranges.completeStep(contents);
+        assertThat(contents.lines(top)).containsExactly("1|3000");
+    }
+
+    @Test
+    void viewsThatReadTheirInputTwiceDoNotDoubleTheWork() {
+        schema.view("v0", "SELECT id FROM s.big");
+        for (int level = 1; level <= 50; level++) {
+            schema.view("v" + level, "SELECT id FROM v# UNION ALL SELECT id FROM v#".replace("#", "" + (level - 1)));
+        }
+        ViewDef count = schema.view("total", "SELECT count(*) FROM v50");
+        Ranges ranges = start(count, 2, Long.MAX_VALUE);
+        ranges.feed(big, row(1, 1, 0, 0).build());
+        ranges.completeStep(contents);
+        assertThat(contents.lines(count)).containsExactly(Long.toString(1L << 50));
+    }
+
+    @Test
+    void endlessRecursionFailsUntilItsCycleIsBroken() {
+        ViewDef view = schema.view(
+                "v",
+                "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT k FROM r JOIN s.big ON id = n) SELECT * FROM r");
+        Ranges ranges = start(view, 1, Long.MAX_VALUE);
+        ranges.feed(big, row(1, 1, 2, 0).addAll(row(1, 2, 1, 0).build()).build());
+        ranges.completeStep(contents);
+        assertThat(contents.lines(view)).containsExactly(SqlState.PROGRAM_LIMIT_EXCEEDED.code());
+        ranges.feed(big, row(-1, 2, 1, 0).build());
+        ranges.completeStep(contents);
+        assertThat(contents.lines(view)).containsExactly("1", "2");
+    }
+
+    @Test
+    void joinThatExplodesStopsAtTheLimit() {
+        Ranges ranges = start(schema.view("v", "SELECT x.id, y.v FROM s.big x JOIN s.big y USING (k)"), 1, 32 << 20);
+        assertThatThrownBy(() -> ranges.feed(big, rows(ROWS, _ -> 1)))
+                .isInstanceOfSatisfying(
+                        SqlException.class, e -> assertThat(e.state()).isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED));
+    }
+
+    private Ranges start(ViewDef view, int count, long maxBytes) {
+        Map<Long, Long> hints = Map.of(big.id(), (long) ROWS, small.id(), 1L);
+        return new Ranges(
+                Dataflow.compile(List.of(view), schema.views(), count, hints),
+                count,
+                new Limits(maxBytes, () -> chunks++));
+    }
+
+    private static RowBatch rows(int count, IntUnaryOperator key) {
+        RowBatch.Builder rows = RowBatch.builder();
+        for (int id = 0; id < count; id++) {
+            rows.addAll(row(1, id, key.applyAsInt(id), id).build());
+        }
+        return rows.build();
+    }
+
+    private static RowBatch.Builder row(long diff, int id, int k, int v) {
+        return RowBatch.builder()
+                .add(diff, new RowBuilder().addWord(id).addWord(k).addWord(v));
+    }
+}
