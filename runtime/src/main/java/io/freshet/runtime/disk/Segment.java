@@ -12,6 +12,7 @@ import java.util.zip.CRC32C;
  *
  * <p>The file is a row of records: checksum, format, payload length, the previous record's key, this record's key, and
  * the payload. The checksum covers all that follows it. The previous key makes a missing record as plain as a bad one.
+ * Zeros may follow the last record.
  */
 final class Segment {
     static final int HEADER_BYTES = 4 + 1 + 4 + 8 + 8;
@@ -23,6 +24,7 @@ final class Segment {
     private final long baseKey;
     private final DiskFile file;
     private long size;
+    private long zeroedUpTo;
     private boolean indexed;
     private long[] keys = new long[0];
     private int[] ends = new int[0];
@@ -91,8 +93,17 @@ final class Segment {
     void truncateAfter(long key) {
         count = countUpTo(key);
         size = start(count);
+        zeroedUpTo = 0;
         file.truncate(size);
         file.sync();
+    }
+
+    /** Writes this many zeros after the records, unless some are left from the last time. */
+    void zeroAhead(int bytes) {
+        if (size >= zeroedUpTo) {
+            file.write(size, ByteBuffer.allocate(bytes));
+            zeroedUpTo = size + bytes;
+        }
     }
 
     void sync() {

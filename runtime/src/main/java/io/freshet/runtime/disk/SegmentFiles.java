@@ -9,6 +9,7 @@ import java.util.TreeMap;
 /** The blocking half of a {@link SegmentLog}, used by one thread at a time. Each file is named by its base key. */
 final class SegmentFiles {
     private static final String SUFFIX = ".log";
+    private static final int ZEROED_SHARE = 64;
 
     private final Disk disk;
     private final String folder;
@@ -65,8 +66,17 @@ final class SegmentFiles {
         }
     }
 
+    /**
+     * A sync that makes a file longer must write its metadata too, which takes about three times as long. So when syncs
+     * are small, one in many makes room for those that follow.
+     */
     void sync() {
+        int room = segmentBytes / ZEROED_SHARE;
+        boolean isSmall = unwrittenBytes > 0 && unwrittenBytes < room / 4;
         write();
+        if (isSmall) {
+            last().zeroAhead(room);
+        }
         last().sync();
     }
 
