@@ -159,6 +159,7 @@ class ReaderTest {
                 source.lag(recovers, Duration.ZERO);
             }
         }
+        sim.runFor(Duration.ofMillis(20));
         assertThat(changes.completed).isEqualTo(299);
     }
 
@@ -221,6 +222,7 @@ class ReaderTest {
     @Test
     void aWipedReplicaGetsThePastFromItsPeerOrElseThePresentFromThePrimary() {
         load(20_000);
+        sim.runFor(Duration.ofSeconds(1));
         source.commit(CREDIT);
         sim.node("s-r1").kill();
         sim.node("s-r1").disk().wipe();

@@ -13,6 +13,9 @@ public final class EntryWindow {
     private static final long MIN_BYTES = 8 << 20;
 
     private static final long MAX_BYTES = 256 << 20;
+    /** However big it is, an entry stays until those who keep up have had it. */
+    private static final long MIN_AGE_NANOS = Duration.ofMillis(40).toNanos();
+
     private static final long MAX_AGE_NANOS = Duration.ofSeconds(10).toNanos();
 
     private record Held(CommittedEntry entry, long addedNanos) {}
@@ -56,7 +59,7 @@ public final class EntryWindow {
         entries.add(new Held(entry, now));
         last = entry.point();
         bytes += entry.byteSize();
-        while (first < entries.size() - 1 && (bytes > maxBytes || isFirstExpired(now))) {
+        while (isDroppable(now - held(first).addedNanos())) {
             dropFirst();
         }
     }
@@ -110,8 +113,9 @@ public final class EntryWindow {
         return low;
     }
 
-    private boolean isFirstExpired(long now) {
-        return pins == 0 && bytes > MIN_BYTES && now - held(first).addedNanos() > MAX_AGE_NANOS;
+    private boolean isDroppable(long ageNanos) {
+        return ageNanos > MIN_AGE_NANOS
+                && (bytes > maxBytes || (pins == 0 && bytes > MIN_BYTES && ageNanos > MAX_AGE_NANOS));
     }
 
     private CommittedEntry entryAt(long sequence) {

@@ -13,7 +13,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Sends one replica the committed entries as they are applied, after an image of the state if it asks for one. */
+/** Sends one replica the committed entries, after an image of the state if it asks for one. */
 final class FeedSession implements Link.Listener<FeedProtocol.Request> {
     private final Env env;
     private final Link<FeedProtocol.Reply> link;

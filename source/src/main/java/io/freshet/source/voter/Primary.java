@@ -3,18 +3,20 @@ package io.freshet.source.voter;
 import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.net.Link;
+import io.freshet.source.SourceProbe;
 import io.freshet.source.log.EntryWindow;
 import io.freshet.source.log.LogEntry;
 import io.freshet.source.log.LogPoint;
 import io.freshet.source.state.Database;
 import io.freshet.source.state.DatabaseImage;
+import io.freshet.source.state.Table;
 import io.freshet.source.wire.FeedProtocol;
 import io.freshet.source.wire.ProbeProtocol;
 import io.freshet.source.wire.WriterProtocol;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** One leadership of a source. Nothing in it outlives that. */
 final class Primary {
@@ -26,13 +28,14 @@ final class Primary {
     private final Proposer proposer;
     private final Scheduler scheduler;
     private final Map<Long, WriterSession> latestSessions = new HashMap<>();
-    private final List<FeedSession> replicas = new ArrayList<>();
+    private final Feeds feeds;
 
     Primary(Env env, ReplicatedGroup<LogPoint> group, Database database, EntryWindow window) {
         this.env = env;
         this.group = group;
         this.database = database;
         this.window = window;
+        this.feeds = new Feeds(env);
         // An earlier primary may have acknowledged any entry that this one inherited.
         this.acknowledgements = new Acknowledgements(env, database.point().head());
         this.proposer = new Proposer(env, group, database, acknowledgements);
@@ -51,20 +54,19 @@ final class Primary {
     }
 
     Link.Listener<ProbeProtocol.Request> acceptProbe(Link<ProbeProtocol.Reply> link) {
-        return new ProbeSession(link, group, database, proposer, acknowledgements);
+        return new ProbeSession(link, group, acknowledgements, feeds, this::summarize);
     }
 
     Link.Listener<FeedProtocol.Request> acceptReplica(Link<FeedProtocol.Reply> link) {
         FeedSession session = new FeedSession(env, link, group, window, this::committedImage);
-        replicas.removeIf(FeedSession::isClosed);
-        replicas.add(session);
+        feeds.add(session);
         return session;
     }
 
     /** One of this primary's proposals has been applied to the database. */
     void onApplied(LogEntry entry) {
         proposer.onApplied(entry);
-        replicas.forEach(FeedSession::sendEntries);
+        feeds.onApplied(entry);
     }
 
     /** The database without the transactions that are only proposed. */
@@ -77,9 +79,21 @@ final class Primary {
 
     /** Leaves the database as the committed log made it. Writers learn the fate of the rest from the next primary. */
     void stop() {
+        feeds.stop();
         scheduler.stop();
         acknowledgements.stop();
         proposer.stop();
         proposer.undoUncommitted();
+    }
+
+    private void summarize(Consumer<SourceProbe.Summary> answer) {
+        Map<Long, Long> rowCounts = new TreeMap<>();
+        for (Table table : database.tables()) {
+            if (table.rowCount() > 0) {
+                rowCounts.put(table.id(), table.rowCount());
+            }
+        }
+        SourceProbe.Summary summary = new SourceProbe.Summary(proposer.head(), rowCounts);
+        proposer.whenAcknowledged(() -> answer.accept(summary));
     }
 }

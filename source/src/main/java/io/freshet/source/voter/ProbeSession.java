@@ -4,33 +4,31 @@ import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.runtime.net.Link;
 import io.freshet.source.SourceProbe;
 import io.freshet.source.log.LogPoint;
-import io.freshet.source.state.Database;
-import io.freshet.source.state.Table;
 import io.freshet.source.wire.ProbeProtocol;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** The primary's part in finding moments. Safety rests on round two alone, so a hold may end at any time. */
 final class ProbeSession implements Link.Listener<ProbeProtocol.Request> {
     private final Link<ProbeProtocol.Reply> link;
     private final ReplicatedGroup<LogPoint> group;
-    private final Database database;
-    private final Proposer proposer;
     private final Acknowledgements acknowledgements;
+    private final Feeds feeds;
+    private final Consumer<Consumer<SourceProbe.Summary>> summaries;
     private final Map<Long, Acknowledgements.Hold> holds = new LinkedHashMap<>();
 
     ProbeSession(
             Link<ProbeProtocol.Reply> link,
             ReplicatedGroup<LogPoint> group,
-            Database database,
-            Proposer proposer,
-            Acknowledgements acknowledgements) {
+            Acknowledgements acknowledgements,
+            Feeds feeds,
+            Consumer<Consumer<SourceProbe.Summary>> summaries) {
         this.link = link;
         this.group = group;
-        this.database = database;
-        this.proposer = proposer;
+        this.feeds = feeds;
+        this.summaries = summaries;
         this.acknowledgements = acknowledgements;
     }
 
@@ -40,6 +38,7 @@ final class ProbeSession implements Link.Listener<ProbeProtocol.Request> {
             case ProbeProtocol.Hold hold -> {
                 holds.put(hold.id(), acknowledgements.hold(hold.nanos()));
                 link.send(new ProbeProtocol.Held(hold.id(), acknowledgements.acknowledged()));
+                feeds.sendNow();
             }
             case ProbeProtocol.Confirm confirm -> confirm(confirm);
             case ProbeProtocol.Release release -> release(release.id());
@@ -74,13 +73,9 @@ final class ProbeSession implements Link.Listener<ProbeProtocol.Request> {
     }
 
     private void summarize(long id) {
-        Map<Long, Long> rowCounts = new TreeMap<>();
-        for (Table table : database.tables()) {
-            if (table.rowCount() > 0) {
-                rowCounts.put(table.id(), table.rowCount());
-            }
-        }
-        SourceProbe.Summary summary = new SourceProbe.Summary(proposer.head(), rowCounts);
-        proposer.whenAcknowledged(() -> link.send(new ProbeProtocol.Summarized(id, summary)));
+        summaries.accept(summary -> {
+            link.send(new ProbeProtocol.Summarized(id, summary));
+            feeds.sendNow();
+        });
     }
 }
