@@ -8,12 +8,12 @@ import java.util.StringJoiner;
 
 /** What a view holds: rows in text form, sorted, or the SQLSTATEs of its errors. */
 record Answer(List<String> rows, Set<String> errors) {
-    /** Values that can be written in several ways are given in one of them. */
+    /** Values that the types say can be written in several ways are given in one of them. With no types, none is. */
     static String row(List<String> values, List<Type> types) {
         StringJoiner row = new StringJoiner(" | ", "(", ")");
         for (int i = 0; i < values.size(); i++) {
             String text = values.get(i);
-            if (text != null && types.get(i).isLoose()) {
+            if (text != null && i < types.size() && types.get(i).isLoose()) {
                 ValueType type =
                         ValueType.of(SqlType.named(types.get(i).declarations.getFirst(), List.of()));
                 text = type.format(type.key(type.parse(text)));

@@ -33,23 +33,24 @@ final class Engine {
     private final Map<Long, Bag> rows = new HashMap<>();
     private final Map<Long, Bag> errors = new HashMap<>();
 
-    Engine(Catalog catalog, int rangeCount, Map<Long, Long> tableRows) {
-        dataflow = Dataflow.compile(List.copyOf(catalog.views()), catalog.views(), rangeCount, tableRows);
+    Engine(List<ViewDef> views, Catalog catalog, int rangeCount, Map<Long, Long> tableRows) {
+        dataflow = Dataflow.compile(views, catalog.views(), rangeCount, tableRows);
         ranges = IntStream.range(0, rangeCount)
                 .mapToObj(i -> dataflow.open(i, Limits.NONE))
                 .toList();
-        for (ViewDef view : catalog.views()) {
+        for (ViewDef view : views) {
             rows.put(view.id(), new Bag());
             errors.put(view.id(), new Bag());
         }
     }
 
     void feed(List<Change> changes) {
-        for (int input = 0; input < dataflow.inputs().size(); input++) {
-            TableInput wanted = dataflow.inputs().get(input);
+List<TableInput> inputs = dataflow.inputs();
+        for (int input = 0; input < inputs.size(); input++) {
+            TableInput wanted = inputs.get(input);
             List<RowBatch.Builder> slices = Lists.map(ranges, _ -> RowBatch.builder());
             for (Change change : changes) {
-                if (change.table.equals(wanted.table())) {
+                if (change.table.id() == wanted.table().id()) {
                     int range = Math.floorMod(
                             Lists.map(change.table.primaryKey(), change.row::get)
                                     .hashCode(),

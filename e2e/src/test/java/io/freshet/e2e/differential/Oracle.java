@@ -1,5 +1,8 @@
 package io.freshet.e2e.differential;
 
+import java.io.IOException;
+import java.io.StringReader;
+import org.postgresql.PGConnection;
 import io.freshet.sql.rel.Lists;
 import io.freshet.testkit.PostgresServer;
 import java.sql.Connection;
@@ -40,11 +43,19 @@ final class Oracle implements AutoCloseable {
         }
     }
 
+    void copy(String sql, String data) throws SQLException, IOException {
+        connection.unwrap(PGConnection.class).getCopyAPI().copyIn(sql, new StringReader(data));
+    }
+
     /** A query's rows, in text form. */
-    List<List<String>> query(String sql) throws SQLException {
+    record Table(int width, List<List<String>> rows) {}
+
+    List<List<String>> query(String sql) throws SQLException { return table(sql).rows(); }
+
+    Table table(String sql) throws SQLException {
         try (Statement statement = connection.createStatement();
                 ResultSet result = statement.executeQuery(sql)) {
-            return rows(result);
+            return new Table(result.getMetaData().getColumnCount(), rows(result));
         }
     }
 
@@ -62,7 +73,7 @@ final class Oracle implements AutoCloseable {
 
     List<String> columns(String view) throws SQLException {
         String sql = "SELECT attname || ' ' || format_type(atttypid, atttypmod) FROM pg_attribute"
-                + " WHERE attrelid = '" + view + "'::regclass ORDER BY attnum";
+                + " WHERE attrelid = '" + view + "'::regclass AND attnum > 0 ORDER BY attnum";
         return Lists.map(query(sql), List::getFirst);
     }
 

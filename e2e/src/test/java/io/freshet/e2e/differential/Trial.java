@@ -33,10 +33,7 @@ final class Trial {
     private final Dice tuning;
     private final List<Watched> views = new ArrayList<>();
 
-    /** Each table's rows, by primary key. */
-    private final Map<TableDef, Map<List<Datum>, List<Datum>>> tables = new HashMap<>();
-
-    private Catalog catalog = Catalog.empty(List.of("s"));
+    private final Database database = new Database();
     private int checks;
     private int nonEmpty;
 
@@ -71,15 +68,15 @@ final class Trial {
         oracle.reset();
         for (String table : subject.tables()) {
             oracle.execute(table);
-            define(table);
+            database.define(table);
         }
         for (Case.View view : subject.views()) {
             for (int variant : view.variants()) {
                 String definition =
                         "VIEW " + view.name(variant) + " AS " + view.query().render(variant);
                 oracle.execute("CREATE " + definition);
-                define("CREATE MATERIALIZED " + definition);
-                ViewDef defined = catalog.view(view.name(variant)).orElseThrow();
+                database.define("CREATE MATERIALIZED " + definition);
+                ViewDef defined = database.catalog().view(view.name(variant)).orElseThrow();
                 views.add(new Watched(defined, view.types()));
                 List<String> columns = Lists.map(defined.columns(), column -> column.name() + " " + column.type());
                 if (!columns.equals(oracle.columns(defined.name()))) {
@@ -92,10 +89,11 @@ final class Trial {
     }
 
     private Outcome replay() throws SQLException {
+Catalog catalog = database.catalog();
         Map<Long, Long> hints = new HashMap<>();
         catalog.tables()
                 .forEach(table -> hints.put(table.id(), tuning.pick(List.of(10L, 5_000L, 200_000L, 5_000_000L))));
-        Engine engine = new Engine(catalog, subject.ranges(), hints);
+        Engine engine = new Engine(List.copyOf(catalog.views()), catalog, subject.ranges(), hints);
         boolean manyPasses = tuning.percent(50);
         for (int step = 0; step < subject.transactions().size(); step++) {
             for (String write : subject.transactions().get(step)) {
@@ -124,7 +122,7 @@ final class Trial {
         String kind = expected.errors().equals(actual.errors()) ? "rows" : "errors";
         boolean agreed = actual.agreesWith(expected);
         if (agreed && step == subject.transactions().size() - 1) {
-            Answer once = engine.recompute(watched.view, watched.types, this::contents);
+            Answer once = engine.recompute(watched.view, watched.types, database::contents);
             agreed = actual.agreesWith(once);
             actual = once;
             kind = "one-shot rows";
@@ -134,45 +132,9 @@ final class Trial {
         return agreed ? Optional.empty() : Optional.of(new Outcome.Failed(kind, detail));
     }
 
-    private void define(String sql) {
-        Environment environment = new Environment(catalog, SystemObjects.NONE, () -> catalog.version() + 1);
-        Bound bound =
-                Sql.bind(Sql.parse(sql).getFirst(), environment, List.of()).statement();
-        catalog = catalog.apply(((Bound.Define) bound).changes());
-    }
-
-    /** What a write did in PostgreSQL, with an update as its old row followed by its new one. */
+    /** What a write did in PostgreSQL. */
     private List<Engine.Change> capture(String write) throws SQLException {
-        TableDef table = catalog.tables().stream()
-                .filter(t -> write.contains(t.qualifiedName()))
-                .findFirst()
-                .orElseThrow();
-        Map<List<Datum>, List<Datum>> before = tables.getOrDefault(table, Map.of());
-        Map<List<Datum>, List<Datum>> after = new LinkedHashMap<>();
-        for (List<String> texts : oracle.query("SELECT * FROM " + table.qualifiedName())) {
-            List<Datum> row = IntStream.range(0, texts.size())
-                    .mapToObj(i -> texts.get(i) == null
-                            ? Datum.NULL
-                            : ValueType.of(table.types().get(i)).parse(texts.get(i)))
-                    .toList();
-            after.put(Lists.map(table.primaryKey(), row::get), row);
-        }
-        tables.put(table, after);
-        List<Engine.Change> changes = new ArrayList<>();
-        for (List<Datum> key : Stream.concat(before.keySet().stream(), after.keySet().stream())
-                .distinct()
-                .toList()) {
-            if (!Objects.equals(before.get(key), after.get(key))) {
-                Optional.ofNullable(before.get(key)).ifPresent(row -> changes.add(new Engine.Change(table, -1, row)));
-                Optional.ofNullable(after.get(key)).ifPresent(row -> changes.add(new Engine.Change(table, 1, row)));
-            }
-        }
-        return changes;
-    }
-
-    private RowBatch contents(TableDef table) {
-        RowBatch.Builder batch = RowBatch.builder();
-        tables.getOrDefault(table, Map.of()).values().forEach(row -> batch.add(1, Datum.toRow(row)));
-        return batch.build();
+        TableDef table = database.catalog().tables().stream().filter(t -> write.contains(t.qualifiedName())).findFirst().orElseThrow();
+        return database.replace(table, oracle.query("SELECT * FROM " + table.qualifiedName()));
     }
 }

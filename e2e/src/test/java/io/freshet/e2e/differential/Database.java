@@ -1,0 +1,83 @@
+package io.freshet.e2e.differential;
+
+import java.util.ArrayList;
+import io.freshet.sql.bound.Bound;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.CatalogChange;
+import java.util.Collection;
+import io.freshet.expr.Datum;
+import io.freshet.sql.bound.Environment;
+import java.util.HashMap;
+import java.util.stream.IntStream;
+import java.util.LinkedHashMap;
+import java.util.List;
+import io.freshet.sql.rel.Lists;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import io.freshet.core.row.RowBatch;
+import io.freshet.sql.Sql;
+import java.util.stream.Stream;
+import io.freshet.sql.bound.SystemObjects;
+import io.freshet.plan.TableDef;
+import io.freshet.expr.value.ValueType;
+import io.freshet.plan.ViewDef;
+/** Freshet's side of a comparison: a catalog, and its tables' rows as they were last copied from PostgreSQL. */
+final class Database {
+    private Catalog catalog = Catalog.empty(List.of("s"));
+
+    /** Each table's rows, by primary key. */
+    private final Map<TableDef, Map<List<Datum>, List<Datum>>> tables = new HashMap<>();
+
+    Catalog catalog() {
+        return catalog;
+    }
+
+    void define(String sql) {
+        catalog = catalog.apply(bind(sql, catalog.version() + 1).changes());
+    }
+
+    /** Binds a view without adding it to the catalog. */
+    ViewDef bindView(String sql, long id) {
+        Bound.Define define = bind(sql, id);
+        return ((CatalogChange.CreateView) define.changes().getFirst()).view();
+    }
+
+
+    private Bound.Define bind(String sql, long id) {
+        Environment environment = new Environment(catalog, SystemObjects.NONE, () -> id);
+        return (Bound.Define) Sql.bind(Sql.parse(sql).getFirst(), environment, List.of()).statement();
+    }
+
+    /** Replaces a table's rows, and gives the difference, with an update as its old row followed by its new one. */
+    List<Engine.Change> replace(TableDef table, List<List<String>> rows) {
+        List<ValueType> forms = Lists.map(table.types(), ValueType::of);
+        Map<List<Datum>, List<Datum>> before = tables.getOrDefault(table, Map.of());
+        Map<List<Datum>, List<Datum>> after = new LinkedHashMap<>();
+        for (List<String> texts : rows) {
+            List<Datum> row = IntStream.range(0, texts.size())
+                    .mapToObj(i -> texts.get(i) == null ? Datum.NULL : forms.get(i).parse(texts.get(i)))
+                    .toList();
+            after.put(Lists.map(table.primaryKey(), row::get), row);
+        }
+        tables.put(table, after);
+        List<Engine.Change> changes = new ArrayList<>();
+        for (List<Datum> key : Stream.concat(before.keySet().stream(), after.keySet().stream()).distinct().toList()) {
+            if (!Objects.equals(before.get(key), after.get(key))) {
+                Optional.ofNullable(before.get(key)).ifPresent(row -> changes.add(new Engine.Change(table, -1, row)));
+                Optional.ofNullable(after.get(key)).ifPresent(row -> changes.add(new Engine.Change(table, 1, row)));
+            }
+        }
+        return changes;
+    }
+
+    Collection<List<Datum>> rows(TableDef table) {
+        return tables.getOrDefault(table, Map.of()).values();
+    }
+
+    RowBatch contents(TableDef table) {
+        RowBatch.Builder batch = RowBatch.builder();
+        rows(table).forEach(row -> batch.add(1, Datum.toRow(row)));
+        return batch.build();
+    }
+}
