@@ -1,27 +1,28 @@
 package io.freshet.e2e.differential;
 
-import java.util.ArrayList;
-import io.freshet.sql.bound.Bound;
+import io.freshet.core.row.RowBatch;
+import io.freshet.expr.Datum;
+import io.freshet.expr.value.ValueType;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
-import java.util.Collection;
-import io.freshet.expr.Datum;
+import io.freshet.plan.TableDef;
+import io.freshet.plan.ViewDef;
+import io.freshet.sql.Sql;
+import io.freshet.sql.bound.Bound;
 import io.freshet.sql.bound.Environment;
+import io.freshet.sql.bound.SystemObjects;
+import io.freshet.sql.rel.Lists;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
-import java.util.stream.IntStream;
 import java.util.LinkedHashMap;
 import java.util.List;
-import io.freshet.sql.rel.Lists;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import io.freshet.core.row.RowBatch;
-import io.freshet.sql.Sql;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import io.freshet.sql.bound.SystemObjects;
-import io.freshet.plan.TableDef;
-import io.freshet.expr.value.ValueType;
-import io.freshet.plan.ViewDef;
+
 /** Freshet's side of a comparison: a catalog, and its tables' rows as they were last copied from PostgreSQL. */
 final class Database {
     private Catalog catalog = Catalog.empty(List.of("s"));
@@ -43,10 +44,10 @@ final class Database {
         return ((CatalogChange.CreateView) define.changes().getFirst()).view();
     }
 
-
     private Bound.Define bind(String sql, long id) {
         Environment environment = new Environment(catalog, SystemObjects.NONE, () -> id);
-        return (Bound.Define) Sql.bind(Sql.parse(sql).getFirst(), environment, List.of()).statement();
+        return (Bound.Define)
+                Sql.bind(Sql.parse(sql).getFirst(), environment, List.of()).statement();
     }
 
     /** Replaces a table's rows, and gives the difference, with an update as its old row followed by its new one. */
@@ -56,13 +57,16 @@ final class Database {
         Map<List<Datum>, List<Datum>> after = new LinkedHashMap<>();
         for (List<String> texts : rows) {
             List<Datum> row = IntStream.range(0, texts.size())
-                    .mapToObj(i -> texts.get(i) == null ? Datum.NULL : forms.get(i).parse(texts.get(i)))
+                    .mapToObj(i ->
+                            texts.get(i) == null ? Datum.NULL : forms.get(i).parse(texts.get(i)))
                     .toList();
             after.put(Lists.map(table.primaryKey(), row::get), row);
         }
         tables.put(table, after);
         List<Engine.Change> changes = new ArrayList<>();
-        for (List<Datum> key : Stream.concat(before.keySet().stream(), after.keySet().stream()).distinct().toList()) {
+        for (List<Datum> key : Stream.concat(before.keySet().stream(), after.keySet().stream())
+                .distinct()
+                .toList()) {
             if (!Objects.equals(before.get(key), after.get(key))) {
                 Optional.ofNullable(before.get(key)).ifPresent(row -> changes.add(new Engine.Change(table, -1, row)));
                 Optional.ofNullable(after.get(key)).ifPresent(row -> changes.add(new Engine.Change(table, 1, row)));

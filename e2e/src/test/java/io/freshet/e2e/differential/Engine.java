@@ -45,7 +45,7 @@ final class Engine {
     }
 
     void feed(List<Change> changes) {
-List<TableInput> inputs = dataflow.inputs();
+        List<TableInput> inputs = dataflow.inputs();
         for (int input = 0; input < inputs.size(); input++) {
             TableInput wanted = inputs.get(input);
             List<RowBatch.Builder> slices = Lists.map(ranges, _ -> RowBatch.builder());

@@ -1,19 +1,20 @@
 package io.freshet.e2e.differential;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
+import io.freshet.core.SqlException;
 import io.freshet.dataflow.Dataflow;
-import java.util.stream.IntStream;
-import java.util.List;
+import io.freshet.plan.TableDef;
+import io.freshet.plan.ViewDef;
 import io.freshet.sql.rel.Lists;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.sql.SQLException;
-import io.freshet.core.SqlException;
-import io.freshet.plan.TableDef;
-import java.util.TreeMap;
-import io.freshet.plan.ViewDef;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
 /**
  * Runs one sqllogictest file. Its statements run in PostgreSQL, and its queries become views over copies of the tables.
  * Each table's copy gets a primary key, which a view with the table's name hides.
@@ -55,9 +56,15 @@ final class LogicScript {
         LogicScript script = new LogicScript(oracle);
         int queries = 0;
         for (String record : text.replace("\r", "").split("\n\n+", -1)) {
-            List<String> lines = record.lines().filter(line -> !line.startsWith("#")).takeWhile(line -> !line.equals("----")).toList();
-            List<String> conditions = lines.stream().takeWhile(line -> line.matches("(skipif|onlyif) .*")).toList();
-            if (lines.size() < conditions.size() + 2 || conditions.stream().anyMatch(c -> c.startsWith("skipif") == c.contains("if postgresql"))) {
+            List<String> lines = record.lines()
+                    .filter(line -> !line.startsWith("#"))
+                    .takeWhile(line -> !line.equals("----"))
+                    .toList();
+            List<String> conditions = lines.stream()
+                    .takeWhile(line -> line.matches("(skipif|onlyif) .*"))
+                    .toList();
+            if (lines.size() < conditions.size() + 2
+                    || conditions.stream().anyMatch(c -> c.startsWith("skipif") == c.contains("if postgresql"))) {
                 continue;
             }
             String kind = lines.get(conditions.size());
@@ -83,8 +90,11 @@ final class LogicScript {
         if (table.matches()) {
             String name = table.group(1);
             List<String> columns = oracle.columns(name);
-            String names = columns.stream().map(column -> column.substring(0, column.indexOf(' '))).collect(Collectors.joining(", "));
-            database.define("CREATE TABLE s." + name + " (row_key bigint PRIMARY KEY, " + String.join(", ", columns) + ")");
+            String names = columns.stream()
+                    .map(column -> column.substring(0, column.indexOf(' ')))
+                    .collect(Collectors.joining(", "));
+            database.define(
+                    "CREATE TABLE s." + name + " (row_key bigint PRIMARY KEY, " + String.join(", ", columns) + ")");
             database.define("CREATE MATERIALIZED VIEW " + name + " AS SELECT " + names + " FROM s." + name);
         } else if (sql.matches("(?is)(CREATE|DROP) VIEW .*")) {
             database.define(sql.replaceFirst("(?i)VIEW", "MATERIALIZED VIEW"));
@@ -102,13 +112,17 @@ final class LogicScript {
         } catch (SQLException notForPostgres) {
             return;
         }
-        String columns = IntStream.range(0, expected.width()).mapToObj(i -> "c" + i).collect(Collectors.joining(", "));
+        String columns =
+                IntStream.range(0, expected.width()).mapToObj(i -> "c" + i).collect(Collectors.joining(", "));
         try {
-            ViewDef view = database.bindView("CREATE MATERIALIZED VIEW query (" + columns + ") AS " + sql, FIRST_QUERY_ID + pending.size());
+            ViewDef view = database.bindView(
+                    "CREATE MATERIALIZED VIEW query (" + columns + ") AS " + sql, FIRST_QUERY_ID + pending.size());
             Dataflow.check(view);
-            pending.add(new Expectation(view, Answer.of(Lists.map(expected.rows(), row -> Answer.row(row, List.of())))));
+            pending.add(new Expectation(
+                    view, Answer.of(Lists.map(expected.rows(), row -> Answer.row(row, List.of())))));
         } catch (SqlException refusal) {
-            tally.refused.merge(refusal.state().code() + " " + refusal.getMessage().replaceAll("\"[^\"]*\"", "_"), 1, Integer::sum);
+            tally.refused.merge(
+                    refusal.state().code() + " " + refusal.getMessage().replaceAll("\"[^\"]*\"", "_"), 1, Integer::sum);
         }
         if (pending.size() == VIEWS_IN_A_GROUP) {
             check();
@@ -128,9 +142,15 @@ final class LogicScript {
             database.rows(table).forEach(row -> rows.add(new Engine.Change(table, 1, row)));
         }
         tablesChanged = false;
-        List<Engine.Change> half = rows.stream().filter(change -> change.row().getFirst().word() % 2 == 0).toList();
-        Engine engine = new Engine(Lists.map(pending, Expectation::view), database.catalog(), 1 + groups++ % 2, Map.of());
-        for (List<Engine.Change> step : List.of(rows, Lists.<Engine.Change, Engine.Change>map(half, c -> new Engine.Change(c.table(), -1, c.row())), half)) {
+        List<Engine.Change> half = rows.stream()
+                .filter(change -> change.row().getFirst().word() % 2 == 0)
+                .toList();
+        Engine engine =
+                new Engine(Lists.map(pending, Expectation::view), database.catalog(), 1 + groups++ % 2, Map.of());
+        for (List<Engine.Change> step : List.of(
+                rows,
+                Lists.<Engine.Change, Engine.Change>map(half, c -> new Engine.Change(c.table(), -1, c.row())),
+                half)) {
             engine.feed(step);
             engine.finishStep();
         }
@@ -139,7 +159,8 @@ final class LogicScript {
             if (actual.equals(expectation.answer)) {
                 tally.right++;
             } else {
-                tally.wrong.add(expectation.view.sql() + "\n  Freshet    " + actual + "\n  PostgreSQL " + expectation.answer);
+                tally.wrong.add(
+                        expectation.view.sql() + "\n  Freshet    " + actual + "\n  PostgreSQL " + expectation.answer);
             }
         }
         pending.clear();

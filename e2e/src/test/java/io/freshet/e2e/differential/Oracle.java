@@ -1,10 +1,9 @@
 package io.freshet.e2e.differential;
 
-import java.io.IOException;
-import java.io.StringReader;
-import org.postgresql.PGConnection;
 import io.freshet.sql.rel.Lists;
 import io.freshet.testkit.PostgresServer;
+import java.io.IOException;
+import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -12,6 +11,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.postgresql.PGConnection;
 
 /** A PostgreSQL database that holds one case at a time, with its views as plain views. */
 final class Oracle implements AutoCloseable {
@@ -50,7 +50,9 @@ final class Oracle implements AutoCloseable {
     /** A query's rows, in text form. */
     record Table(int width, List<List<String>> rows) {}
 
-    List<List<String>> query(String sql) throws SQLException { return table(sql).rows(); }
+    List<List<String>> query(String sql) throws SQLException {
+        return table(sql).rows();
+    }
 
     Table table(String sql) throws SQLException {
         try (Statement statement = connection.createStatement();

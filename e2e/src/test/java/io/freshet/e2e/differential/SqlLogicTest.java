@@ -1,24 +1,25 @@
 package io.freshet.e2e.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import java.util.Comparator;
+
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.regex.Pattern;
-import java.sql.SQLException;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.Test;
 import java.net.JarURLConnection;
+import java.nio.charset.StandardCharsets;
+import java.sql.SQLException;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.Queue;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /**
@@ -34,10 +35,13 @@ class SqlLogicTest {
 
     @Test
     void noAnswerIsWrongAndHardlyAnyQueryIsRefused() throws Exception {
-        JarFile jar = ((JarURLConnection) SqlLogicTest.class.getResource("/test/select1.test").openConnection()).getJarFile();
+        JarFile jar = ((JarURLConnection)
+                        SqlLogicTest.class.getResource("/test/select1.test").openConnection())
+                .getJarFile();
         Pattern chosen = Pattern.compile(System.getProperty("sqllogictest"));
         Queue<JarEntry> files = jar.stream()
-                .filter(entry -> entry.getName().endsWith(".test") && chosen.matcher(entry.getName()).find())
+                .filter(entry -> entry.getName().endsWith(".test")
+                        && chosen.matcher(entry.getName()).find())
                 .collect(Collectors.toCollection(ConcurrentLinkedQueue::new));
         Callable<Void> task = () -> runFiles(jar, files);
         try (ExecutorService threads = Executors.newFixedThreadPool(THREADS)) {
@@ -46,8 +50,13 @@ class SqlLogicTest {
             }
         }
         long refused = tally.refused.values().stream().mapToLong(count -> count).sum();
-        System.out.printf("%d right, %d wrong, %d refused: %s%n", tally.right, tally.wrong.size(), refused, tally.refused);
-        assertThat(tally.wrong.stream().sorted(Comparator.comparing(String::length)).limit(20).collect(Collectors.joining("\n"))).isEmpty();
+        System.out.printf(
+                "%d right, %d wrong, %d refused: %s%n", tally.right, tally.wrong.size(), refused, tally.refused);
+        assertThat(tally.wrong.stream()
+                        .sorted(Comparator.comparing(String::length))
+                        .limit(20)
+                        .collect(Collectors.joining("\n")))
+                .isEmpty();
         assertThat(refused * 100).isLessThan(tally.right);
     }
 

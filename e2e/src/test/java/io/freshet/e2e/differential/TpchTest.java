@@ -1,25 +1,26 @@
 package io.freshet.e2e.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.util.HashSet;
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.List;
-import io.freshet.sql.rel.Lists;
-import java.util.Map;
-import io.freshet.sql.ast.Parsed;
-import java.sql.SQLException;
-import java.util.Set;
-import io.freshet.sql.Sql;
-import java.nio.charset.StandardCharsets;
+
 import io.freshet.plan.TableDef;
-import org.junit.jupiter.api.Test;
 import io.freshet.plan.ViewDef;
+import io.freshet.sql.Sql;
+import io.freshet.sql.ast.Parsed;
+import io.freshet.sql.rel.Lists;
 import io.trino.tpch.TpchColumn;
 import io.trino.tpch.TpchEntity;
 import io.trino.tpch.TpchTable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 
 /** Keeps TPC-H's 22 queries as one group of views, at {@code -Dtpch.scale}, while rows of every table come and go. */
 class TpchTest {
@@ -51,7 +52,9 @@ class TpchTest {
                 engine.finishStep();
                 for (ViewDef view : views) {
                     Answer expected = oracle.read(view.name(), List.of());
-                    assertThat(engine.read(view, List.of())).as("%s in round %d", view.name(), round).isEqualTo(expected);
+                    assertThat(engine.read(view, List.of()))
+                            .as("%s in round %d", view.name(), round)
+                            .isEqualTo(expected);
                     expected.rows().stream().findAny().ifPresent(_ -> answered.add(view.name()));
                 }
             }
@@ -63,7 +66,8 @@ class TpchTest {
     private static List<List<String>> keepShare(TableDef table, int round, Oracle oracle) throws SQLException {
         String name = table.name();
         String kept = round == 1 ? "true" : "hashtext(whole::text || " + round + ") % 5 <> 0";
-        oracle.execute("TRUNCATE " + name + "; INSERT INTO " + name + " SELECT * FROM all_" + name + " whole WHERE " + kept);
+        oracle.execute(
+                "TRUNCATE " + name + "; INSERT INTO " + name + " SELECT * FROM all_" + name + " whole WHERE " + kept);
         return oracle.query("SELECT * FROM " + name);
     }
 
@@ -74,7 +78,8 @@ class TpchTest {
         List<String> key = Lists.map(table.getColumns().subList(0, keyColumns), TpchColumn::getColumnName);
         String definition = table.getColumns().stream()
                 .map(column -> column.getColumnName() + " " + type(column) + " NOT NULL, ")
-                .collect(Collectors.joining("", "CREATE TABLE s." + name + " (", "PRIMARY KEY (" + String.join(", ", key) + "))"));
+                .collect(Collectors.joining(
+                        "", "CREATE TABLE s." + name + " (", "PRIMARY KEY (" + String.join(", ", key) + "))"));
         database.define(definition);
         database.define("CREATE MATERIALIZED VIEW " + name + " AS TABLE s." + name);
         oracle.execute(definition + "; CREATE TABLE all_" + name + " (LIKE " + name + ")");
@@ -100,7 +105,8 @@ class TpchTest {
     /** A query's file may first define a view of its own. */
     private ViewDef defineQuery(int number, Oracle oracle) throws SQLException, IOException {
         try (InputStream file = TpchTable.class.getResourceAsStream("queries/q" + number + ".sql")) {
-            String text = new String(file.readAllBytes(), StandardCharsets.UTF_8).replace("CREATE OR REPLACE VIEW", "CREATE MATERIALIZED VIEW");
+            String text = new String(file.readAllBytes(), StandardCharsets.UTF_8)
+                    .replace("CREATE OR REPLACE VIEW", "CREATE MATERIALIZED VIEW");
             for (Parsed statement : Sql.parse(text)) {
                 String definition = statement.text().startsWith("CREATE")
                         ? statement.text()

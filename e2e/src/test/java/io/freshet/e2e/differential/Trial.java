@@ -2,26 +2,16 @@ package io.freshet.e2e.differential;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import io.freshet.core.row.RowBatch;
-import io.freshet.expr.Datum;
-import io.freshet.expr.value.ValueType;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
-import io.freshet.sql.Sql;
-import io.freshet.sql.bound.Bound;
-import io.freshet.sql.bound.Environment;
-import io.freshet.sql.bound.SystemObjects;
 import io.freshet.sql.rel.Lists;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Runs one case on both sides, and compares every view after every transaction. */
@@ -89,7 +79,7 @@ final class Trial {
     }
 
     private Outcome replay() throws SQLException {
-Catalog catalog = database.catalog();
+        Catalog catalog = database.catalog();
         Map<Long, Long> hints = new HashMap<>();
         catalog.tables()
                 .forEach(table -> hints.put(table.id(), tuning.pick(List.of(10L, 5_000L, 200_000L, 5_000_000L))));
@@ -134,7 +124,10 @@ Catalog catalog = database.catalog();
 
     /** What a write did in PostgreSQL. */
     private List<Engine.Change> capture(String write) throws SQLException {
-        TableDef table = database.catalog().tables().stream().filter(t -> write.contains(t.qualifiedName())).findFirst().orElseThrow();
+        TableDef table = database.catalog().tables().stream()
+                .filter(t -> write.contains(t.qualifiedName()))
+                .findFirst()
+                .orElseThrow();
         return database.replace(table, oracle.query("SELECT * FROM " + table.qualifiedName()));
     }
 }

@@ -6,6 +6,7 @@ import io.freshet.core.row.Vector;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
+import io.freshet.expr.function.Builtins;
 
 /** A compiled expression. It is immutable: compile once, then run it on any thread. */
 public final class Evaluator {
@@ -52,9 +53,23 @@ public final class Evaluator {
         return result.tag(row) == RowFormat.WORD && result.word(row) != 0;
     }
 
-    /** Replaces each constant part with its value. A part that fails is left to fail if it is ever needed. */
+    /**
+     * Replaces each constant part with its value. A part that fails is left to fail if it is ever needed. As in
+     * PostgreSQL's planner, a strict operation on a literal NULL is NULL, even if its other operands would fail.
+     */
     public static Expr fold(Expr expr) {
-        return Exprs.transform(expr, Evaluator::foldNode);
+        return Exprs.transform(expr, node -> isNulled(node) ? Exprs.nullOf(node.type()) : foldNode(node));
+    }
+
+    private static boolean isNulled(Expr node) {
+        return node.children().stream()
+                        .anyMatch(child ->
+                                child instanceof Expr.Literal l && l.value().isNull())
+                && switch (node) {
+                    case Expr.Compare compare -> compare.operator().isStrict();
+                    case Expr.Call call -> Builtins.body(call).strict();
+                    default -> false;
+                };
     }
 
     /** Replaces this one node with its value, if its operands are all literals and it doesn't fail. */

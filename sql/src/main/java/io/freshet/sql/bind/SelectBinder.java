@@ -4,11 +4,13 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Expr.Column;
+import io.freshet.expr.Exprs;
 import io.freshet.plan.SortKey;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.OrderItem;
 import io.freshet.sql.ast.Query;
 import io.freshet.sql.rel.ColumnIds;
+import io.freshet.sql.rel.Conditions;
 import io.freshet.sql.rel.Extension;
 import io.freshet.sql.rel.Lists;
 import io.freshet.sql.rel.Rel;
@@ -68,7 +70,9 @@ final class SelectBinder {
         Windows.Computation windows = level.windows.rewrite(regroup);
 
         if (grouping != null) {
-            rel = context.subqueries.filter(grouping.over(rel), having);
+            // PostgreSQL doesn't look at the rows if no group can pass, so nothing in them can fail.
+            boolean never = Conditions.forFilter(having, Rel.UNIT).equals(Exprs.FALSE);
+            rel = context.subqueries.filter(grouping.over(never ? rel.filter(Exprs.FALSE) : rel), having);
         }
         List<Expr> results =
                 Lists.concat(Lists.concat(Field.values(fields), distinctOn), Lists.map(order, Sort::value));

@@ -5,6 +5,7 @@ import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.eval.Evaluator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,8 +37,8 @@ public final class Conditions {
      * A condition that is true for the same rows of the input, though it may be false where this one is NULL. NOTs are
      * pushed to the leaves, and what every branch of an OR demands is taken out of it, where it can be a join's key.
      */
-    static Expr forFilter(Expr condition, Rel input) {
-        return forFilter(condition, false, input);
+    public static Expr forFilter(Expr condition, Rel input) {
+        return forFilter(Evaluator.fold(condition), false, input);
     }
 
     private static Expr forFilter(Expr condition, boolean negated, Rel input) {

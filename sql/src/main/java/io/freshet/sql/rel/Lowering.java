@@ -4,6 +4,7 @@ import io.freshet.core.Check;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Expr.Column;
 import io.freshet.expr.Exprs;
+import io.freshet.expr.eval.Evaluator;
 import io.freshet.plan.AggregateCall;
 import io.freshet.plan.Plan;
 import io.freshet.plan.SortKey;
@@ -82,7 +83,7 @@ final class Lowering {
     }
 
     private Expr place(Expr expression) {
-        return Exprs.remapColumns(expression, this::placeOf);
+        return Exprs.remapColumns(Evaluator.fold(expression), this::placeOf);
     }
 
     private int placeOf(int id) {
