@@ -2,10 +2,10 @@ package io.freshet.core.storage;
 
 import io.freshet.core.storage.RowMapView.Visitor;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,12 +123,16 @@ final class Page {
     /** A page of the next depth with the entries whose next bit is {@code bit}. */
     Page half(int bit, long newEpoch) {
         int shift = Integer.SIZE - 1 - depth;
-        long[] kept = Arrays.stream(slots)
-                .filter(slot -> slot != FREE && (placeOf(slot) >>> shift & 1) == bit)
-                .toArray();
-        int slotCount = Math.max(MIN_SLOTS, Integer.highestOneBit(kept.length * 4 / 3 + 1) * 2);
+        LongArrayList kept = new LongArrayList(count);
+        for (long slot : slots) {
+            if (slot != FREE && (placeOf(slot) >>> shift & 1) == bit) {
+                kept.add(slot);
+            }
+        }
+        int slotCount = Math.max(MIN_SLOTS, Integer.highestOneBit(kept.size() * 4 / 3 + 1) * 2);
         Page half = new Page(depth + 1, newEpoch, new long[slotCount], records);
-        for (long slot : kept) {
+        for (int i = 0; i < kept.size(); i++) {
+            long slot = kept.getLong(i);
             half.addSlot(slot);
             half.liveBytes += recordLength(offsetOf(slot));
         }
@@ -203,6 +207,17 @@ final class Page {
     private void compact(int wanted) {
         int needed = Math.addExact(liveBytes, wanted);
         byte[] packed = new byte[Math.addExact(needed, needed / 4)];
+        if (liveBytes == end) {
+            System.arraycopy(records, 0, packed, 0, end);
+        } else {
+            packInto(packed);
+        }
+        records = packed;
+        end = liveBytes;
+        sharedEnd = 0;
+    }
+
+    private void packInto(byte[] packed) {
         int at = 0;
         for (int index = 0; index < slots.length; index++) {
             if (slots[index] != FREE) {
@@ -213,9 +228,6 @@ final class Page {
                 at += length;
             }
         }
-        records = packed;
-        end = at;
-        sharedEnd = 0;
     }
 
     private Slice keyAt(int offset) {

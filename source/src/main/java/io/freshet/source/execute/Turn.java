@@ -2,7 +2,7 @@ package io.freshet.source.execute;
 
 /** How much a statement may do before it gives the loop back. */
 public final class Turn {
-    /** A millisecond or two of work. */
+    /** What a job may do in its only turn: a millisecond or two of work. */
     static final int ROWS = 2048;
 
     /** What a page of a table counts for. */
@@ -21,10 +21,12 @@ public final class Turn {
     }
 
     private final Kind kind;
-    private long rowsLeft = ROWS;
+    private long rowsLeft;
 
     public Turn(Kind kind) {
         this.kind = kind;
+        // Another's commit takes several turns of the loop, and a long job may come before each of them.
+        this.rowsLeft = kind == Kind.ONLY ? ROWS : ROWS_PER_PAGE / 2;
     }
 
     public boolean isSpent() {

@@ -5,11 +5,8 @@ import io.freshet.source.log.LogEntry;
 import java.time.Duration;
 import java.util.function.Supplier;
 
-/** Merges big transactions and builds indexes between the loop's other events. */
+/** Merges big transactions and builds indexes, a page at a time, between the loop's other events. */
 public final class Housekeeper {
-    /** About half a millisecond of work. */
-    private static final int PAGES_PER_TURN = 4;
-
     private final Env env;
     private final Supplier<Database> database;
     private boolean scheduled;
@@ -36,11 +33,8 @@ public final class Housekeeper {
 
     private void work() {
         scheduled = false;
-        for (int page = 0; page < PAGES_PER_TURN; page++) {
-            if (!database.get().tidy()) {
-                return;
-            }
+        if (database.get().tidy()) {
+            wake();
         }
-        wake();
     }
 }

@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Commits a workspace that is too big for one entry: as pieces between other commits, and then a seal. */
 final class BigCommit {
-    private static final int PIECE_BYTES = 256 << 10;
+    private static final int PIECE_BYTES = 128 << 10;
     /** Other commits queue behind pieces on the way to the disks, so only a few are sent ahead. */
-    private static final int MAX_PIECES_IN_FLIGHT = 3;
+    private static final int MAX_PIECES_IN_FLIGHT = 6;
 
     private final ExecutionContext context;
     private final Proposer proposer;
