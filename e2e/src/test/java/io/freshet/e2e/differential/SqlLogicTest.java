@@ -53,7 +53,7 @@ class SqlLogicTest {
         System.out.printf(
                 "%d right, %d wrong, %d refused: %s%n", tally.right, tally.wrong.size(), refused, tally.refused);
         assertThat(tally.wrong.stream()
-                        .sorted(Comparator.comparing(String::length))
+                        .sorted(Comparator.comparingInt(String::length))
                         .limit(20)
                         .collect(Collectors.joining("\n")))
                 .isEmpty();
