@@ -89,6 +89,7 @@ public final class Bench {
                         gateways,
                         lumen.traffic(),
                         lumen.writers(),
+                        lumen.dispatchers(),
                         run.supervisor(),
                         options.load().scale(),
                         options.replayLag(),

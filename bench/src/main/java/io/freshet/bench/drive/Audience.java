@@ -37,6 +37,11 @@ final class Audience {
         loop.execute(run.supervisor().watched(() -> subscribers.forEach(Subscriber::connect)));
     }
 
+    /** Drops each subscriber's connection, and tells when one has reached the frontier on its next. */
+    void reconnect(Frontier current, Runnable onCurrent) {
+        loop.execute(run.supervisor().watched(() -> subscribers.forEach(each -> each.reconnect(current, onCurrent))));
+    }
+
     /** Samples one of the subscribers that keep a sum, on their loop. */
     void takeSample(int turn) {
         subscribers.get(turn % Math.min(SAMPLED, subscribers.size())).takeSample();

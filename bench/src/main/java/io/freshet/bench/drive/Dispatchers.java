@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.postgresql.PGConnection;
 
@@ -95,6 +96,14 @@ public final class Dispatchers implements AutoCloseable {
                     }
                 })
                 .forEach(this::keep);
+    }
+
+    /** Drops every subscriber's connection, and returns when each has resumed and holds every commit made till now. */
+    public void reconnectAll() {
+        Frontier heads = run.meters().heads();
+        AtomicInteger away = new AtomicInteger(count);
+        audiences.forEach(audience -> audience.reconnect(heads, away::decrementAndGet));
+        run.supervisor().await(() -> away.get() == 0, START_LIMIT, () -> away + " subscribers are not back");
     }
 
     /** How often a subscriber had to connect again. */

@@ -40,6 +40,11 @@ final class Subscriber implements PgConnection.Listener {
     private boolean hasRows;
     private boolean leftFailedGateway;
 
+    private @Nullable Errand errand;
+
+    /** What to do once a frontier has been reached. */
+    private record Errand(Frontier frontier, Runnable action) {}
+
     /** The sum of a subscription's lines up to its last frontier, and the lines since. */
     private record Sum(Bag closed, Bag open) {}
 
@@ -55,6 +60,14 @@ final class Subscriber implements PgConnection.Listener {
     void connect() {
         stage = Stage.LOGGING_IN;
         connection = PgConnection.open(audience.loop(), audience.gateways().pick(gateway), this);
+    }
+
+    void reconnect(Frontier current, Runnable onCurrent) {
+        errand = new Errand(current, onCurrent);
+        leftFailedGateway = true;
+        if (connection != null) {
+            connection.close();
+        }
     }
 
     /** Hands the oracle what this subscriber has at its last frontier. */
@@ -161,6 +174,10 @@ final class Subscriber implements PgConnection.Listener {
         frontier = next;
         canResume = true;
         hasRows = false;
+        if (errand != null && next.covers(errand.frontier)) {
+            errand.action.run();
+            errand = null;
+        }
     }
 
     private void time(Frontier previous, Frontier next, long now) {

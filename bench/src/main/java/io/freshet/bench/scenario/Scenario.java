@@ -19,7 +19,9 @@ public enum Scenario {
     /** The three above at once. */
     THREE_FAILURES,
     HOT_ROW,
-    NODE_LOSS;
+    NODE_LOSS,
+    /** Every subscriber drops its connection at once, and resumes on the other gateway. */
+    RECONNECT;
 
     private static final int SHARED_GATEWAYS = 2;
 
@@ -53,6 +55,7 @@ public enum Scenario {
             case THREE_FAILURES -> Scripts.threeFailures(stage);
             case HOT_ROW -> Scripts.hotRow(stage);
             case NODE_LOSS -> Scripts.nodeLoss(stage);
+            case RECONNECT -> Scripts.reconnect(stage);
         }
     }
 

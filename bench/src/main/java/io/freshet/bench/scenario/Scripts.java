@@ -3,6 +3,7 @@ package io.freshet.bench.scenario;
 import io.freshet.bench.data.Source;
 import io.freshet.bench.drive.BenchException;
 import io.freshet.bench.drive.Parallel;
+import io.freshet.bench.measure.Clock;
 import io.freshet.bench.wire.Endpoint;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -102,6 +103,15 @@ final class Scripts {
             }
         }
         lose(stage, find(stage, "gateway", _ -> true));
+    }
+
+    static void reconnect(Stage stage) {
+        stage.waitSeconds(CALM_BEFORE);
+        stage.note("every subscriber drops its connection");
+        long start = Clock.now();
+        stage.dispatchers().reconnectAll();
+        stage.note("all are current again, after " + Clock.secondsSince(start) + " s");
+        stage.waitSeconds(CALM_AFTER);
     }
 
     private static void lose(Stage stage, Cluster.Member node) throws IOException {

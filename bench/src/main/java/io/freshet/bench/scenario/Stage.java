@@ -1,5 +1,6 @@
 package io.freshet.bench.scenario;
 
+import io.freshet.bench.drive.Dispatchers;
 import io.freshet.bench.drive.Gateways;
 import io.freshet.bench.drive.Supervisor;
 import io.freshet.bench.drive.Writers;
@@ -20,6 +21,7 @@ public record Stage(
         Gateways gateways,
         Traffic traffic,
         Writers writers,
+        Dispatchers dispatchers,
         Supervisor supervisor,
         double scale,
         Duration replayLag,

@@ -34,6 +34,7 @@ import picocli.CommandLine.TypeConversionException;
             ReplaceCommand.class,
             GoOnCommand.class,
             BenchCommand.class,
+            RoutesCommand.class,
             FaultCommand.class,
             BackupCommand.class,
             RestoreCommand.class

@@ -34,16 +34,19 @@ public final class Feed implements AutoCloseable {
     private @Nullable Update first;
     private @Nullable SqlException failure;
 
-    Feed(Cluster cluster, SubscriptionRequest request, Consumer<Lag> onLag, Consumer<Feed> onClose) {
+    Feed(
+            Cluster cluster,
+            SubscriptionRequest request,
+            Consumer<Lag> onLag,
+            Consumer<Feed> onReady,
+            Consumer<Feed> onClose) {
         this.cluster = cluster;
         this.view = request.view();
         this.onLag = onLag;
         this.onClose = onClose;
         this.openedAt = cluster.env().nanoTime();
         this.noticedAt = openedAt - NOTICE_GAP_NANOS;
-        Runnable wake = ready::fire;
-        this.subscription =
-                cluster.mirror().subscribe(request, () -> cluster.env().execute(wake));
+        this.subscription = cluster.mirror().subscribe(request, () -> onReady.accept(this));
     }
 
     public ViewDef view() {
@@ -68,6 +71,10 @@ public final class Feed implements AutoCloseable {
     /** After a null from {@link #poll}, completes when there may be more. */
     CompletableFuture<Done> await(Job job) {
         return ready.await(job);
+    }
+
+    void wakeReader() {
+        ready.fire();
     }
 
     CompletableFuture<Done> awaitFirst(Job job, Duration patience) {

@@ -9,8 +9,11 @@ import io.freshet.runtime.Env;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /** The subscriptions of one loop. One timer watches the lag of them all. */
@@ -20,7 +23,11 @@ public final class Feeds {
     /** How long a new subscription waits for its first update, or its error, before the client is told it is running. */
     private static final Duration FIRST_UPDATE_GRACE = Duration.ofSeconds(1);
 
+    private static final long SLICE_NANOS = 200_000;
+
     private final Cluster cluster;
+    private final Queue<Feed> woken = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean delivering = new AtomicBoolean();
     private final Set<Feed> open = new LinkedHashSet<>();
 
     public Feeds(Cluster cluster) {
@@ -36,7 +43,7 @@ public final class Feeds {
      * @param onLag told once a second while the view is stalled and the client is waiting for it
      */
     public CompletableFuture<Feed> open(Job job, SubscriptionRequest request, Consumer<Lag> onLag) {
-        Feed feed = new Feed(cluster, request, onLag, this::forget);
+        Feed feed = new Feed(cluster, request, onLag, this::wake, this::forget);
         open.add(feed);
         cluster.meters().subscriptions().incrementAndGet();
         CompletableFuture<Feed> opened = Futures.attempt(() -> feed.awaitFirst(job, FIRST_UPDATE_GRACE))
@@ -52,6 +59,33 @@ public final class Feeds {
                 feed.close();
             }
         });
+    }
+
+    /** Has the loop attend to a feed soon. Any thread may call it. */
+    private void wake(Feed feed) {
+        woken.add(feed);
+        if (!delivering.get() && delivering.compareAndSet(false, true)) {
+            cluster.env().execute(this::deliver);
+        }
+    }
+
+    /**
+     * A moment wakes thousands of feeds at once, and each costs a write to a socket. They wait in a queue of their own
+     * and are served in short slices, so that commits and reads on the same loop don't wait behind them all.
+     */
+    private void deliver() {
+        Env env = cluster.env();
+        long start = env.nanoTime();
+        do {
+            for (Feed feed = woken.poll(); feed != null; feed = woken.poll()) {
+                feed.wakeReader();
+                if (env.nanoTime() - start > SLICE_NANOS) {
+                    env.schedule(Duration.ZERO, this::deliver);
+                    return;
+                }
+            }
+            delivering.set(false);
+        } while (!woken.isEmpty() && delivering.compareAndSet(false, true));
     }
 
     private void forget(Feed feed) {
