@@ -58,6 +58,10 @@ final class FakeWorker implements Node {
         return publisher.status();
     }
 
+    long position() {
+        return StoreCluster.position(computed);
+    }
+
     int rebuilds() {
         return rebuilds;
     }

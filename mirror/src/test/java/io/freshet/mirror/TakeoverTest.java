@@ -117,6 +117,11 @@ class TakeoverTest {
         cluster.runSeconds(10);
 
         assertThat(holder.published().leased()).isZero();
+        assertThat(cluster.metrics(cluster.leader(1).name())
+                        .find("freshet.store.lease.requests")
+                        .counters())
+                .extracting(Counter::count)
+                .containsExactly(2.0);
         assertThat(dispatcher.takeWorstLag()).isLessThan(Duration.ofMillis(100));
     }
 
@@ -146,6 +151,18 @@ class TakeoverTest {
         assertThat(refused("stale_token")).isPositive();
         assertThat(holder.published().holdsAllLeases()).isTrue();
         assertThat(dispatcher.isCurrent()).isTrue();
+    }
+
+    /** Runs compute the same steps, so a stale one that got through would change no answer. Only this shows it. */
+    @Test
+    void aStaleTokenAppliesNothingEvenWhenItsStepIsNext() {
+        FakeWorker successor = cluster.startWorker(2, views, 2);
+        cluster.sim.runUntil(() -> successor.published().holdsAllLeases());
+        successor.setComputing(false);
+        cluster.runSeconds(0.25);
+
+        assertThat(refused("stale_token")).isPositive();
+        assertThat(StoreCluster.position(dispatcher.moment())).isLessThanOrEqualTo(successor.position());
     }
 
     @Test

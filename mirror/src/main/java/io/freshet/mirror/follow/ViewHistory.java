@@ -79,7 +79,7 @@ final class ViewHistory {
     }
 
     void trim(Moment now) {
-        while (!steps.isEmpty() && now.timeMicros() - steps.getFirst().to().timeMicros() > KEPT_MICROS) {
+        while (!steps.isEmpty() && now.tickMicros() - steps.getFirst().to().tickMicros() > KEPT_MICROS) {
             retire(steps.removeFirst());
         }
         while (!anchors.isEmpty() && !pins.holds(anchors.getFirst().from, now)) {

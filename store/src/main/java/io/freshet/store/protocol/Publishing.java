@@ -19,7 +19,7 @@ public final class Publishing {
 
     public sealed interface Reply {}
 
-    /** Answers come in the order of submission, and in order with reports. */
+    /** Answers come in the order of submission, and in order with reports. A report follows each Acquire's. */
     public record Answer(long id, Result result) implements Reply {}
 
     /**

@@ -2,6 +2,7 @@ package io.freshet.store.publish;
 
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.Stage;
 import io.freshet.store.protocol.Command;
 import io.freshet.store.protocol.Publishing;
 import io.freshet.store.protocol.Result;
@@ -9,6 +10,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +23,8 @@ final class ShardPublisher implements LeaderLink.Listener<Publishing.Reply> {
     private static final Logger LOG = LoggerFactory.getLogger(ShardPublisher.class);
     private static final int RENEW_AFTER_TICKS = 40;
 
+    private final Env env;
+    private final LongConsumer applyTimes;
     private final long run;
     private final int shard;
     private final Runnable onTrimmed;
@@ -39,6 +43,8 @@ final class ShardPublisher implements LeaderLink.Listener<Publishing.Reply> {
     private long lastSentTick;
 
     ShardPublisher(Env env, long run, int shard, long[] views, Runnable onTrimmed) {
+        this.env = env;
+        this.applyTimes = Stage.APPLY.recorder(env);
         this.run = run;
         this.shard = shard;
         this.onTrimmed = onTrimmed;
@@ -154,7 +160,7 @@ final class ShardPublisher implements LeaderLink.Listener<Publishing.Reply> {
                     tenure.acknowledge();
                 }
             }
-            case Result.Contested _ -> acquiring = false;
+            case Result.Contested _ -> endAcquiring();
             case Result.Fenced _ -> {
                 LOG.info("Run {} no longer holds its lease in shard {}", run, shard);
                 policy.onLost(tenure != null && tenure.hasCommitted());
@@ -168,14 +174,20 @@ final class ShardPublisher implements LeaderLink.Listener<Publishing.Reply> {
 
     private void begin(Result.Granted grant) {
         LOG.info("Run {} has leased {} views in shard {} with {}", run, grant.views().length, shard, grant.token());
-        acquiring = false;
-        tenure = new Tenure(grant);
+        endAcquiring();
+        tenure = new Tenure(grant, env::nanoTime, applyTimes);
         for (long view : grant.views()) {
             if (!standings.views().contains(view)) {
                 tenure.abandon(view);
             }
         }
         backlog.all().forEach(this::queue);
+    }
+
+    /** What was reported before the answer is out of date, and acting on it would claim the same views again. */
+    private void endAcquiring() {
+        acquiring = false;
+        reported = false;
     }
 
     private void queue(ComputedStep step) {

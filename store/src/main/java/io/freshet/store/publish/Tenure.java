@@ -6,12 +6,16 @@ import io.freshet.store.protocol.Result;
 import io.freshet.store.protocol.ViewDelta;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import it.unimi.dsi.fastutil.longs.LongPriorityQueue;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One lease in its holder's hands: turns steps into commands, and keeps each until the store has answered it. */
@@ -26,11 +30,17 @@ final class Tenure {
     private final Long2LongMap grantedAt = new Long2LongLinkedOpenHashMap();
     private final Deque<Command.Leased> unsent = new ArrayDeque<>();
     private final Deque<Command.Leased> inFlight = new ArrayDeque<>();
+    private final LongPriorityQueue queuedAt = new LongArrayFIFOQueue();
+    private final LongSupplier clock;
+    private final LongConsumer applyTimes;
     private long bytesInFlight;
     private long version;
     private boolean hasCommitted;
 
-    Tenure(Result.Granted grant) {
+    /** Gives {@code applyTimes} the nanoseconds from each step's queueing to its last piece's answer. */
+    Tenure(Result.Granted grant, LongSupplier clock, LongConsumer applyTimes) {
+        this.clock = clock;
+        this.applyTimes = applyTimes;
         token = grant.token();
         for (int i = 0; i < grant.views().length; i++) {
             grantedAt.put(grant.views()[i], grant.versions()[i]);
@@ -76,6 +86,7 @@ final class Tenure {
                     token, version, step.to(), step.isFill(), index, pieces.size(), pieces.get(index)));
         }
         version = to;
+        queuedAt.enqueue(clock.getAsLong());
         return true;
     }
 
@@ -106,7 +117,10 @@ final class Tenure {
     void acknowledge() {
         Command.Leased command = inFlight.removeFirst();
         bytesInFlight -= byteSize(command);
-        hasCommitted |= command instanceof Command.Apply piece && piece.isLast();
+        if (command instanceof Command.Apply piece && piece.isLast()) {
+            hasCommitted = true;
+            applyTimes.accept(clock.getAsLong() - queuedAt.dequeueLong());
+        }
     }
 
     /** Sends what was in flight again, unchanged, so that the store can recognise what it has had. */

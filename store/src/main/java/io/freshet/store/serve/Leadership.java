@@ -32,7 +32,7 @@ public final class Leadership implements ShardListener {
     private final Env env;
     private final ReplicatedGroup<Result> group;
     private final Shard shard;
-    private final Refusals refusals;
+    private final Audit audit;
     private final LeaseExpiry expiry;
     private final Set<PublisherSession> publishers = new LinkedHashSet<>();
     private final Set<FeedSession> feeds = new LinkedHashSet<>();
@@ -47,7 +47,7 @@ public final class Leadership implements ShardListener {
         this.env = env;
         this.group = group;
         this.shard = shard;
-        this.refusals = new Refusals(env.metrics());
+        this.audit = new Audit(env.metrics());
         this.expiry = new LeaseExpiry(env, shard.leases(), command -> propose(command, _ -> {}));
         this.ticker = env.every(TICK, this::tick);
     }
@@ -61,7 +61,7 @@ public final class Leadership implements ShardListener {
         if (isSealed()) {
             return holdUntilReopened(link);
         }
-        PublisherSession session = new PublisherSession(this, link, refusals, publishers::remove);
+        PublisherSession session = new PublisherSession(this, link, audit, publishers::remove);
         publishers.add(session);
         confirm(link, session::begin);
         return session;

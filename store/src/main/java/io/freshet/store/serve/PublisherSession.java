@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 final class PublisherSession implements Link.Listener<Publishing.Request> {
     private final Leadership leadership;
     private final Link<Publishing.Reply> link;
-    private final Refusals refusals;
+    private final Audit audit;
     private final Consumer<PublisherSession> onClosed;
     private long[] watched = {};
     private List<List<StoredView>> cohorts = List.of();
@@ -26,13 +26,10 @@ final class PublisherSession implements Link.Listener<Publishing.Request> {
     private boolean begun;
 
     PublisherSession(
-            Leadership leadership,
-            Link<Publishing.Reply> link,
-            Refusals refusals,
-            Consumer<PublisherSession> onClosed) {
+            Leadership leadership, Link<Publishing.Reply> link, Audit audit, Consumer<PublisherSession> onClosed) {
         this.leadership = leadership;
         this.link = link;
-        this.refusals = refusals;
+        this.audit = audit;
         this.onClosed = onClosed;
     }
 
@@ -90,9 +87,14 @@ final class PublisherSession implements Link.Listener<Publishing.Request> {
 
     private void answer(long id, Command command, Result result) {
         if (command instanceof Command.Apply piece) {
-            refusals.note(link.peer(), piece, result);
+            audit.note(link.peer(), piece, result);
         }
         link.send(new Publishing.Answer(id, result));
+        if (command instanceof Command.Acquire) {
+            audit.noteAcquire(result);
+            regrouped = true;
+            report();
+        }
     }
 
     private List<List<StoredView>> findCohorts() {

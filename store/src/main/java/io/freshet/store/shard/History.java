@@ -7,7 +7,10 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** Every kept step of a shard, oldest first, and the limits on them. Age is measured between moments. */
+/**
+ * Every kept step of a shard, oldest first, and the limits on them. Age is measured between the moments' ticks, because
+ * their times leap when two of the controller's clocks do.
+ */
 public final class History {
     private final Limits limits;
     private final Deque<Kept> kept = new ArrayDeque<>();
@@ -45,7 +48,7 @@ public final class History {
         timeline.append(step);
         kept.addLast(new Kept(timeline, step));
         byteSize += step.byteSize();
-        newestMicros = Math.max(newestMicros, step.moment().timeMicros());
+        newestMicros = Math.max(newestMicros, step.moment().tickMicros());
         while (kept.size() > 1 && isExpired(kept.getFirst().step)) {
             byteSize -= kept.removeFirst().timeline.evictOldest().byteSize();
         }
@@ -57,6 +60,6 @@ public final class History {
 
     private boolean isExpired(AppliedStep step) {
         Duration limit = byteSize > limits.maxBytes ? limits.minAge : limits.maxAge;
-        return newestMicros - step.moment().timeMicros() >= TimeUnit.MICROSECONDS.convert(limit);
+        return newestMicros - step.moment().tickMicros() >= TimeUnit.MICROSECONDS.convert(limit);
     }
 }

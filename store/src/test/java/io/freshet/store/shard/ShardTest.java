@@ -254,9 +254,9 @@ class ShardTest {
                         .toList());
     }
 
-    /** One moment a second. */
+    /** One moment a second, on a wall clock that leaps. */
     private static Moment at(long seq) {
-        return new Moment(seq, seq * 1_000_000, 0, Frontier.of("s", seq));
+        return new Moment(seq, seq << 40, seq * 1_000_000, Frontier.of("s", seq));
     }
 
     /** Rows of one number, where -n removes n. */

@@ -9,15 +9,20 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Counts and logs the steps that a shard refuses. */
-final class Refusals {
-    private static final Logger LOG = LoggerFactory.getLogger(Refusals.class);
+/** Counts requests for leases, and counts and logs the steps that a shard refuses. */
+final class Audit {
+    private static final Logger LOG = LoggerFactory.getLogger(Audit.class);
 
     private final MeterRegistry metrics;
     private @Nullable FencingToken lastFenced;
 
-    Refusals(MeterRegistry metrics) {
+    Audit(MeterRegistry metrics) {
         this.metrics = metrics;
+    }
+
+    void noteAcquire(Result result) {
+        metrics.counter("freshet.store.lease.requests", "granted", String.valueOf(result instanceof Result.Granted))
+                .increment();
     }
 
     void note(String worker, Command.Apply piece, Result result) {
