@@ -1,5 +1,6 @@
 package io.freshet.dataflow;
 
+import io.freshet.core.Check;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.core.Hashing;
@@ -79,7 +80,7 @@ final class Ranges {
                     .toList();
         }
         boolean complete = ranges.getFirst().stepComplete();
-        assertThat(ranges).allMatch(range -> range.stepComplete() == complete, "agree on the end of a step");
+        Check.that(ranges.stream().allMatch(range -> range.stepComplete() == complete), "ranges disagree on a step's end");
         return complete;
     }
 
