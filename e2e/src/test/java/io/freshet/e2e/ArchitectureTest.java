@@ -1,0 +1,65 @@
+package io.freshet.e2e;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import org.jspecify.annotations.NullMarked;
+import org.junit.jupiter.api.Test;
+
+/** The rules of the layout that Maven's modules can't enforce. */
+class ArchitectureTest {
+    private static final JavaClasses PRODUCT = new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .importPackages("io.freshet");
+
+    private static final String[] SIMULATED = {
+        "io.freshet.consensus..",
+        "io.freshet.source..",
+        "io.freshet.store..",
+        "io.freshet.controller..",
+        "io.freshet.worker..",
+        "io.freshet.mirror..",
+        "io.freshet.dataflow.."
+    };
+
+    @Test
+    void simulatedCodeGetsTheOutsideWorldOnlyFromItsEnv() {
+        noClasses()
+                .that()
+                .resideInAnyPackage(SIMULATED)
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("java.net..", "java.nio.file..", "io.netty..", "io.freshet.runtime.real..")
+                .orShould()
+                .dependOnClassesThat()
+                .belongToAnyOf(Thread.class)
+                .orShould()
+                .callMethod(System.class, "nanoTime")
+                .orShould()
+                .callMethod(System.class, "currentTimeMillis")
+                .check(PRODUCT);
+    }
+
+    @Test
+    void theEngineSeesASourceOnlyThroughItsInterfaces() {
+        classes()
+                .that()
+                .resideInAPackage("io.freshet.source.*..")
+                .should()
+                .onlyHaveDependentClassesThat()
+                .resideInAPackage("io.freshet.source..")
+                .check(PRODUCT);
+    }
+
+    @Test
+    void everyPackageIsMarkedForTheNullChecker() {
+        assertThat(PRODUCT.stream().map(JavaClass::getPackage).distinct())
+                .filteredOn(each -> !each.isAnnotatedWith(NullMarked.class))
+                .isEmpty();
+    }
+}
