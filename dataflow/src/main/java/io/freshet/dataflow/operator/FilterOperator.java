@@ -6,10 +6,7 @@ import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.batch.Sieve;
 import io.freshet.dataflow.graph.Condition;
 import io.freshet.dataflow.graph.Op;
-import io.freshet.expr.Expr;
-import io.freshet.expr.Exprs;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * d(σ(A)) = σ(dA). A row that any condition rejects raises nothing, even if another is an ERROR, so the order in which
@@ -19,12 +16,6 @@ public final class FilterOperator extends Operator {
     private record Test(Formula formula, Condition.Mode mode) {}
 
     private final List<Test> tests;
-    /** The conditions that have no generated code. */
-    private final List<Test> interpreted;
-
-    private final RowSelector selector;
-    private final int[] selectorColumns;
-    private final int[] selected = new int[Chunk.CAPACITY];
     private final Sieve sieve;
     private final Recipients recipients;
     private final Results results;
@@ -33,16 +24,6 @@ public final class FilterOperator extends Operator {
         this.tests = filter.conditions().stream()
                 .map(condition -> new Test(new Formula(condition.expr()), condition.mode()))
                 .toList();
-        Expr generated = Exprs.and(filter.conditions().stream()
-                .filter(FilterOperator::isGenerated)
-                .map(Condition::expr)
-                .toList());
-        this.interpreted = IntStream.range(0, tests.size())
-                .filter(i -> !isGenerated(filter.conditions().get(i)))
-                .mapToObj(tests::get)
-                .toList();
-        this.selector = RowSelector.compile(generated);
-        this.selectorColumns = Exprs.columns(generated).stream().toArray();
         this.sieve = new Sieve(columns.input());
         this.recipients = new Recipients(filter.audience());
         this.results = workspace.results();
@@ -51,19 +32,9 @@ public final class FilterOperator extends Operator {
     @Override
     public void accept(Chunk changes) {
         Chunk kept = sieve.apply(changes);
-        Vector[] inputs = new Vector[kept.columns().length];
-        boolean clean = true;
-        for (int column : selectorColumns) {
-            inputs[column] = kept.vector(column);
-            clean &= !Results.hasError(inputs[column], kept.size());
-        }
-        if (clean && selectorColumns.length > 0) {
-            kept = kept.select(selected, selector.select(inputs, kept.size(), selected));
-        }
-        List<Test> remaining = clean ? interpreted : tests;
         boolean failed = false;
-        for (int i = 0; i < remaining.size() && kept.size() > 0; i++) {
-            Test test = remaining.get(i);
+        for (int i = 0; i < tests.size() && kept.size() > 0; i++) {
+            Test test = tests.get(i);
             Vector verdicts = test.formula.evaluate(kept);
             failed |= test.mode != Condition.Mode.MAY_HOLD && Results.hasError(verdicts, kept.size());
             if (test.mode != Condition.Mode.EVALUATES) {
@@ -71,12 +42,6 @@ public final class FilterOperator extends Operator {
             }
         }
         emit(failed ? raiseErrors(kept) : kept);
-    }
-
-    private static boolean isGenerated(Condition condition) {
-        return condition.mode() != Condition.Mode.EVALUATES
-                && !Exprs.isConstant(condition.expr())
-                && RowSelector.canCompile(condition.expr());
     }
 
     private static Chunk dropRejected(Chunk chunk, Vector verdicts) {
