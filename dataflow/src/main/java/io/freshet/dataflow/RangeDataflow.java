@@ -1,7 +1,6 @@
 package io.freshet.dataflow;
 
 import io.freshet.core.row.RowBatch;
-import io.freshet.dataflow.state.Tape;
 import java.util.List;
 
 /**
@@ -65,10 +64,4 @@ public interface RangeDataflow {
 
     /** The memory that state and pending output take. */
     long stateBytes();
-
-    /**
-     * Saves the state between steps, or loads it into a new range of the same dataflow that has run one empty step. It
-     * doesn't yet cover the clock, thresholds, or aggregates that hold errors.
-     */
-    void copyState(Tape tape);
 }

@@ -15,7 +15,6 @@ import io.freshet.dataflow.operator.Results;
 import io.freshet.dataflow.operator.Workspace;
 import io.freshet.dataflow.optimize.Program;
 import io.freshet.dataflow.state.StateStore;
-import io.freshet.dataflow.state.Tape;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -109,11 +108,6 @@ final class RunningRange implements RangeDataflow {
             bytes += stage.outbox().bytes();
         }
         return bytes;
-    }
-
-    @Override
-    public void copyState(Tape tape) {
-        store.copy(tape);
     }
 
     private List<byte[]> finishStage() {

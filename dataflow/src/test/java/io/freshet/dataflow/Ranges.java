@@ -1,13 +1,14 @@
 package io.freshet.dataflow;
 
 import io.freshet.core.Check;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.freshet.core.Hashing;
 import io.freshet.core.KeyRange;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowReader;
 import io.freshet.dataflow.operator.Columns;
-import io.freshet.dataflow.state.Tape;
 import io.freshet.plan.TableDef;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,8 +80,7 @@ final class Ranges {
                     .toList();
         }
         boolean complete = ranges.getFirst().stepComplete();
-        Check.that(
-                ranges.stream().allMatch(range -> range.stepComplete() == complete), "ranges disagree on a step's end");
+        Check.that(ranges.stream().allMatch(range -> range.stepComplete() == complete), "ranges disagree on a step's end");
         return complete;
     }
 
@@ -94,10 +94,6 @@ final class Ranges {
                 range.takeOutput(PIECE_BYTES).forEach(output);
             }
         }
-    }
-
-    void copyState(Tape tape) {
-        ranges.forEach(range -> range.copyState(tape));
     }
 
     long stateBytes() {

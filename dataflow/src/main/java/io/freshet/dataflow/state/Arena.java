@@ -36,18 +36,6 @@ final class Arena {
 
     Arena(HeapStore store) {
         this.store = store;
-        store.register(this::copy);
-    }
-
-    private void copy(Tape tape) {
-        pageCount = tape.number(pageCount);
-        end = tape.number(end);
-        pages = Arrays.copyOf(pages, Math.max(pages.length, pageCount));
-        for (int i = 0; i < pageCount; i++) {
-            pages[i] = tape.bytes(tape.isReading() ? ByteArrays.EMPTY_ARRAY : pages[i]);
-        }
-        freeBySize = Arrays.copyOf(freeBySize, tape.number(freeBySize.length));
-        Arrays.setAll(freeBySize, i -> tape.number(freeBySize[i]));
     }
 
     /** A record with arbitrary contents. It may move the pages that {@link #page} gave out. */

@@ -6,9 +6,7 @@ import static io.freshet.dataflow.state.TreePage.HIGH;
 import static io.freshet.dataflow.state.TreePage.LOW;
 
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,33 +40,9 @@ final class BTree implements SortedBag {
 
     BTree(HeapStore store) {
         this.store = store;
-        store.register(_ -> addWaiting());
         this.tails = new Arena(store);
         this.sought = new TreeKey(tails);
         this.root = newPage(true);
-        store.register(this::copy);
-    }
-
-    private void copy(Tape tape) {
-        pages = tape.number(pages);
-        root = copy(tape, root, new ArrayList<>());
-    }
-
-    private static TreePage copy(Tape tape, TreePage saved, List<TreePage> leaves) {
-        boolean leaf = tape.number(saved.isLeaf() ? 1 : 0) == 1;
-        TreePage page = tape.isReading() ? new TreePage(leaf) : saved;
-        page.size = tape.number(page.size);
-        tape.words(page.cells, page.size * TreePage.WORDS);
-        for (int i = 0; !leaf && i < page.size; i++) {
-            page.children[i] = copy(tape, tape.isReading() ? page : page.children[i], leaves);
-        }
-        if (leaf && tape.isReading()) {
-            if (!leaves.isEmpty()) {
-                page.linkAfter(leaves.getLast());
-            }
-            leaves.add(page);
-        }
-        return page;
     }
 
     @Override
@@ -101,9 +75,6 @@ final class BTree implements SortedBag {
     }
 
     private void addWaiting() {
-        if (waiting == 0) {
-            return;
-        }
         findWaitingLeaves();
         int shape = reshapes;
         for (int i = 0; i < waiting; i++) {

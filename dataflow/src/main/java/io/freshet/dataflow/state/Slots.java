@@ -26,14 +26,6 @@ final class Slots {
         this.store = store;
         this.arena = arena;
         this.keyAt = keyAt;
-        store.register(this::copy);
-    }
-
-    private void copy(Tape tape) {
-        size = tape.number(size);
-        int capacity = tape.number(slots.length);
-        slots = tape.isReading() ? new long[capacity] : slots;
-        tape.words(slots, capacity);
     }
 
     boolean isEmpty() {

@@ -20,7 +20,4 @@ public interface StateStore {
 
     /** The memory that all the structures take. */
     long bytes();
-
-    /** Saves every structure, or loads them into a store that made the same structures in the same order. */
-    void copy(Tape tape);
 }
