@@ -40,6 +40,8 @@ public final class Report {
         figure("reads_per_s", meters.reads().perSecond());
         addPercentiles("read", meters.reads().takeTotal());
         figure("subscriber_reconnects", lumen.dispatchers().reconnects());
+        timeline.insides().stages().forEach((stage, times) -> figure("stage_" + stage + "_ms", times));
+        figure("refused_deltas", timeline.insides().refusedDeltas());
         addCost(timeline.cost(), meters.window().seconds());
     }
 

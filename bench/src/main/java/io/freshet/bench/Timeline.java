@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.freshet.bench.drive.Run;
 import io.freshet.bench.measure.Clock;
 import io.freshet.bench.measure.Cost;
+import io.freshet.bench.measure.Insides;
 import io.freshet.bench.measure.Tick;
 import io.freshet.bench.scenario.Cluster;
 import java.io.PrintWriter;
@@ -30,6 +31,8 @@ final class Timeline implements AutoCloseable {
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("timeline").daemon().factory());
 
+    private Insides insides = new Insides();
+
     @SuppressWarnings("FutureReturnValueIgnored") // Failures go to the supervisor.
     Timeline(Run run, Cluster cluster, PrintWriter out) {
         this.run = run;
@@ -40,6 +43,7 @@ final class Timeline implements AutoCloseable {
     }
 
     void openWindow() {
+        cluster.takeInsides();
         cost.sample(cluster.processes());
         run.meters().window().open();
     }
@@ -47,12 +51,17 @@ final class Timeline implements AutoCloseable {
     void closeWindow() {
         run.meters().window().close();
         cost.sample(cluster.processes());
+        insides = cluster.takeInsides();
     }
 
     void note(String event) {
         Event noted = new Event(Clock.secondsSince(run.meters().window().start()), event);
         events.add(noted);
         out.printf("%5.0f s  ** %s%n", noted.second(), event);
+    }
+
+    Insides insides() {
+        return insides;
     }
 
     Cost cost() {

@@ -8,14 +8,23 @@ import org.jspecify.annotations.Nullable;
 
 /** The changes that lead to one frontier. All subscribers of one view and filter get the same instance. */
 public final class Update {
+    /** The arrival of an update that is not one step's rows: a first, a merged or an empty one. */
+    public static final long UNTIMED = Long.MIN_VALUE;
+
     private final Moment moment;
     private final List<RowBatch> changes;
+    private final long arrivedNanos;
     private volatile @Nullable Encoded encoded;
 
     private record Encoded(
             Object format, Object value, @Nullable Encoded next) {}
 
     public Update(Moment moment, List<RowBatch> changes) {
+        this(moment, changes, UNTIMED);
+    }
+
+    public Update(Moment moment, List<RowBatch> changes, long arrivedNanos) {
+        this.arrivedNanos = arrivedNanos;
         this.moment = moment;
         this.changes = changes;
     }
@@ -23,6 +32,11 @@ public final class Update {
     /** The moment reached, restricted to the view's sources. A quiet stream may repeat a frontier. */
     public Moment moment() {
         return moment;
+    }
+
+    /** When this gateway had the step, or {@link #UNTIMED}. */
+    public long arrivedNanos() {
+        return arrivedNanos;
     }
 
     /** Each changed row once, in batches of modest size, none of them empty. */

@@ -15,11 +15,16 @@ public enum Stage {
     /** A key range's wait for the other ranges' rows, in one step. */
     EXCHANGE,
     /** From a step's submission until its store has applied it. */
-    APPLY;
+    APPLY,
+    /** From a gateway's having a step until a subscriber's connection takes its rows. Only a sample is timed. */
+    DELIVERY;
+
+    /** The name of the timers, which have the tag {@code stage}. */
+    public static final String METER = "freshet.stage";
 
     /** Records durations of this stage, in nanoseconds. */
     public LongConsumer recorder(Env env) {
-        var timer = env.metrics().timer("freshet.stage", "stage", name().toLowerCase(Locale.ROOT));
+        var timer = env.metrics().timer(METER, "stage", name().toLowerCase(Locale.ROOT));
         return nanos -> timer.record(nanos, TimeUnit.NANOSECONDS);
     }
 }

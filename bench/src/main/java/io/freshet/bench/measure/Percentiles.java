@@ -14,6 +14,11 @@ public record Percentiles(double p50, double p99, double p999, double max) {
                 Clock.millis(nanos.getMaxValue()));
     }
 
+    @Override
+    public String toString() {
+        return "p50 " + p50 + ", p99 " + p99 + ", p99.9 " + p999 + ", max " + max;
+    }
+
     Percentiles worseOf(Percentiles other) {
         return new Percentiles(
                 Math.max(p50, other.p50),

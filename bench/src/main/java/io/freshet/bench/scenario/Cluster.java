@@ -1,5 +1,6 @@
 package io.freshet.bench.scenario;
 
+import io.freshet.bench.measure.Insides;
 import io.freshet.bench.wire.Endpoint;
 import java.io.IOException;
 import java.time.Duration;
@@ -27,6 +28,9 @@ public interface Cluster {
 
     /** The workers that compute a view, those that hold its lease first. */
     List<String> workersOf(String view);
+
+    /** What the nodes have counted since the last call. A node that was killed in between takes its counts with it. */
+    Insides takeInsides();
 
     void kill(String node);
 

@@ -71,7 +71,7 @@ public final class PgConnection {
                 .channelFactory(itsChannel)
                 .handler(connection.new Inbox())
                 .connect(endpoint.host(), endpoint.port());
-        connection.channel.closeFuture().addListener(_ -> Loops.later(loop, 0, listener::closed));
+        connection.channel.closeFuture().addListener(_ -> Loops.later(loop, 0, connection::closed));
         return connection;
     }
 
@@ -144,6 +144,14 @@ public final class PgConnection {
         ServerError first = error;
         error = null;
         listener.ready(first);
+    }
+
+    /** An error with nothing after it is the server's reason for hanging up, such as a refused login. */
+    private void closed() {
+        if (error != null && !error.isTransient()) {
+            listener.broken(new IOException(endpoint + " closed a connection: " + error));
+        }
+        listener.closed();
     }
 
     private void authenticate(ByteBuf body) throws GeneralSecurityException {

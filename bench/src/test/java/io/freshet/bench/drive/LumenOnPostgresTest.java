@@ -37,6 +37,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Drives real PostgreSQL with the benchmark's writers, and holds the oracle against PostgreSQL's own answers. */
 class LumenOnPostgresTest {
+    /** The writers' connections for this rate stay under PostgreSQL's usual limit of 100. */
+    private static final int RATE = 800;
+
     private static final Frontier LOADED = Frontier.parse("carriers:0,orders:0,shipments:0");
     private static final List<Sample> BEFORE = new ArrayList<>();
     private static final List<Sample> AFTER = new ArrayList<>();
@@ -53,7 +56,7 @@ class LumenOnPostgresTest {
             Gateways gateways = new Gateways(List.of(endpoint(postgres.getCatalog())), Map.of());
             LumenData data = LumenData.generate(11, 0.002);
             History history = new History(scratch);
-            Run run = new Run(new Supervisor(), new Meters(LOADED, 3000), new Findings(), history);
+            Run run = new Run(new Supervisor(), new Meters(LOADED, RATE), new Findings(), history);
             new Setup(gateways, run.supervisor())
                     .load(data, history, new Progress(new PrintWriter(Writer.nullWriter()), "%d", data.rowCount()));
             sql.execute("ANALYZE; SET jit = off");
@@ -101,12 +104,12 @@ class LumenOnPostgresTest {
     private static void write(Run run, Traffic traffic, Gateways gateways) {
         Map<Source, Long> positions = new ConcurrentHashMap<>();
         try (Writers writers =
-                new Writers(run, traffic, gateways, 3000, (_, source) -> positions.merge(source, 1L, Long::sum))) {
+                new Writers(run, traffic, gateways, RATE, (_, source) -> positions.merge(source, 1L, Long::sum))) {
             writers.start(new SplittableRandom(1));
             writers.send(traffic.renameHotCarrier());
             run.supervisor()
                     .await(
-                            () -> positions.getOrDefault(Source.SHIPMENTS, 0L) > 6000,
+                            () -> positions.getOrDefault(Source.SHIPMENTS, 0L) > 2000,
                             Duration.ofMinutes(2),
                             positions::toString);
             writers.finish();

@@ -1,5 +1,6 @@
 package io.freshet.cli.cluster;
 
+import io.freshet.bench.measure.Insides;
 import io.freshet.bench.scenario.Cluster;
 import io.freshet.bench.wire.Endpoint;
 import io.freshet.cli.CommandException;
@@ -7,6 +8,7 @@ import io.freshet.cli.status.Admin;
 import io.freshet.cli.status.ClusterStatus;
 import io.freshet.cli.status.Logins;
 import io.freshet.runtime.NodeStatus;
+import io.freshet.runtime.admin.Readings;
 import io.freshet.runtime.config.NodeSpec;
 import java.io.IOException;
 import java.time.Duration;
@@ -18,9 +20,11 @@ import java.util.SequencedMap;
 /** A local cluster as the benchmark's scenarios control it. */
 public final class BenchCluster implements Cluster, AutoCloseable {
     private static final Duration CATCH_UP_LIMIT = Duration.ofMinutes(3);
+    private static final Duration READING_LIMIT = Duration.ofSeconds(5);
 
     private final LocalCluster cluster;
     private final Admin admin;
+    private final Map<Long, Readings> lastReadings = new HashMap<>();
 
     public BenchCluster(LocalCluster cluster) {
         this.cluster = cluster;
@@ -56,6 +60,25 @@ public final class BenchCluster implements Cluster, AutoCloseable {
                 .filter(each -> each.name().equals(view))
                 .flatMap(each -> each.workers().stream())
                 .toList();
+    }
+
+    @Override
+    public Insides takeInsides() {
+        Insides insides = new Insides();
+        for (Readings now : admin.client().readings(READING_LIMIT)) {
+            Readings before = lastReadings.getOrDefault(now.pid(), new Readings(now.pid(), Map.of(), Map.of()));
+            lastReadings.put(now.pid(), now);
+            now.stages().forEach((stage, counts) -> {
+                long[] earlier = before.stages().getOrDefault(stage, new long[counts.length]);
+                for (int bucket = 0; bucket < counts.length; bucket++) {
+                    insides.addDurations(stage, Readings.limitNanos(bucket), counts[bucket] - earlier[bucket]);
+                }
+            });
+            now.refusedDeltas()
+                    .forEach((reason, count) -> insides.addRefusals(
+                            reason, count - before.refusedDeltas().getOrDefault(reason, 0L)));
+        }
+        return insides;
     }
 
     @Override

@@ -11,11 +11,13 @@ import io.freshet.mirror.Subscription;
 import io.freshet.mirror.SubscriptionRequest;
 import io.freshet.mirror.Update;
 import io.freshet.plan.ViewDef;
+import io.freshet.runtime.Stage;
 import io.freshet.runtime.Timer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One client's subscription. */
@@ -23,7 +25,10 @@ public final class Feed implements AutoCloseable {
     /** A little under a second, so that the checks' own period doesn't stretch it. */
     private static final long NOTICE_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
 
+    private static final int STEPS_PER_TIMING = 32;
+
     private final Cluster cluster;
+    private final LongConsumer deliveries;
     private final ViewDef view;
     private final Consumer<Lag> onLag;
     private final Consumer<Feed> onClose;
@@ -31,6 +36,7 @@ public final class Feed implements AutoCloseable {
     private final Signal ready = new Signal();
     private final long openedAt;
     private long noticedAt;
+    private int steps;
     private @Nullable Update first;
     private @Nullable SqlException failure;
 
@@ -41,6 +47,7 @@ public final class Feed implements AutoCloseable {
             Consumer<Feed> onReady,
             Consumer<Feed> onClose) {
         this.cluster = cluster;
+        this.deliveries = Stage.DELIVERY.recorder(cluster.env());
         this.view = request.view();
         this.onLag = onLag;
         this.onClose = onClose;
@@ -93,7 +100,11 @@ public final class Feed implements AutoCloseable {
 
     private @Nullable Update pull() {
         try {
-            return failure == null ? subscription.poll() : null;
+            Update update = failure == null ? subscription.poll() : null;
+            if (update != null && update.arrivedNanos() != Update.UNTIMED && ++steps % STEPS_PER_TIMING == 0) {
+                deliveries.accept(cluster.env().nanoTime() - update.arrivedNanos());
+            }
+            return update;
         } catch (SqlException e) {
             failure = e;
             return null;

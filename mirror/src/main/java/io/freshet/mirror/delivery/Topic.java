@@ -68,7 +68,7 @@ final class Topic {
         if (failure != null) {
             end(failure);
         } else if (changes != null && !changes.isEmpty()) {
-            Mailbox.Entry entry = Mailbox.Entry.of(new Update(moment, changes));
+            Mailbox.Entry entry = Mailbox.Entry.of(new Update(moment, changes, nowNanos));
             for (Subscriber subscriber : subscribers.toArray(Subscriber[]::new)) {
                 subscriber.send(entry, moment, nowNanos);
             }

@@ -9,6 +9,7 @@ import io.freshet.runtime.net.CallClient;
 import io.freshet.runtime.net.Outcome;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,6 +40,18 @@ public final class AdminClient {
             }
         });
         return reports;
+    }
+
+    /** What the nodes that answer in time have counted. */
+    public List<Readings> readings(Duration timeout) {
+        List<Readings> all = new ArrayList<>();
+        for (Outcome<Reply> outcome :
+                ask(allNodes(), new AdminMessages.GetReadings(), timeout).values()) {
+            if (outcome instanceof Outcome.Done(AdminMessages.Counted(Readings readings))) {
+                all.add(readings);
+            }
+        }
+        return all;
     }
 
     /** Tells the other running nodes of a node's new address, and returns those that did not answer. */

@@ -15,6 +15,8 @@ final class AdminMessages {
 
     record GetStatus() implements Request {}
 
+    record GetReadings() implements Request {}
+
     record Relocate(NodeSpec node) implements Request {}
 
     sealed interface Fault extends Request {}
@@ -28,6 +30,8 @@ final class AdminMessages {
     record Status(long pid, NodeStatus status) implements Reply {}
 
     record KnownCuts(Cuts cuts) implements Reply {}
+
+    record Counted(Readings readings) implements Reply {}
 
     record Obeyed() implements Reply {}
 }

@@ -11,6 +11,8 @@ import io.freshet.runtime.net.CallClient;
 import io.freshet.runtime.net.Calls;
 import io.freshet.runtime.net.Calls.Responder;
 import io.freshet.runtime.net.Outcome;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,12 +41,14 @@ public final class AdminService {
     private final Env env;
     private final Env nodeLoop;
     private final Controls controls;
+    private final MeterRegistry meters = Readings.newRegistry();
     private @Nullable Node node;
     private NodeStatus lastStatus = new NodeStatus(false, false, 0, "starting");
     private Cuts cuts = Cuts.NONE;
 
     /** Serves on {@code env} for the node that will run on {@code nodeLoop}. */
-    public AdminService(Env env, Env nodeLoop, Controls controls) {
+    public AdminService(Env env, Env nodeLoop, Controls controls, CompositeMeterRegistry metrics) {
+        metrics.add(meters);
         this.env = env;
         this.nodeLoop = nodeLoop;
         this.controls = controls;
@@ -63,6 +67,7 @@ public final class AdminService {
         }
         switch (request) {
             case AdminMessages.GetStatus _ -> reportStatus(responder);
+            case AdminMessages.GetReadings _ -> responder.accept(new AdminMessages.Counted(Readings.of(meters)));
             case AdminMessages.Relocate(NodeSpec moved) -> {
                 LOG.info("{} is now at {}", moved.name(), moved.address());
                 controls.relocate(moved);

@@ -65,7 +65,7 @@ public final class NodeProcess implements AutoCloseable {
         NodeProcess process = new NodeProcess(host, lock(folder));
         NettyEnv door = new NettyEnv(host, "door");
         NettyEnv main = new NettyEnv(host, "main");
-        AdminService admin = new AdminService(door, main, host);
+        AdminService admin = new AdminService(door, main, host, host.metrics);
         try {
             listen(host, door);
         } catch (IOException e) {

@@ -1,0 +1,73 @@
+package io.freshet.runtime.admin;
+
+import io.freshet.runtime.Stage;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Meter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.micrometer.core.instrument.config.MeterFilter;
+import io.micrometer.core.instrument.distribution.CountAtBucket;
+import io.micrometer.core.instrument.distribution.DistributionStatisticConfig;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * What a node has counted since its process started.
+ *
+ * @param stages for each {@link Stage} that it times, how many durations fell in each bucket
+ * @param refusedDeltas for each reason, how many deltas it refused as a view store's leader
+ */
+public record Readings(long pid, Map<String, long[]> stages, Map<String, Long> refusedDeltas) {
+    /** From 20 microseconds to over 4 minutes, each bucket 15% wider than the last. */
+    private static final int BUCKETS = 120;
+
+    private static final String REFUSED_DELTAS = "freshet.store.refused.deltas";
+
+    /** The longest duration in a bucket. */
+    public static long limitNanos(int bucket) {
+        return Math.round(20_000 * Math.pow(1.15, bucket));
+    }
+
+    /** A registry that keeps only what {@link #of} reads, and never forgets it. */
+    static MeterRegistry newRegistry() {
+        MeterRegistry registry = new SimpleMeterRegistry();
+        registry.config()
+                .meterFilter(MeterFilter.denyUnless(
+                        id -> id.getName().equals(Stage.METER) || id.getName().equals(REFUSED_DELTAS)))
+                .meterFilter(new MeterFilter() {
+                    @Override
+                    public DistributionStatisticConfig configure(Meter.Id id, DistributionStatisticConfig usual) {
+                        return DistributionStatisticConfig.builder()
+                                .serviceLevelObjectives(IntStream.range(0, BUCKETS)
+                                        .mapToDouble(Readings::limitNanos)
+                                        .toArray())
+                                .expiry(Duration.ofDays(36_500))
+                                .bufferLength(1)
+                                .build()
+                                .merge(usual);
+                    }
+                });
+        return registry;
+    }
+
+    static Readings of(MeterRegistry registry) {
+        Map<String, long[]> stages = new TreeMap<>();
+        for (Timer timer : registry.find(Stage.METER).timers()) {
+            CountAtBucket[] cumulative = timer.takeSnapshot().histogramCounts();
+            stages.put(
+                    Objects.requireNonNull(timer.getId().getTag("stage")),
+                    IntStream.range(0, BUCKETS)
+                            .mapToLong(i -> (long) (cumulative[i].count() - (i == 0 ? 0 : cumulative[i - 1].count())))
+                            .toArray());
+        }
+        Map<String, Long> refused = new TreeMap<>();
+        for (Counter counter : registry.find(REFUSED_DELTAS).counters()) {
+            refused.put(Objects.requireNonNull(counter.getId().getTag("reason")), (long) counter.count());
+        }
+        return new Readings(ProcessHandle.current().pid(), stages, refused);
+    }
+}
