@@ -33,6 +33,7 @@
     <module>gateway</module>
     <module>bench</module>
     <module>cli</module>
+    <module>checker</module>
     <module>e2e</module>
   </modules>
 

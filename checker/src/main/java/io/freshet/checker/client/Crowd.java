@@ -1,0 +1,105 @@
+package io.freshet.checker.client;
+
+import io.freshet.checker.cluster.Gateway;
+import io.freshet.checker.model.Books;
+import io.freshet.checker.model.Frontier;
+import io.freshet.checker.model.Table;
+import io.freshet.checker.model.View;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** The clients that run from the start of a check to its end. */
+public final class Crowd {
+    private static final int PATIENT_WRITERS = 4;
+
+    private final List<Writer> writers = new ArrayList<>();
+    private final List<Subscriber> subscribers = new ArrayList<>();
+    private final List<Client> readers = new ArrayList<>();
+    private final List<Client> followers = new ArrayList<>();
+
+    public Crowd(Context context, SplittableRandom random) {
+        writers.add(new Writer(context, 0, Writer.Style.RELAY, View.SOURCES, random.split()));
+        for (String source : View.SOURCES) {
+            for (int id = 1; id <= PATIENT_WRITERS + 1; id++) {
+                Writer.Style style = id <= PATIENT_WRITERS ? Writer.Style.PATIENT : Writer.Style.IMPATIENT;
+                writers.add(new Writer(context, id, style, List.of(source), random.split()));
+            }
+            followers.add(new LogFollower(context, source, followers.size()));
+        }
+        for (View view : View.STANDING) {
+            int first = View.STANDING.indexOf(view);
+            Subscriber.Route roaming = Subscriber.Route.values()[first % Subscriber.Route.values().length];
+            subscribers.add(new Subscriber(context, view, Subscriber.Route.COPY, Subscriber.Style.PROBE, first));
+            subscribers.add(new Subscriber(context, view, Subscriber.Route.HTTP, Subscriber.Style.PROBE, first + 1));
+            subscribers.add(new Subscriber(context, view, roaming, Subscriber.Style.ROAMER, first));
+        }
+        for (Reader.Style style : Reader.Style.values()) {
+            for (int home = 0; home < context.gateways().all().size(); home++) {
+                readers.add(new Reader(context, style, home, random.split()));
+            }
+        }
+        writers.forEach(context.meter()::watch);
+        subscribers.forEach(context.meter()::watch);
+    }
+
+    /** Creates the checker's tables and views, and returns the positions at which the opening books are in. */
+    public static Frontier prepare(Gateway gateway) throws SQLException {
+        Books books = Books.opening();
+        Frontier start = Frontier.EMPTY;
+        try (Connection connection = gateway.connect(Duration.ofSeconds(60));
+                Statement sql = connection.createStatement()) {
+            for (String source : View.SOURCES) {
+                sql.execute(Table.ACCOUNTS.createIn(source));
+                sql.execute(Table.WRITERS.createIn(source));
+                sql.execute(insert(Table.ACCOUNTS.in(source), books.accounts(), a -> a.branch() + ", " + a.balance()));
+                sql.execute(insert(Table.WRITERS.in(source), books.writers(), r -> r.ticket() + ", " + r.commits()));
+                start = start.join(Client.reported(connection, "freshet.last_commit"));
+            }
+            sql.execute(View.STANDING.stream().map(View::create).collect(Collectors.joining("; ")));
+        }
+        return start;
+    }
+
+    public void start() {
+        List.of(followers, subscribers, writers, readers).forEach(clients -> clients.forEach(Client::start));
+    }
+
+    /** Whether every subscriber has had a frontier that holds all of this one. */
+    public boolean hasReached(Frontier least) {
+        return subscribers.stream().allMatch(subscriber -> subscriber.hasReached(least));
+    }
+
+    public void stopWriting() {
+        stop(writers);
+    }
+
+    public void stopWatching() {
+        stop(subscribers);
+        stop(readers);
+    }
+
+    public void stop() {
+        stopWriting();
+        stopWatching();
+        stop(followers);
+    }
+
+    private static void stop(List<? extends Client> clients) {
+        clients.forEach(Client::stop);
+        clients.forEach(client -> client.await(Duration.ofSeconds(1)));
+    }
+
+    private static <R> String insert(String table, Map<Long, R> rows, Function<R, String> values) {
+        return rows.entrySet().stream()
+                .map(row -> "(" + row.getKey() + ", " + values.apply(row.getValue()) + ")")
+                .collect(Collectors.joining(", ", "INSERT INTO " + table + " VALUES ", ""));
+    }
+}

@@ -1,0 +1,84 @@
+package io.freshet.checker.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.freshet.checker.measure.Meter;
+import io.freshet.checker.model.Frontier;
+import io.freshet.checker.model.Rows;
+import java.io.BufferedReader;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.HttpURLConnection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/** A subscription's server-sent events. */
+final class EventFeed implements Feed {
+    private final Meter meter;
+    private final HttpURLConnection http;
+    private final BufferedReader lines;
+
+    EventFeed(Client client, Request request, Duration silence) throws IOException, SQLException {
+        meter = client.context.meter();
+        http = client.gateway()
+                .request(
+                        "/views/" + request.view().name() + "/changes?freshet.progress_interval="
+                                + request.progressMillis()
+                                + (request.branch() == null ? "" : "&branch=" + request.branch()),
+                        silence);
+        if (request.after() != null) {
+            http.setRequestProperty("Last-Event-ID", request.after().toString());
+        }
+        lines = new BufferedReader(new InputStreamReader(Http.body(http), UTF_8));
+    }
+
+    @Override
+    public Update next() throws SQLException, IOException {
+        while (true) {
+            Map<String, String> event = readEvent();
+            JsonNode data = Http.JSON.readTree(event.getOrDefault("data", ""));
+            switch (event.getOrDefault("event", "")) {
+                case "lag" ->
+                    meter.toldWhy(Meter.Route.HTTP_EVENT, data.path("waiting_for").asText());
+                case "error" -> throw Http.error(data);
+                default -> {
+                    if (event.containsKey("data")) {
+                        return update(event.getOrDefault("id", ""), data);
+                    }
+                }
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        http.disconnect();
+    }
+
+    private static Update update(String id, JsonNode data) {
+        if (!id.equals(data.path("frontier").asText())) {
+            throw new IllegalStateException("an event's id is " + id + ", but its data is " + data);
+        }
+        Rows.Builder changes = new Rows.Builder();
+        for (JsonNode change : data.path("changes")) {
+            changes.add(Http.rowText(change.path("row")), change.path("diff").asLong());
+        }
+        return new Update(Frontier.parse(id), changes.build());
+    }
+
+    private Map<String, String> readEvent() throws IOException {
+        Map<String, String> fields = new HashMap<>();
+        for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+            if (line.isEmpty()) {
+                return fields;
+            }
+            String[] field = line.split(": ?", 2);
+            fields.put(field[0], field.length > 1 ? field[1] : "");
+        }
+        throw new EOFException("the events ended");
+    }
+}

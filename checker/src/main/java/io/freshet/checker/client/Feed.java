@@ -1,0 +1,29 @@
+package io.freshet.checker.client;
+
+import io.freshet.checker.model.Frontier;
+import io.freshet.checker.model.Rows;
+import io.freshet.checker.model.View;
+import java.io.IOException;
+import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
+
+/** An open subscription. */
+interface Feed extends AutoCloseable {
+    /** A closed frontier, and the changes that led to it. */
+    record Update(Frontier frontier, Rows changes) {}
+
+    /** What to subscribe to. */
+    record Request(
+            View view, @Nullable Integer branch, @Nullable Frontier after, int progressMillis) {
+        String sql() {
+            return "SUBSCRIBE " + view.name()
+                    + (branch == null ? "" : " WHERE branch = " + branch)
+                    + (after == null ? "" : " AFTER '" + after + "'");
+        }
+    }
+
+    Update next() throws SQLException, IOException;
+
+    @Override
+    void close();
+}

@@ -1,0 +1,86 @@
+package io.freshet.checker.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.freshet.checker.measure.Meter;
+import io.freshet.checker.model.Frontier;
+import io.freshet.checker.model.Rows;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.SQLWarning;
+import java.sql.Statement;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyOut;
+
+/** A subscription's lines, from COPY or from a cursor. */
+final class SqlFeed implements Feed {
+    private interface Lines {
+        String next() throws SQLException;
+    }
+
+    private final Client client;
+    private final Lines lines;
+
+    private SqlFeed(Client client, Lines lines) {
+        this.client = client;
+        this.lines = lines;
+    }
+
+    static SqlFeed copy(Client client, Request request) throws SQLException {
+        client.execute("SET freshet.progress_interval = " + request.progressMillis());
+        Connection connection = client.connection();
+        CopyOut copy =
+                connection.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY (" + request.sql() + ") TO STDOUT");
+        return new SqlFeed(client, () -> {
+            byte[] line = copy.readFromCopy();
+            if (line == null) {
+                throw new SQLException("the subscription ended without an error");
+            }
+            SQLWarning notice = connection.getWarnings();
+            if (notice != null) {
+                client.context.meter().toldWhy(Meter.Route.SQL_NOTICE, String.valueOf(notice.getMessage()));
+                connection.clearWarnings();
+            }
+            return new String(line, UTF_8).strip();
+        });
+    }
+
+    static SqlFeed cursor(Client client, Request request) throws SQLException {
+        client.execute("SET freshet.progress_interval = " + request.progressMillis());
+        client.execute("DECLARE c CURSOR FOR " + request.sql());
+        Queue<String> fetched = new ArrayDeque<>();
+        return new SqlFeed(client, () -> {
+            if (fetched.isEmpty()) {
+                try (Statement sql = client.connection().createStatement();
+                        ResultSet rows = sql.executeQuery("FETCH 500 FROM c")) {
+                    while (rows.next()) {
+                        fetched.add(Rows.text(rows, 1));
+                    }
+                }
+            }
+            return fetched.remove();
+        });
+    }
+
+    @Override
+    public Update next() throws SQLException {
+        Rows.Builder changes = new Rows.Builder();
+        String[] line = lines.next().split("\t", 3);
+        String frontier = line[0];
+        for (; !line[1].equals("0"); line = lines.next().split("\t", 3)) {
+            changes.add(line[2], Long.parseLong(line[1]));
+        }
+        if (!line[0].equals(frontier)) {
+            throw new IllegalStateException("lines at " + frontier + " were closed by " + line[0]);
+        }
+        return new Update(Frontier.parse(frontier), changes.build());
+    }
+
+    @Override
+    public void close() {
+        client.disconnect();
+    }
+}

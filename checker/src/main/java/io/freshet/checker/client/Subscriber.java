@@ -1,0 +1,143 @@
+package io.freshet.checker.client;
+
+import io.freshet.checker.cluster.Pause;
+import io.freshet.checker.judge.Promise;
+import io.freshet.checker.judge.Sighting;
+import io.freshet.checker.measure.Meter;
+import io.freshet.checker.measure.Wait;
+import io.freshet.checker.model.Frontier;
+import io.freshet.checker.model.Rows;
+import io.freshet.checker.model.View;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** Sums a subscription's lines, and resumes on the other gateway after an error or 1.5 s of silence. */
+public final class Subscriber extends Client implements Meter.Waiter {
+    private static final Duration SILENCE = Duration.ofMillis(1500);
+    /** No document says how old is too old to resume from, but a frontier that arrived this recently can't be. */
+    private static final Duration SURELY_RESUMABLE = Duration.ofSeconds(10);
+
+    private static final Duration VISIT = Duration.ofSeconds(2);
+
+    /** How the lines arrive. */
+    public enum Route {
+        COPY,
+        CURSOR,
+        HTTP
+    }
+
+    /** How a subscriber behaves. */
+    public enum Style {
+        /** Asks for every frontier, and is timed. */
+        PROBE,
+        /** Watches one branch with the default progress interval, and changes gateway every few seconds. */
+        ROAMER,
+        /** Stops reading after its first frontier, until it is woken. */
+        SLEEPER
+    }
+
+    private final View view;
+    private final Route route;
+    private final Style style;
+    private final @Nullable Integer branch;
+    private Rows sum = Rows.NONE;
+    private boolean canResume;
+    private long heardAt;
+    private volatile Frontier frontier = Frontier.EMPTY;
+    private volatile boolean isAsleep;
+
+    public Subscriber(Context context, View view, Route route, Style style, int home) {
+        super(context, style + "-" + route + "-" + home, home, SILENCE);
+        this.view = view;
+        this.route = route;
+        this.style = style;
+        this.branch = style == Style.ROAMER ? home : null;
+        this.isAsleep = style == Style.SLEEPER;
+    }
+
+    public void wake() {
+        isAsleep = false;
+    }
+
+    /** Whether it has had a frontier that holds all of this one. */
+    public boolean hasReached(Frontier least) {
+        Frontier reached = frontier;
+        return !reached.equals(Frontier.EMPTY) && reached.covers(least);
+    }
+
+    @Override
+    public void report(Meter meter) {
+        Frontier reached = frontier;
+        if (style == Style.PROBE && !reached.equals(Frontier.EMPTY) && !isStopping()) {
+            long now = System.nanoTime();
+            long since = now;
+            for (String source : view.sources()) {
+                since = Math.min(since, context.judge().ledger(source).firstAcknowledgedAfter(reached.at(source)));
+            }
+            meter.add(new Wait(isDisplaced() ? Wait.Kind.RESUMED : Wait.Kind.FRESHNESS, view.sources()), now - since);
+        }
+    }
+
+    @Override
+    void takeTurn() throws SQLException, IOException {
+        long start = System.nanoTime();
+        Frontier least = canResume ? frontier : context.judge().published(view);
+        try (Feed feed = open()) {
+            do {
+                received(feed.next(), least);
+                least = frontier;
+                while (isAsleep && !isStopping()) {
+                    Pause.millis(100);
+                }
+            } while (!isStopping() && !wantsToLeave(start));
+        } catch (SQLException e) {
+            if (!stateOf(e).equals("72000")) {
+                throw e;
+            }
+            startOver(e);
+        }
+        if (style == Style.ROAMER) {
+            moveOn();
+        }
+    }
+
+    private boolean wantsToLeave(long start) {
+        return style == Style.ROAMER ? System.nanoTime() - start > VISIT.toNanos() : isHomesick();
+    }
+
+    private Feed open() throws SQLException, IOException {
+        Feed.Request request =
+                new Feed.Request(view, branch, canResume ? frontier : null, style == Style.ROAMER ? 1000 : 0);
+        return switch (route) {
+            case COPY -> SqlFeed.copy(this, request);
+            case CURSOR -> SqlFeed.cursor(this, request);
+            case HTTP -> new EventFeed(this, request, SILENCE);
+        };
+    }
+
+    private void received(Feed.Update update, Frontier least) {
+        report(context.meter());
+        sum = (canResume ? sum : Rows.NONE).plus(update.changes(), 1);
+        frontier = update.frontier();
+        canResume = true;
+        heardAt = System.nanoTime();
+        if (frontier.covers(context.judge().published(view))) {
+            served();
+        }
+        context.judge().saw(new Sighting(label(), view, branch, frontier, sum), Promise.FORWARD, least);
+    }
+
+    private void startOver(SQLException refusal) {
+        Duration age = Duration.ofNanos(System.nanoTime() - heardAt);
+        context.verdict()
+                .check(
+                        Promise.RESUMABLE,
+                        style == Style.SLEEPER || age.compareTo(SURELY_RESUMABLE) > 0,
+                        () -> "%s can't resume %s from %s, which it got %d ms ago: %s"
+                                .formatted(label(), view.name(), frontier, age.toMillis(), refusal.getMessage()));
+        disconnect();
+        canResume = false;
+    }
+}

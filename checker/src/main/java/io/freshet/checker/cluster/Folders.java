@@ -1,0 +1,93 @@
+package io.freshet.checker.cluster;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+
+/** What a bad disk does to a node's folder. None of it knows what the files mean. */
+public final class Folders {
+    private static final int BLOCK = 4096;
+
+    private Folders() {}
+
+    public static long size(Path folder) {
+        return files(folder).stream().mapToLong(File::length).sum();
+    }
+
+    public static void empty(Path folder) throws IOException {
+        for (File child : children(folder.toFile())) {
+            empty(child.toPath());
+            Files.delete(child.toPath());
+        }
+    }
+
+    public static void copy(Path from, Path to) throws IOException {
+        for (File file : files(from)) {
+            Path copy = to.resolve(from.relativize(file.toPath()));
+            Files.createDirectories(copy.getParent());
+            Files.copy(file.toPath(), copy);
+        }
+    }
+
+    /** Cuts the end off the file that was written last, and leaves rubbish in its place. */
+    public static String tear(Path folder, RandomGenerator random) throws IOException {
+        Optional<File> newest = files(folder).stream()
+                .filter(file -> file.length() > 0)
+                .max(Comparator.comparingLong(File::lastModified));
+        if (newest.isEmpty()) {
+            return "there is no file to tear";
+        }
+        try (RandomAccessFile file = new RandomAccessFile(newest.get(), "rw")) {
+            long cut = Math.max(0, file.length() - random.nextInt(1, 4 * BLOCK));
+            byte[] rubbish = new byte[random.nextInt(BLOCK)];
+            random.nextBytes(rubbish);
+            file.setLength(cut);
+            file.seek(cut);
+            file.write(rubbish);
+            return "tore " + newest.get() + " at " + cut;
+        }
+    }
+
+    /** Flips one bit in each of about half the files, and always in the largest. */
+    public static String flipBits(Path folder, RandomGenerator random) throws IOException {
+        List<File> files = files(folder).stream()
+                .filter(file -> file.length() > 0)
+                .sorted(Comparator.comparingLong(File::length).reversed())
+                .toList();
+        List<String> flipped = new ArrayList<>();
+        for (File victim : files) {
+            if (flipped.isEmpty() || random.nextBoolean()) {
+                try (RandomAccessFile file = new RandomAccessFile(victim, "rw")) {
+                    long at = random.nextLong(file.length());
+                    file.seek(at);
+                    int old = file.read();
+                    file.seek(at);
+                    file.write(old ^ (1 << random.nextInt(Byte.SIZE)));
+                    flipped.add(folder.relativize(victim.toPath()) + " at " + at);
+                }
+            }
+        }
+        return "flipped bits in " + flipped;
+    }
+
+    /** Unlike {@link Files#walk}, this doesn't mind a running node deleting files meanwhile. */
+    public static List<File> files(Path folder) {
+        List<File> files = new ArrayList<>();
+        for (File child : children(folder.toFile())) {
+            files.addAll(child.isDirectory() ? files(child.toPath()) : List.of(child));
+        }
+        return files;
+    }
+
+    private static List<File> children(File folder) {
+        File[] children = folder.listFiles();
+        return children == null ? List.of() : List.of(children);
+    }
+}

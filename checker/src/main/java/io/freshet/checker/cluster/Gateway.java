@@ -1,0 +1,53 @@
+package io.freshet.checker.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.Properties;
+
+/** Where clients reach a cluster. Each request gives up after some time of silence. */
+public record Gateway(String name, String host, int sqlPort, int httpPort, String password) {
+    /** The name of the first user, and of the database. */
+    public static final String USER = "freshet";
+
+    /** From a connection URL, with HTTP on the next port. */
+    public static Gateway at(URI url) {
+        String password = url.getUserInfo().substring(url.getUserInfo().indexOf(':') + 1);
+        return new Gateway(url.getHost() + ":" + url.getPort(), url.getHost(), url.getPort(), url.getPort() + 1, password);
+    }
+
+    public Connection connect(Duration silence) throws SQLException {
+        Properties properties = new Properties();
+        properties.setProperty("user", USER);
+        properties.setProperty("password", password);
+        properties.setProperty("connectTimeout", "2");
+        properties.setProperty("socketTimeout", "2");
+        Connection connection =
+                DriverManager.getConnection("jdbc:postgresql://%s:%d/%s".formatted(host, sqlPort, USER), properties);
+        connection.setNetworkTimeout(Runnable::run, (int) silence.toMillis());
+        return connection;
+    }
+
+    public HttpURLConnection request(String path, Duration silence) throws IOException {
+        HttpURLConnection request = (HttpURLConnection)
+                URI.create("http://" + host + ":" + httpPort + path).toURL().openConnection(Proxy.NO_PROXY);
+        request.setConnectTimeout((int) silence.toMillis());
+        request.setReadTimeout((int) silence.toMillis());
+        request.setRequestProperty(
+                "Authorization", "Basic " + Base64.getEncoder().encodeToString((USER + ":" + password).getBytes(UTF_8)));
+        return request;
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+}

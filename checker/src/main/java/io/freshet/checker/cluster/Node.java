@@ -1,0 +1,29 @@
+package io.freshet.checker.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
+
+/**
+ * A node as {@code freshet status --json} shows it.
+ *
+ * @param source the source of a voter or a replica, and otherwise empty
+ */
+public record Node(
+        String name, String role, String source, boolean leader, boolean up, boolean ready, long pid, Path folder) {
+    static Node of(JsonNode json) {
+        return new Node(
+                json.path("name").asText(),
+                json.path("role").asText(),
+                json.path("source").asText(""),
+                json.path("leader").asBoolean(),
+                json.path("up").asBoolean(),
+                json.path("ready").asBoolean(),
+                json.path("pid").asLong(),
+                Path.of(json.path("dir").asText()));
+    }
+
+    /** What the names of one replicated group's voters have in common. */
+    public String group() {
+        return name.substring(0, name.lastIndexOf('-'));
+    }
+}

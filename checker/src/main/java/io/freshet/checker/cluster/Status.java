@@ -1,0 +1,39 @@
+package io.freshet.checker.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** The output of {@code freshet status --json}. */
+public record Status(JsonNode json) {
+    public List<Node> nodes() {
+        return json.path("nodes").valueStream().map(Node::of).toList();
+    }
+
+    public List<Node> nodes(Predicate<Node> test) {
+        return nodes().stream().filter(test).toList();
+    }
+
+    /** The names of a view's workers, the lease's holder first. */
+    public List<String> workersOf(String view) {
+        return json.path("views")
+                .valueStream()
+                .filter(each -> each.path("name").asText().equals(view))
+                .flatMap(each -> each.path("workers").valueStream())
+                .map(JsonNode::asText)
+                .toList();
+    }
+
+    List<Gateway> gateways(String password) {
+        return json.path("nodes")
+                .valueStream()
+                .filter(node -> node.path("role").asText().equals("gateway"))
+                .map(node -> new Gateway(
+                        node.path("name").asText(),
+                        "127.0.0.1",
+                        node.path("sql_port").asInt(),
+                        node.path("http_port").asInt(),
+                        password))
+                .toList();
+    }
+}

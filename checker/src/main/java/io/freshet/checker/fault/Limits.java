@@ -1,0 +1,71 @@
+package io.freshet.checker.fault;
+
+import io.freshet.checker.judge.Promise;
+import io.freshet.checker.judge.Verdict;
+import io.freshet.checker.measure.Meter;
+import io.freshet.checker.measure.Wait;
+import io.freshet.checker.measure.Waits;
+import io.freshet.checker.model.View;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What is promised about time during a fault. Right answers are promised during all of them.
+ *
+ * @param stalledViews the sources whose views may fall behind
+ * @param stalledWrites the sources whose writers may wait
+ * @param isStall whether views stand still for long, and so must say why and be fresh soon after
+ */
+public record Limits(List<String> stalledViews, List<String> stalledWrites, boolean isStall) {
+    public static final Duration FRESHNESS = Duration.ofSeconds(2);
+    public static final Duration WRITE_OUTAGE = Duration.ofSeconds(1);
+    private static final Duration RESUMING = Duration.ofSeconds(5);
+    private static final Duration CATCHING_UP = Duration.ofSeconds(5);
+
+    /** One node fails, and nobody should notice much. */
+    static final Limits ONE_NODE = new Limits(List.of(), List.of(), false);
+    /** More than one failure at once: the cluster need only come back. */
+    static final Limits NONE = new Limits(View.SOURCES, View.SOURCES, false);
+
+    /** The limits that are left when this and another fault happen together. */
+    Limits and(Limits other) {
+        return new Limits(
+                union(stalledViews, other.stalledViews),
+                union(stalledWrites, other.stalledWrites),
+                isStall || other.isStall);
+    }
+
+    public Duration worstFreshness(Waits waits) {
+        return waits.worst(Wait.Kind.FRESHNESS, sources -> Collections.disjoint(sources, stalledViews));
+    }
+
+    /** Checks the times of one fault, in which stalled views gave these reasons. */
+    public void check(Waits waits, Duration recovery, Map<Meter.Route, String> reasons, Verdict verdict) {
+        Duration resumed = waits.worst(Wait.Kind.RESUMED, sources -> Collections.disjoint(sources, stalledViews));
+        Duration outage = waits.worst(Wait.Kind.WRITE, sources -> Collections.disjoint(sources, stalledWrites));
+        check(verdict, Promise.FRESH, "a subscriber waited", worstFreshness(waits), FRESHNESS);
+        check(verdict, Promise.FRESH, "a failed gateway's subscriber waited", resumed, RESUMING);
+        check(verdict, Promise.WRITES_RESUME, "a writer waited", outage, WRITE_OUTAGE);
+        if (isStall) {
+            check(verdict, Promise.RECOVERS, "the stalled views caught up in", recovery, CATCHING_UP);
+            for (Meter.Route route : Meter.Route.values()) {
+                verdict.check(Promise.SAYS_WHY, reasons.containsKey(route), () -> "no reason came by " + route);
+            }
+        }
+    }
+
+    private static void check(Verdict verdict, Promise promise, String what, Duration time, Duration limit) {
+        verdict.check(
+                promise,
+                time.compareTo(limit) <= 0,
+                () -> "%s %d ms, and the limit is %d".formatted(what, time.toMillis(), limit.toMillis()));
+    }
+
+    private static List<String> union(List<String> some, List<String> others) {
+        return View.SOURCES.stream()
+                .filter(source -> some.contains(source) || others.contains(source))
+                .toList();
+    }
+}

@@ -1,0 +1,100 @@
+package io.freshet.checker.fault;
+
+import io.freshet.checker.client.BulkLoader;
+import io.freshet.checker.client.Errand;
+import io.freshet.checker.client.Scaffolder;
+import io.freshet.checker.cluster.Folders;
+import io.freshet.checker.cluster.Node;
+import io.freshet.checker.cluster.Pause;
+import io.freshet.checker.model.View;
+import java.io.File;
+import java.io.IOException;
+import java.util.List;
+
+/** A blow to one node, perhaps in the middle of something. */
+record NodeFault(Blow blow, Target target, During during) implements Fault {
+    private static final int BULK_ROWS = 1_000_000;
+    private static final int CHECKPOINT_WAIT_MILLIS = 30_000;
+
+    /** What the cluster is in the middle of. */
+    enum During {
+        NOTHING,
+        BIG_TRANSACTION,
+        FILL,
+        DDL,
+        CHECKPOINT,
+        TAKEOVER
+    }
+
+    @Override
+    public Aftermath play(Stage stage) throws IOException {
+        Node node = target.pick(stage);
+        blow.prepare(stage, node);
+        return switch (during) {
+            case NOTHING -> deal(stage, node);
+            case BIG_TRANSACTION -> {
+                String source = node.source().isEmpty() ? stage.anyOf(View.SOURCES) : node.source();
+                Errand load = new BulkLoader(stage.context(), source, BULK_ROWS, stage.random().nextBoolean());
+                yield interrupt(stage, node, load, new Limits(List.of(source), List.of(source), false));
+            }
+            case FILL -> interrupt(stage, node, new Scaffolder(stage.context(), stage.hasLumen()), Limits.ONE_NODE);
+            case DDL -> interrupt(stage, node, new Scaffolder(stage.context(), false), Limits.ONE_NODE);
+            case CHECKPOINT -> {
+                awaitCheckpoint(stage, node);
+                yield deal(stage, node);
+            }
+            case TAKEOVER -> duringTakeover(stage, node);
+        };
+    }
+
+    private Aftermath deal(Stage stage, Node node) throws IOException {
+        blow.deal(stage, node);
+        return Aftermath.of(Limits.ONE_NODE);
+    }
+
+    private Aftermath interrupt(Stage stage, Node node, Errand errand, Limits limits) throws IOException {
+        errand.start();
+        errand.awaitMidway();
+        Pause.millis(stage.random().nextInt(300));
+        if (during == During.FILL) {
+            errand.stop();
+        }
+        blow.deal(stage, node);
+        errand.stop();
+        return new Aftermath(limits, () -> stage.finish(errand));
+    }
+
+    /** Kills a lease's holder, and deals the blow while its standby takes over. */
+    private Aftermath duringTakeover(Stage stage, Node node) throws IOException {
+        Node holder = Target.WORKER.pick(stage);
+        if (holder.equals(node)) {
+            holder = stage.anyOf(stage.status().nodes(other -> other.role().equals("worker") && !other.equals(node)));
+        }
+        stage.strike("kill", List.of(holder));
+        stage.cluster().kill(List.of(holder));
+        Pause.millis(stage.random().nextInt(600));
+        blow.deal(stage, node);
+        stage.cluster().start(holder);
+        return Aftermath.of(Limits.NONE);
+    }
+
+    private static void awaitCheckpoint(Stage stage, Node node) {
+        long before = checkpointWrittenAt(node);
+        for (int waited = 0; waited < CHECKPOINT_WAIT_MILLIS; waited += 5) {
+            if (checkpointWrittenAt(node) != before) {
+                stage.say(node.name() + " is writing a checkpoint");
+                return;
+            }
+            Pause.millis(5);
+        }
+        stage.say(node.name() + " wrote no checkpoint, so this is the plain fault");
+    }
+
+    private static long checkpointWrittenAt(Node node) {
+        return Folders.files(node.folder()).stream()
+                .filter(file -> node.folder().relativize(file.toPath()).toString().contains("checkpoint"))
+                .mapToLong(File::lastModified)
+                .max()
+                .orElse(0);
+    }
+}

@@ -1,0 +1,152 @@
+package io.freshet.checker.fault;
+
+import io.freshet.checker.client.BulkLoader;
+import io.freshet.checker.client.Sleepers;
+import io.freshet.checker.cluster.Folders;
+import io.freshet.checker.cluster.LocalCluster;
+import io.freshet.checker.cluster.Node;
+import io.freshet.checker.cluster.Pause;
+import io.freshet.checker.fault.Fault.Aftermath;
+import io.freshet.checker.judge.Promise;
+import io.freshet.checker.model.View;
+import java.io.IOException;
+import java.util.List;
+
+/** The faults that are more than one blow to one node. */
+final class Scripts {
+    private static final int LAG_SECONDS = 30;
+    private static final int PARTITION_SECONDS = 20;
+    /** Longer than a lease. */
+    private static final int ZOMBIE_SECONDS = 40;
+
+    private static final int HUGE_ROWS = 5_000_000;
+
+    private Scripts() {}
+
+    /** No fault at all, to compare the others with. */
+    static Aftermath calm() {
+        Pause.seconds(10);
+        return Aftermath.of(Limits.ONE_NODE);
+    }
+
+    static Aftermath killAll(Stage stage) throws IOException {
+        stage.say("kill every node");
+        stage.cluster().kill(stage.status().nodes());
+        Pause.seconds(1);
+        stage.cluster().startAll();
+        return Aftermath.of(Limits.NONE);
+    }
+
+    static Aftermath pauseAll(Stage stage) throws IOException {
+        stage.say("pause every node");
+        stage.cluster().pause(stage.status().nodes());
+        Pause.seconds(10);
+        stage.cluster().resume(stage.status().nodes());
+        return Aftermath.of(Limits.NONE);
+    }
+
+    static Aftermath lagOne(Stage stage) throws IOException {
+        List<Node> replica = List.of(Target.REPLICA.pick(stage));
+        lag(stage, replica, LAG_SECONDS);
+        Pause.seconds(10);
+        lag(stage, replica, 0);
+        return Aftermath.of(Limits.ONE_NODE);
+    }
+
+    static Aftermath lagAll(Stage stage) throws IOException {
+        String source = stage.anyOf(View.SOURCES);
+        lag(stage, replicasOf(stage, source), LAG_SECONDS);
+        Pause.seconds(LAG_SECONDS + 5);
+        lag(stage, replicasOf(stage, source), 0);
+        return Aftermath.of(new Limits(List.of(source), List.of(), true));
+    }
+
+    static Aftermath zombie(Stage stage) throws IOException {
+        List<Node> worker = List.of(Target.WORKER.pick(stage));
+        stage.strike("pause", worker);
+        stage.cluster().pause(worker);
+        Pause.seconds(ZOMBIE_SECONDS);
+        stage.cluster().resume(worker);
+        return Aftermath.of(Limits.ONE_NODE);
+    }
+
+    /** Carriers is cut off with a gateway, through which it goes on committing. */
+    static Aftermath partition(Stage stage) throws IOException {
+        String gateway = stage.context().gateways().all().getLast().name();
+        List<Node> side = stage.status()
+                .nodes(node -> node.source().equals("carriers") || node.name().equals(gateway));
+        stage.strike("isolate", side);
+        stage.cluster().isolate(side);
+        Pause.seconds(PARTITION_SECONDS);
+        stage.cluster().heal();
+        return Aftermath.of(new Limits(List.of("carriers"), List.of("carriers"), true));
+    }
+
+    /** Lumen's three failures at once. */
+    static Aftermath threeFailures(Stage stage) throws IOException {
+        List<Node> worker = List.of(Target.WORKER.pick(stage));
+        lag(stage, replicasOf(stage, "shipments"), LAG_SECONDS);
+        stage.strike("pause", worker);
+        stage.cluster().pause(worker);
+        Pause.seconds(ZOMBIE_SECONDS - PARTITION_SECONDS);
+        Limits partition = partition(stage).limits();
+        stage.cluster().resume(worker);
+        lag(stage, replicasOf(stage, "shipments"), 0);
+        return Aftermath.of(partition.and(new Limits(List.of("shipments"), List.of(), true)));
+    }
+
+    /**
+     * Two voters commit while the third is away. Then one of the two loses its disk and the other is away. If the
+     * wiped voter helps to elect the one that missed the commits, they are lost. The group must stall instead.
+     */
+    static Aftermath amnesia(Stage stage, Target leaders) throws IOException {
+        LocalCluster cluster = stage.cluster();
+        Node leader = leaders.pick(stage);
+        List<Node> followers = stage.status()
+                .nodes(node -> node.role().equals(leader.role()) && node.group().equals(leader.group()) && !node.leader());
+        List<Node> away = List.of(followers.getFirst());
+        Node wiped = followers.getLast();
+        stage.strike("isolate", away);
+        cluster.isolate(away);
+        Pause.seconds(4);
+        stage.strike("pause the first and wipe the second of", List.of(leader, wiped));
+        cluster.pause(List.of(leader));
+        cluster.kill(List.of(wiped));
+        Folders.empty(wiped.folder());
+        cluster.heal();
+        cluster.start(wiped);
+        Pause.seconds(8);
+        cluster.resume(List.of(leader));
+        return Aftermath.of(Limits.NONE);
+    }
+
+    static Aftermath stuckSubscribers(Stage stage) {
+        Sleepers sleepers = new Sleepers(stage.context());
+        sleepers.start();
+        sleepers.awaitMidway();
+        return new Aftermath(Limits.ONE_NODE, () -> stage.finish(sleepers));
+    }
+
+    static Aftermath hugeTransaction(Stage stage) {
+        String source = stage.anyOf(View.SOURCES);
+        stage.say("load and truncate %,d rows in %s".formatted(HUGE_ROWS, source));
+        BulkLoader loader = new BulkLoader(stage.context(), source, HUGE_ROWS, true);
+        loader.start();
+        loader.awaitMidway();
+        stage.finish(loader);
+        stage.context().verdict().check(Promise.ATOMIC, loader.wasSeenWhole(), () -> "the rows never appeared");
+        return Aftermath.of(new Limits(List.of(source), List.of(source), false));
+    }
+
+    private static void lag(Stage stage, List<Node> replicas, int seconds) throws IOException {
+        stage.strike("lag by " + seconds + " s", replicas);
+        for (Node replica : replicas) {
+            stage.cluster().lag(replica, seconds);
+        }
+    }
+
+    private static List<Node> replicasOf(Stage stage, String source) {
+        return stage.status()
+                .nodes(node -> node.role().equals("replica") && node.source().equals(source));
+    }
+}

@@ -1,0 +1,142 @@
+package io.freshet.checker.judge;
+
+import io.freshet.checker.model.Frontier;
+import io.freshet.checker.model.Rows;
+import io.freshet.checker.model.View;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Collectors;
+
+/** Judges every sighting of a view: its order at once, and its rows once the ledgers have reached its frontier. */
+public final class Judge implements AutoCloseable {
+    private final Verdict verdict;
+    private final Map<String, Ledger> ledgers = new TreeMap<>();
+    private final Oracle oracle;
+    private final FrontierOrder order = new FrontierOrder();
+    private final Map<String, Frontier> published = new ConcurrentHashMap<>();
+    private final Queue<Sighting> arrived = new ConcurrentLinkedQueue<>();
+    private List<Sighting> waiting = new ArrayList<>();
+
+    /** Each source holds its opening books at {@code start}. */
+    public Judge(Frontier start, Verdict verdict) throws SQLException {
+        this.verdict = verdict;
+        start.positions().forEach((source, position) -> ledgers.put(source, new Ledger(source, position, verdict)));
+        this.oracle = new Oracle(source -> ledger(source).versions());
+    }
+
+    public Ledger ledger(String source) {
+        return Objects.requireNonNull(ledgers.get(source), source);
+    }
+
+    /** The latest frontier of a view that any client has been shown. */
+    public Frontier published(View view) {
+        return published.getOrDefault(view.name(), Frontier.EMPTY);
+    }
+
+    /** The latest position of each source that any client has been shown in any view. */
+    public Frontier published() {
+        return published.values().stream().reduce(Frontier.EMPTY, Frontier::join);
+    }
+
+    public Frontier acknowledged() {
+        TreeMap<String, Long> positions = new TreeMap<>();
+        ledgers.forEach((source, ledger) -> positions.put(source, ledger.lastAcknowledged()));
+        return new Frontier(positions);
+    }
+
+    /** Takes a sighting, whose frontier a promise requires to be at or after {@code least}. */
+    public void saw(Sighting sighting, Promise promise, Frontier least) {
+        Frontier frontier = sighting.frontier();
+        verdict.note(sighting + " " + Objects.hashCode(sighting.rows()));
+        verdict.check(promise, frontier.covers(least), () -> sighting + ", which is behind " + least);
+        boolean namesItsSources =
+                List.copyOf(frontier.positions().keySet()).equals(sighting.view().sources());
+        if (verdict.check(Promise.EXACT, namesItsSources, () -> sighting + ", which names the wrong sources")) {
+            published.merge(sighting.view().name(), frontier, Frontier::join);
+            arrived.add(sighting);
+        }
+    }
+
+    /** Judges the sightings that the ledgers have reached, and returns the others. */
+    public synchronized List<Sighting> catchUp() throws SQLException {
+        for (Sighting next = arrived.poll(); next != null; next = arrived.poll()) {
+            waiting.add(next);
+        }
+        Map<Boolean, List<Sighting>> byReached = waiting.stream().collect(Collectors.partitioningBy(this::isReached));
+        waiting = new ArrayList<>(byReached.getOrDefault(false, List.of()));
+        Map<View, List<Sighting>> byView = byReached.getOrDefault(true, List.of()).stream()
+                .filter(this::isRemembered)
+                .collect(Collectors.groupingBy(Sighting::view));
+        for (Map.Entry<View, List<Sighting>> ofView : byView.entrySet()) {
+            judge(ofView.getKey(), ofView.getValue());
+        }
+        return List.copyOf(waiting);
+    }
+
+    @Override
+    public synchronized void close() throws SQLException {
+        oracle.close();
+    }
+
+    private boolean isReached(Sighting sighting) {
+        return sighting.view().sources().stream()
+                .allMatch(source ->
+                        ledger(source).readUpTo() >= sighting.frontier().at(source));
+    }
+
+    private boolean isRemembered(Sighting sighting) {
+        boolean remembered = sighting.view().sources().stream()
+                .allMatch(source -> ledger(source).versions().oldest()
+                        <= sighting.frontier().at(source));
+        if (!remembered) {
+            verdict.broken(Promise.FRESH, sighting + ", which is older than the checker remembers");
+        }
+        return remembered;
+    }
+
+    private void judge(View view, List<Sighting> sightings) throws SQLException {
+        List<Frontier> frontiers =
+                sightings.stream().map(Sighting::frontier).distinct().toList();
+        frontiers.forEach(frontier -> checkMoment(view, frontier));
+        Map<Frontier, Rows> recomputed = oracle.recompute(view, frontiers);
+        for (Sighting sighting : sightings) {
+            Rows seen = sighting.rows();
+            if (seen != null) {
+                Rows right = recomputed.getOrDefault(sighting.frontier(), Rows.NONE).inBranch(sighting.branch());
+                verdict.check(
+                        Promise.EXACT,
+                        seen.equals(right),
+                        () -> sighting + " with these extra (+) or missing (-): " + seen.plus(right, -1));
+            }
+        }
+    }
+
+    /** A frontier is unreal if a commit that it lacks was acknowledged before one that it holds was sent. */
+    private void checkMoment(View view, Frontier frontier) {
+        long lastSent = Long.MIN_VALUE;
+        long firstMissed = Long.MAX_VALUE;
+        for (String source : view.sources()) {
+            lastSent = Math.max(lastSent, ledger(source).lastSentUpTo(frontier.at(source)));
+            firstMissed = Math.min(firstMissed, ledger(source).firstAcknowledgedAfter(frontier.at(source)));
+        }
+        long overlap = lastSent - firstMissed;
+        verdict.check(
+                Promise.REAL_MOMENT,
+                lastSent <= firstMissed,
+                () -> "%s at %s lacks a commit that was acknowledged %,d µs before one that it holds was sent"
+                        .formatted(view.name(), frontier, overlap / 1000));
+        Optional<Frontier> crossed = order.add(frontier);
+        verdict.check(
+                Promise.ORDERED,
+                crossed.isEmpty(),
+                () -> view.name() + " at " + frontier + " crosses " + crossed.orElseThrow());
+    }
+}

@@ -1,0 +1,25 @@
+package io.freshet.checker.judge;
+
+/** What can be broken. The README gives each one's wording, and the check that covers it. */
+public enum Promise {
+    SAVED_ONCE,
+    POSITIONS,
+    SERIALIZABLE,
+    EXACT,
+    REAL_MOMENT,
+    ORDERED,
+    FORWARD,
+    MIN_FRONTIER,
+    ONE_MOMENT,
+    PRESENT_STATE,
+    RESUMABLE,
+    ATOMIC,
+    CATALOG,
+    CLEAR_ERRORS,
+    LUMEN,
+    FRESH,
+    WRITES_RESUME,
+    SAYS_WHY,
+    RECOVERS,
+    STAYS_UP
+}

@@ -1,0 +1,60 @@
+package io.freshet.checker.model;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** A position for each of some sources. The checker has its own, so that it shares no mistake with the engine's. */
+public record Frontier(SortedMap<String, Long> positions) {
+    public static final Frontier EMPTY = new Frontier(Collections.emptySortedMap());
+
+    /** Takes only the documented form, with the names in alphabetical order. */
+    public static Frontier parse(String text) {
+        SortedMap<String, Long> positions = new TreeMap<>();
+        for (String entry : text.isEmpty() ? new String[0] : text.split(",", -1)) {
+            int colon = entry.indexOf(':');
+            String source = entry.substring(0, Math.max(0, colon));
+            if (source.isEmpty() || (!positions.isEmpty() && positions.lastKey().compareTo(source) >= 0)) {
+                throw new IllegalArgumentException("not a frontier: " + text);
+            }
+            positions.put(source, Long.parseLong(entry.substring(colon + 1)));
+        }
+        return new Frontier(positions);
+    }
+
+    public static Frontier of(String source, long position) {
+        return new Frontier(new TreeMap<>(Map.of(source, position)));
+    }
+
+    /** The source's position, or 0 if it has none. */
+    public long at(String source) {
+        return positions.getOrDefault(source, 0L);
+    }
+
+    /** Whether this is at or after the other on every source that they share. */
+    public boolean covers(Frontier other) {
+        return positions.entrySet().stream().allMatch(entry -> entry.getValue() >= other.at(entry.getKey()));
+    }
+
+    public Frontier join(Frontier other) {
+        SortedMap<String, Long> joined = new TreeMap<>(positions);
+        other.positions.forEach((source, position) -> joined.merge(source, position, Math::max));
+        return new Frontier(joined);
+    }
+
+    public Frontier restrict(Collection<String> sources) {
+        SortedMap<String, Long> kept = new TreeMap<>(positions);
+        kept.keySet().retainAll(sources);
+        return new Frontier(kept);
+    }
+
+    @Override
+    public String toString() {
+        return positions.entrySet().stream()
+                .map(entry -> entry.getKey() + ":" + entry.getValue())
+                .collect(Collectors.joining(","));
+    }
+}
