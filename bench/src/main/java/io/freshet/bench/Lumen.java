@@ -22,13 +22,13 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Lumen on a cluster: its rows loaded, its views filled, and its clients ready to start. */
-record Lumen(Run run, Traffic traffic, Writers writers, Dispatchers dispatchers, Preparation preparation)
+public record Lumen(Run run, Traffic traffic, Writers writers, Dispatchers dispatchers, Preparation preparation)
         implements AutoCloseable {
 
     /** What was set up, and how long it took. */
-    record Preparation(long rows, int views, int subscribers, double loadSeconds, double fillSeconds) {}
+    public record Preparation(long rows, int views, int subscribers, double loadSeconds, double fillSeconds) {}
 
-    static Lumen prepare(Gateways gateways, Load load, @Nullable History history, PrintWriter out) throws SQLException {
+    public static Lumen prepare(Gateways gateways, Load load, @Nullable History history, PrintWriter out) throws SQLException {
         Supervisor supervisor = new Supervisor();
         Setup setup = new Setup(gateways, supervisor);
         LumenData data = LumenData.generate(load.seed(), load.scale());
@@ -54,7 +54,7 @@ record Lumen(Run run, Traffic traffic, Writers writers, Dispatchers dispatchers,
     }
 
     /** Starts the subscribers, then the commits and the reads. The reads are sampled for a window of this length. */
-    void start(SplittableRandom random, Duration window, PrintWriter out) {
+    public void start(SplittableRandom random, Duration window, PrintWriter out) {
         Progress subscribing = new Progress(out, "Subscribing %,d dispatchers", preparation.subscribers());
         dispatchers.subscribe(random, subscribing);
         subscribing.finish();
