@@ -35,6 +35,7 @@ public final class Bench {
     public record Options(Scenario scenario, Load load, Duration warmUp, Duration length, Duration replayLag) {}
 
     private static final Duration CATCH_UP_LIMIT = Duration.ofMinutes(3);
+    private static final int WARM_UP_EXTENSIONS = 4;
 
     private final Cluster cluster;
     private final Options options;
@@ -80,7 +81,7 @@ public final class Bench {
 
     private void measure(Lumen lumen, Timeline timeline) throws IOException, SQLException {
         Run run = lumen.run();
-        run.supervisor().sleep(options.warmUp());
+        warmUp(run, timeline);
         timeline.openWindow();
         lumen.dispatchers().sampleSubscribers(random, options.length());
         options.scenario()
@@ -98,6 +99,16 @@ public final class Bench {
                 .sleep(options.length()
                         .minusNanos(Clock.now() - run.meters().window().start()));
         timeline.closeWindow();
+    }
+
+    /** Cold JVMs may fall behind at first. The warm-up goes on, within a limit, until that backlog has drained. */
+    private void warmUp(Run run, Timeline timeline) {
+        run.supervisor().sleep(options.warmUp());
+        long limit =
+                Clock.now() + options.warmUp().multipliedBy(WARM_UP_EXTENSIONS).toNanos();
+        while (timeline.hasBacklog() && Clock.now() < limit) {
+            run.supervisor().sleep(Duration.ofSeconds(1));
+        }
     }
 
     /** The load goes on until the window's commits have reached every view, and while the views are read whole. */

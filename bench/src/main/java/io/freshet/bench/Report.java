@@ -31,6 +31,7 @@ public final class Report {
         addChecks(lumen.run().findings());
         figure("load_s", lumen.preparation().loadSeconds());
         figure("fill_s", lumen.preparation().fillSeconds());
+        figure("warm_up_s", timeline.warmUpSeconds());
         addFreshness(meters.freshness());
         figure("commits_per_s", meters.commits().perSecond());
         addPercentiles("commit", meters.commits().takeTotal());

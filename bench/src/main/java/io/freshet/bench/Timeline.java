@@ -22,6 +22,8 @@ final class Timeline implements AutoCloseable {
     /** Something that the scenario did. */
     record Event(double second, String event) {}
 
+    private static final double QUEUEING_MILLIS = 200;
+
     private final Run run;
     private final Cluster cluster;
     private final PrintWriter out;
@@ -31,7 +33,10 @@ final class Timeline implements AutoCloseable {
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("timeline").daemon().factory());
 
+    private final long started = Clock.now();
     private Insides insides = new Insides();
+    private double warmUpSeconds;
+    private volatile boolean hasBacklog;
 
     @SuppressWarnings("FutureReturnValueIgnored") // Failures go to the supervisor.
     Timeline(Run run, Cluster cluster, PrintWriter out) {
@@ -42,7 +47,13 @@ final class Timeline implements AutoCloseable {
         timer.scheduleAtFixedRate(run.supervisor().watched(this::tick), 1, 1, TimeUnit.SECONDS);
     }
 
+    /** Whether requests were queueing in the last second. */
+    boolean hasBacklog() {
+        return hasBacklog;
+    }
+
     void openWindow() {
+        warmUpSeconds = Clock.secondsSince(started);
         cluster.takeInsides();
         cost.sample(cluster.processes());
         run.meters().window().open();
@@ -64,6 +75,10 @@ final class Timeline implements AutoCloseable {
         return insides;
     }
 
+    double warmUpSeconds() {
+        return warmUpSeconds;
+    }
+
     Cost cost() {
         return cost;
     }
@@ -83,6 +98,7 @@ final class Timeline implements AutoCloseable {
 
     private void tick() {
         Tick tick = run.meters().tick();
+        hasBacklog = Math.max(tick.commitP99Ms(), tick.readP99Ms()) > QUEUEING_MILLIS;
         if (run.meters().window().contains(Clock.now())) {
             Second second = new Second(seconds.size() + 1L, tick);
             seconds.add(second);
