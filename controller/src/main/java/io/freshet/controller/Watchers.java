@@ -88,13 +88,13 @@ final class Watchers {
         return switch (health.phase()) {
             case FILLING -> "its workers, which are filling it";
             case CATCHING_UP -> "its workers, which are catching up";
-            case FAILED -> "workers to take over from those that failed";
+            case FAILED, BROKEN -> "workers to take over from those that failed";
             case READY -> null;
         };
     }
 
     private Watch.Pulse pulse() {
-        return new Watch.Pulse(tickMicros.getAsLong(), state.moments().heads());
+        return new Watch.Pulse(tickMicros.getAsLong(), state.moments().heads().withoutTime());
     }
 
     /** A gateway that has stopped reading is dropped rather than buffered for. It starts afresh when it is back. */

@@ -20,6 +20,9 @@ public record Frontier(List<String> sources, long[] positions) {
     /** The frontier of a view that reads no source. */
     public static final Frontier EMPTY = new Frontier(List.of(), new long[0]);
 
+    /** Time is one more source, for the views that use {@code now()}. Its position is microseconds since 1970. */
+    public static final String TIME = "time";
+
     public Frontier {
         sources = List.copyOf(sources);
         if (sources.size() != positions.length) {
@@ -104,6 +107,11 @@ public record Frontier(List<String> sources, long[] positions) {
         SortedMap<String, Long> entries = toMap();
         entries.keySet().retainAll(kept);
         return of(entries);
+    }
+
+    /** The entries of the sources that take commits. */
+    public Frontier withoutTime() {
+        return restrict(sources.stream().filter(source -> !source.equals(TIME)).toList());
     }
 
     /** The later position of each source that either frontier has. */

@@ -1,8 +1,6 @@
 package io.freshet.dataflow;
 
 import io.freshet.core.Check;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.freshet.core.Hashing;
 import io.freshet.core.KeyRange;
 import io.freshet.core.row.RowBatch;
@@ -80,7 +78,8 @@ final class Ranges {
                     .toList();
         }
         boolean complete = ranges.getFirst().stepComplete();
-        Check.that(ranges.stream().allMatch(range -> range.stepComplete() == complete), "ranges disagree on a step's end");
+        Check.that(
+                ranges.stream().allMatch(range -> range.stepComplete() == complete), "ranges disagree on a step's end");
         return complete;
     }
 

@@ -28,11 +28,6 @@ final class Schema {
     }
 
     ViewDef view(String name, String query) {
-        if (query.contains("now()")) {
-            // Bound as a query, since a view's frontier can't hold the time yet.
-            Bound.Select select = (Bound.Select) bind(Sql.parse(query).getFirst());
-            return new ViewDef(++lastId, name, query, select.columns(), select.plan(), List.of());
-        }
         define("CREATE MATERIALIZED VIEW " + name + " AS " + query);
         return catalog.view(name).orElseThrow();
     }

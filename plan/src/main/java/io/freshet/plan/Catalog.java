@@ -1,7 +1,9 @@
 package io.freshet.plan;
 
+import io.freshet.core.Frontier;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.expr.Exprs;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -106,11 +108,17 @@ public final class Catalog {
         return views.values().stream().filter(v -> needed.contains(v.id())).toList();
     }
 
-    /** The sources that a plan reads, directly or through views, in alphabetical order. */
+    /** The sources that a plan reads, directly or through views, in alphabetical order. Time may be one. */
     public List<String> sourcesOf(Plan plan) {
         SortedSet<String> read = new TreeSet<>();
         plan.find(Plan.TableScan.class).forEach(scan -> read.add(scan.table().source()));
         plan.find(Plan.ViewScan.class).forEach(scan -> read.addAll(require(scan).sources()));
+        plan.mapExpressions(expression -> {
+            if (Exprs.usesNow(expression)) {
+                read.add(Frontier.TIME);
+            }
+            return expression;
+        });
         return List.copyOf(read);
     }
 

@@ -82,7 +82,7 @@ final class Gate {
         this.last = start;
         this.waits = Stage.GATE.recorder(env);
         // A source whose tables were all optimised away is still in the frontier, so it is still gated.
-        for (String source : start.frontier().sources()) {
+        for (String source : start.frontier().withoutTime().sources()) {
             int[] ofSource = IntStream.range(0, inputs.size())
                     .filter(input -> inputs.get(input).table().source().equals(source))
                     .toArray();

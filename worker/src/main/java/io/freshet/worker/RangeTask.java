@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The life of one key range, on a loop of its own. Its methods are called from the worker's main loop. */
-final class RangeTask {
+/** The life of one key range, on a loop of its own. The worker's main loop starts, steers and stops it. */
+final class RangeTask implements Refresh.Ending {
     private static final Logger LOG = LoggerFactory.getLogger(RangeTask.class);
 
     private final Env loop;
@@ -64,18 +64,17 @@ final class RangeTask {
                 definitions.stream().filter(view -> wanted.contains(view.id())).toList();
         if (views.size() < wanted.size()) {
             // Another range may have been sent that view, and would then compile a different dataflow.
-            fail("one of its views was dropped before it started");
+            failed("one of its views was dropped before it started");
             return;
         }
         Dataflow dataflow;
         try {
             dataflow = Dataflow.compile(views, definitions, range.count(), run.tableRows());
         } catch (RuntimeException e) {
-            LOG.error("Run {} can't be compiled", run.id(), e);
-            fail("its views can't be compiled: " + e.getMessage());
+            broken(e);
             return;
         }
-        refresh = new Refresh(loop, run, range, views, dataflow, this::fail);
+        refresh = new Refresh(loop, run, range, views, dataflow, this);
         loop.every(Work.REPORT_PERIOD, this::takeStock);
     }
 
@@ -86,15 +85,26 @@ final class RangeTask {
             report = current.report();
             String lost = current.rebuildReason();
             if (lost != null) {
-                fail(lost);
+                failed(lost);
             }
         }
     }
 
-    private void fail(String reason) {
+    @Override
+    public void failed(String reason) {
         LOG.warn("Range {} of run {} stops, because {}", range.index(), run.id(), reason);
+        end(Phase.FAILED, "a rebuild, because " + reason);
+    }
+
+    @Override
+    public void broken(RuntimeException cause) {
+        LOG.error("Range {} of run {} can't be computed", range.index(), run.id(), cause);
+        end(Phase.BROKEN, "a change to the view or its data, because " + cause.getMessage());
+    }
+
+    private void end(Phase phase, String waitingFor) {
         closeRefresh();
-        report = new RangeReport(run.id(), Phase.FAILED, false, "a rebuild, because " + reason, null);
+        report = new RangeReport(run.id(), phase, false, waitingFor, null);
     }
 
     private void closeRefresh() {

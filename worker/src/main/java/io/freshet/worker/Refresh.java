@@ -4,6 +4,7 @@ import io.freshet.controller.placement.RangeReport;
 import io.freshet.controller.placement.RangeReport.Phase;
 import io.freshet.controller.placement.Run;
 import io.freshet.controller.protocol.Work;
+import io.freshet.core.Frontier;
 import io.freshet.core.KeyRange;
 import io.freshet.core.Moment;
 import io.freshet.dataflow.Dataflow;
@@ -14,10 +15,7 @@ import io.freshet.runtime.Env;
 import io.freshet.store.publish.RangeOutput;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The refresh cycle of one key range. For each step it takes input from the gate, runs passes of the dataflow in
@@ -25,10 +23,18 @@ import org.slf4j.LoggerFactory;
  * read and computed while the last is applied.
  */
 final class Refresh implements Gate.Listener, Exchange.Listener {
-    private static final Logger LOG = LoggerFactory.getLogger(Refresh.class);
     private static final int PIECE_BYTES = 1 << 20;
     /** How many actions are taken before the loop's links get a turn. */
     private static final int ACTIONS_PER_TURN = 4;
+
+    /** The two ways in which a range stops by itself. */
+    interface Ending {
+        /** It lost something that another run can do without. */
+        void failed(String reason);
+
+        /** Its dataflow can't go on, so another run of the same views is likely to stop too. */
+        void broken(RuntimeException cause);
+    }
 
     private enum State {
         /** Waiting for the gate. */
@@ -45,7 +51,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
     private final Env env;
     private final Run run;
     private final RangeDataflow dataflow;
-    private final Consumer<String> onFailure;
+    private final Ending ending;
     private final Gate gate;
     private final Exchange exchange;
     private final @Nullable Lead lead;
@@ -57,17 +63,24 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
     private boolean turnScheduled;
     private long computed;
 
-    Refresh(Env env, Run run, KeyRange range, List<ViewDef> views, Dataflow group, Consumer<String> onFailure) {
+    Refresh(Env env, Run run, KeyRange range, List<ViewDef> views, Dataflow group, Ending ending) {
         this.env = env;
         this.run = run;
-        this.onFailure = onFailure;
+        this.ending = ending;
         this.step = run.start();
         this.times = new StepTimes(env);
-        this.dataflow = group.open(range.index(), Limits.NONE);
+        this.dataflow = group.open(range.index(), limits(env));
         this.gate = new Gate(env, group.inputs(), range, run.start(), this);
         this.exchange = new Exchange(env, run, range, this);
         this.lead = range.index() == 0 ? new Lead(env, run, views, this::onProgress) : null;
         onProgress();
+    }
+
+    /** A join that explodes must fail its own run before it takes the worker, and every other run there, with it. */
+    private static Limits limits(Env env) {
+        long megabytes = env.config()
+                .setting("worker.range_memory_mb", (Runtime.getRuntime().maxMemory() >> 20) * 2 / 5);
+        return new Limits(megabytes << 20, () -> {});
     }
 
     /** The seq of the last moment computed. */
@@ -112,7 +125,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
 
     @Override
     public void onNotKept(String source) {
-        onFailure.accept("it fell behind the kept log of " + source);
+        ending.failed("it fell behind the kept log of " + source);
     }
 
     @Override
@@ -131,7 +144,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
 
     @Override
     public void onBroken(String peer) {
-        onFailure.accept("its link to " + peer + " broke");
+        ending.failed("its link to " + peer + " broke");
     }
 
     @Override
@@ -157,8 +170,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
             }
         } catch (RuntimeException e) {
             // The range's state is only a cache, and the worker's other runs have nothing to do with it.
-            LOG.error("Run {} failed at {}", run.id(), step.frontier(), e);
-            onFailure.accept("it failed: " + e.getMessage());
+            ending.broken(e);
             return;
         }
         releaseSteps();
@@ -195,7 +207,9 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
             state = State.DELIVERING;
             return true;
         }
-        dataflow.setTime(step.timeMicros());
+        if (step.frontier().has(Frontier.TIME)) {
+            dataflow.setTime(step.frontier().position(Frontier.TIME));
+        }
         portion.chunks().forEach(chunk -> dataflow.feed(chunk.input(), chunk.rows()));
         moreInput = portion.more();
         return afterStage(dataflow.beginPass(moreInput));

@@ -71,7 +71,7 @@ public final class Backup {
                     .filter(source -> !moment.frontier().has(source))
                     .toList();
             if (silent.isEmpty() && controller.refreshCatalog().join().version() == catalog.version()) {
-                return new Manifest(catalog.snapshot(), moment.frontier(), moment.timeMicros());
+                return new Manifest(catalog.snapshot(), moment.frontier().withoutTime(), moment.timeMicros());
             }
             obstacle = silent.isEmpty() ? "the catalog keeps changing" : "no answer from " + String.join(", ", silent);
         }

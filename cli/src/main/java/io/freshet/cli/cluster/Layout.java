@@ -3,6 +3,7 @@ package io.freshet.cli.cluster;
 import static io.freshet.cli.CommandException.require;
 
 import io.freshet.bench.data.Source;
+import io.freshet.core.Frontier;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
@@ -26,7 +27,7 @@ public record Layout(List<String> sources, int shards, int workers, int gateways
     private static final int REPLICAS = 2;
     /** A frontier's entry for now(), the schemas that exist already, and names that other nodes have. */
     private static final Set<String> RESERVED =
-            Set.of("time", "public", "freshet", "information_schema", "controller", "worker", "gateway");
+            Set.of(Frontier.TIME, "public", "freshet", "information_schema", "controller", "worker", "gateway");
 
     public Layout {
         require(!sources.isEmpty(), "a cluster needs at least one source");

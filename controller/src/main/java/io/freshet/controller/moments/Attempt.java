@@ -24,6 +24,9 @@ final class Attempt {
     record Wave(List<Source> sources, Duration patience) {}
 
     interface Listener {
+        /** Every source has answered round one or been left out, and none has been asked round two. */
+        void onInstant();
+
         /** The positions were real. It may be called again, with more sources, if some confirm late. */
         void onMoment(Frontier frontier);
 
@@ -90,6 +93,7 @@ final class Attempt {
     }
 
     private void beginRoundTwo() {
+        listener.onInstant();
         unconfirmed = parts.size();
         await(parts.isEmpty() ? Duration.ZERO : confirmPatience, () -> {
             report();

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -57,6 +58,7 @@ public final class MomentFinder {
     private final Timer ticker;
     private final LongConsumer delays;
     private Frontier heads = Frontier.EMPTY;
+    private long timeMicros;
     private long movedAtMicros;
     private long lastAttemptMicros;
     private boolean closed;
@@ -73,11 +75,13 @@ public final class MomentFinder {
         this.clocks = clocks;
         this.tickMicros = tickMicros;
         this.proposer = proposer;
+        this.timeMicros = log.timeMicros();
         this.delays = Stage.MOMENT.recorder(env);
         probes.forEach((name, probe) -> {
             sources.add(new Source(name, probe));
             loggedAt.put(name, tickMicros.getAsLong());
         });
+        loggedAt.put(Frontier.TIME, tickMicros.getAsLong());
         long interval = env.config().setting("moments.interval_ms", DEFAULT_INTERVAL_MILLIS);
         this.ticker = env.every(Duration.ofMillis(interval), this::tick);
     }
@@ -98,8 +102,9 @@ public final class MomentFinder {
     /** Tells the finder of each entry that reaches the log. */
     public void logged(Moment entry) {
         delays.accept((tickMicros.getAsLong() - entry.tickMicros()) * 1000);
-        if (!heads.equals(log.heads())) {
-            heads = log.heads();
+        Frontier committed = log.heads().withoutTime();
+        if (!heads.equals(committed)) {
+            heads = committed;
             movedAtMicros = entry.tickMicros();
         }
         entry.frontier().sources().forEach(source -> loggedAt.put(source, tickMicros.getAsLong()));
@@ -177,10 +182,18 @@ public final class MomentFinder {
         }
         long startedAt = tickMicros.getAsLong();
         Attempt.Listener listener = new Attempt.Listener() {
+            private OptionalLong time = OptionalLong.empty();
+
+            @Override
+            public void onInstant() {
+                time = readTime();
+            }
+
             @Override
             public void onMoment(Frontier frontier) {
-                if (!closed && isWorthLogging(frontier, startedAt)) {
-                    clocks.medianMicros().ifPresent(time -> proposer.propose(frontier, time, startedAt));
+                if (!closed && time.isPresent() && isWorthLogging(frontier, startedAt)) {
+                    long micros = time.getAsLong();
+                    proposer.propose(frontier.join(Frontier.of(Frontier.TIME, micros)), micros, startedAt);
                 }
             }
 
@@ -190,6 +203,16 @@ public final class MomentFinder {
             }
         };
         new Attempt(env, waves, confirmPatience, listener).start();
+    }
+
+    /** Time is read at the moment's instant and never goes back, so it orders moments as their positions do. */
+    private OptionalLong readTime() {
+        OptionalLong median = clocks.medianMicros();
+        if (median.isEmpty()) {
+            return median;
+        }
+        timeMicros = Math.max(timeMicros, median.getAsLong());
+        return OptionalLong.of(timeMicros);
     }
 
     private boolean isWorthLogging(Frontier frontier, long startedAt) {

@@ -49,10 +49,7 @@ public final class MomentLog {
 
     /** Adds a real moment. Its time is raised, if need be, so that time never goes back. */
     public Moment append(Frontier frontier, long timeMicros, long tickMicros) {
-        Moment last = last();
-        Moment entry = last == null
-                ? new Moment(1, timeMicros, tickMicros, frontier)
-                : new Moment(last.seq() + 1, Math.max(timeMicros, last.timeMicros()), tickMicros, frontier);
+        Moment entry = new Moment(lastSeq() + 1, Math.max(timeMicros, timeMicros()), tickMicros, frontier);
         entries.add(entry);
         if (entries.size() > KEPT + KEPT / 8) {
             entries.subList(0, entries.size() - KEPT).clear();
@@ -66,14 +63,14 @@ public final class MomentLog {
         heads = heads.join(entry.frontier());
     }
 
+    /** The time of the last entry, or 0 before the first. */
+    long timeMicros() {
+        return entries.isEmpty() ? 0 : entries.getLast().timeMicros();
+    }
+
     /** The seq of the last entry, or 0 before the first. */
     public long lastSeq() {
         return entries.isEmpty() ? 0 : entries.getLast().seq();
-    }
-
-    @Nullable
-    Moment last() {
-        return entries.isEmpty() ? null : entries.getLast();
     }
 
     /** The latest tick of any entry that {@link #widestCurrent} could give. */

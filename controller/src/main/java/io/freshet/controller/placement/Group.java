@@ -49,7 +49,8 @@ public record Group(long id, List<Long> views, List<Member> members, boolean sup
         return members.stream()
                 .max(Comparator.comparing((Member member) -> member.health().isSound())
                         .thenComparing(member -> member.health().leased())
-                        .thenComparing(member -> member.health().phase() == Phase.READY))
+                        .thenComparing(member -> member.health().phase() == Phase.READY)
+                        .thenComparing(member -> member.health().phase() == Phase.BROKEN))
                 .orElseThrow();
     }
 
@@ -60,6 +61,11 @@ public record Group(long id, List<Long> views, List<Member> members, boolean sup
     /** Whether every run is built, and one of them publishes. */
     public boolean isSettled() {
         return !superseded && isPublishing() && !any(health -> !health.isReady());
+    }
+
+    /** Whether its views can't be computed, and no run is left to say otherwise. */
+    boolean isBroken() {
+        return any(health -> health.phase() == Phase.BROKEN) && !any(RunHealth::isReady);
     }
 
     /** Whether no run has got past its first fill, so that little is lost by stopping them all. */

@@ -1,7 +1,6 @@
 package io.freshet.controller.placement;
 
 import io.freshet.controller.moments.MomentLog;
-import io.freshet.controller.placement.RangeReport.Phase;
 import io.freshet.core.Moment;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.ViewDef;
@@ -25,6 +24,9 @@ public final class Planner {
     /** A new view that has waited longer starts from the latest moment instead, to bound its catching up. */
     private static final Duration BIRTH_KEPT = Duration.ofSeconds(3);
 
+    private static final Duration RETRY_BROKEN = Duration.ofSeconds(30);
+    private static final Duration MERGE_AFTER_BREAK = Duration.ofMinutes(30);
+
     /**
      * The cluster as it stands.
      *
@@ -42,6 +44,7 @@ public final class Planner {
     private final Set<Long> unborn = new HashSet<>();
     private final Map<Long, Birth> births = new HashMap<>();
     private final Map<Long, Duration> startedAt = new HashMap<>();
+    private Duration mergeAfter = Duration.ZERO;
     private Duration now = Duration.ZERO;
     private Duration catalogChangedAt = Duration.ZERO;
 
@@ -134,7 +137,7 @@ public final class Planner {
                     || situation.groups().stream()
                             .anyMatch(next -> next.isSettled()
                                     && next.views().contains(group.views().getFirst()));
-            stop(group.runs(health -> relieved || health.phase() == Phase.FAILED));
+            stop(group.runs(health -> relieved || health.hasStopped()));
         }
 
         private Map<List<String>, List<Long>> waitingViews(Set<Long> placed) {
@@ -174,7 +177,7 @@ public final class Planner {
             List<Long> all = new ArrayList<>(views);
             for (Group group : existing) {
                 Run run = group.speaker().run();
-                if (group.isUnfilled() && age(run).compareTo(BIRTH_KEPT) < 0) {
+                if (group.isUnfilled() && !group.isBroken() && age(run).compareTo(BIRTH_KEPT) < 0) {
                     all.addAll(group.views());
                     start = earlier(start, run.start());
                     replaced.add(group);
@@ -188,8 +191,10 @@ public final class Planner {
             if (latest == null) {
                 return;
             }
-            boolean calm = groups.stream().allMatch(Group::isPublishing);
-            List<Group> merged = calm ? Regrouping.toMerge(groups, quiet) : List.of();
+            List<Group> sound =
+                    groups.stream().filter(group -> !group.isBroken()).toList();
+            boolean calm = sound.stream().allMatch(Group::isPublishing);
+            List<Group> merged = calm && now.compareTo(mergeAfter) >= 0 ? Regrouping.toMerge(sound, quiet) : List.of();
             if (!merged.isEmpty()) {
                 startGroup(
                         merged.stream().flatMap(group -> group.views().stream()).toList(), latest);
@@ -198,7 +203,10 @@ public final class Planner {
                 if (merged.contains(group)) {
                     continue;
                 }
-                if (group.isSettled() && factory.isOutgrown(group.speaker().run())) {
+                if (group.isBroken()) {
+                    isolate(group, latest);
+                } else if (group.isSettled()
+                        && factory.isOutgrown(group.speaker().run())) {
                     startGroup(group.views(), latest);
                 } else {
                     repair(group, latest);
@@ -206,9 +214,22 @@ public final class Planner {
             }
         }
 
+        /** Halves a broken group until the view to blame stands alone. That one is tried again now and then. */
+        private void isolate(Group group, Moment latest) {
+            List<Long> views = group.views();
+            if (views.size() > 1) {
+                startGroup(views.subList(0, views.size() / 2), latest);
+                startGroup(views.subList(views.size() / 2, views.size()), latest);
+                // The group may only have been too big, and merging its halves would break it again.
+                mergeAfter = now.plus(MERGE_AFTER_BREAK);
+            } else if (age(group.members().getLast().run()).compareTo(RETRY_BROKEN) >= 0) {
+                startGroup(views, latest);
+            }
+        }
+
         /** A run with a silent worker is kept while its replacement fills, in case the worker was only paused. */
         private void repair(Group group, Moment latest) {
-            List<Run> failed = group.runs(health -> health.phase() == Phase.FAILED);
+            List<Run> failed = group.runs(RunHealth::hasStopped);
             if (failed.stream().anyMatch(run -> age(run).compareTo(SHORTEST_LIFE) < 0)) {
                 return;
             }
@@ -216,7 +237,7 @@ public final class Planner {
             List<Run> ready = group.runs(RunHealth::isReady);
             if (ready.size() >= copies) {
                 Run speaker = group.speaker().run();
-                List<Run> spare = new ArrayList<>(group.runs(health -> health.phase() != Phase.FAILED));
+                List<Run> spare = new ArrayList<>(group.runs(health -> !health.hasStopped()));
                 spare.remove(speaker);
                 ready.stream()
                         .filter(spare::contains)
@@ -239,8 +260,7 @@ public final class Planner {
 
         /** A run that an earlier leader started counts as old. */
         private Duration age(Run run) {
-            Duration at = startedAt.get(run.id());
-            return at == null ? BIRTH_KEPT : now.minus(at);
+            return now.minus(startedAt.getOrDefault(run.id(), BIRTH_KEPT.negated()));
         }
 
         private static Moment earlier(Moment first, Moment second) {

@@ -23,7 +23,13 @@ public record RangeReport(
         CATCHING_UP,
         /** It has been level with the view stores, so it can publish. */
         READY,
-        /** It has stopped for good. */
-        FAILED
+        /** It has stopped, having lost a peer or its place in a log. */
+        FAILED,
+        /** It has stopped because its views can't be computed, as when they need too much memory. */
+        BROKEN;
+
+        public boolean hasStopped() {
+            return this == FAILED || this == BROKEN;
+        }
     }
 }

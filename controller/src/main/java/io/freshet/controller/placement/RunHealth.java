@@ -15,7 +15,11 @@ public record RunHealth(
         @Nullable String waitingFor) {
     /** Whether the run is working, or on its way to. */
     boolean isSound() {
-        return phase != Phase.FAILED && silentWorker == null;
+        return !hasStopped() && silentWorker == null;
+    }
+
+    boolean hasStopped() {
+        return phase.hasStopped();
     }
 
     boolean isReady() {

@@ -89,6 +89,9 @@ public final class Workers {
             failed |= worker != null && !worker.id.equals(id);
             RangeReport report = report(worker, run);
             if (report != null) {
+                if (report.phase() == Phase.BROKEN) {
+                    return new RunHealth(Phase.BROKEN, false, null, report.waitingFor());
+                }
                 failed |= report.phase() == Phase.FAILED;
                 waitingFor = waitingFor == null ? report.waitingFor() : waitingFor;
                 peer = peer == null ? report.awaitedPeer() : peer;

@@ -78,7 +78,10 @@ class MomentFinderTest {
             simulation.runFor(Duration.ofSeconds(1));
         }
         assertThat(stepsOf("a", "b")).isPositive();
-        assertThat(log.after(0)).allMatch(entry -> wasReal(entry.frontier()));
+        assertThat(log.after(0)).allMatch(entry -> wasReal(entry.frontier().withoutTime()));
+        List<Frontier> frontiers = log.after(0).stream().map(Moment::frontier).toList();
+        assertThat(frontiers)
+                .allMatch(one -> frontiers.stream().allMatch(other -> one.covers(other) || other.covers(one)));
     }
 
     @Test
@@ -109,7 +112,7 @@ class MomentFinderTest {
         simulation.runFor(Duration.ofSeconds(1));
         Frontier before = Frontier.of("b", sources.get("b").head());
         Moment moment = simulation.await(done -> env.execute(() -> finder.takeFresh(done)));
-        assertThat(moment.frontier().sources()).isEqualTo(ALL);
+        assertThat(moment.frontier().withoutTime().sources()).isEqualTo(ALL);
         assertThat(moment.frontier().covers(before)).isTrue();
     }
 
@@ -117,10 +120,9 @@ class MomentFinderTest {
     void oneWildClockDoesNotMoveTime() {
         start(4);
         simulation.runFor(Duration.ofSeconds(1));
-        long before = log.last().timeMicros();
+        long before = log.timeMicros();
         simulation.node("controller-1").jumpClock(Duration.ofDays(400));
         simulation.runFor(RUN);
-        assertThat(Duration.ofNanos((log.last().timeMicros() - before) * 1000))
-                .isBetween(Duration.ZERO, Duration.ofHours(1));
+        assertThat(Duration.ofNanos((log.timeMicros() - before) * 1000)).isBetween(Duration.ZERO, Duration.ofHours(1));
     }
 }

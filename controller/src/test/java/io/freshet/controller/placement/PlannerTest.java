@@ -38,6 +38,7 @@ class PlannerTest {
     private final Map<Long, Long> tableRows = new HashMap<>();
     private Catalog catalog = Catalog.empty(List.of("a")).apply(new CatalogChange.CreateTable(TABLE));
     private Placement placement = Placement.EMPTY;
+    private long brokenView;
     private int runsStarted;
 
     PlannerTest() {
@@ -67,6 +68,9 @@ class PlannerTest {
     private List<RangeReport> reports() {
         return placement.runs().stream()
                 .map(run -> {
+                    if (run.views().contains(brokenView)) {
+                        return new RangeReport(run.id(), Phase.BROKEN, false, "memory", null);
+                    }
                     boolean filled = ages.get(run.id()) > FILL_TICKS;
                     return new RangeReport(run.id(), filled ? Phase.READY : Phase.FILLING, filled, null, null);
                 })
@@ -123,6 +127,26 @@ class PlannerTest {
         alive.set(alive.indexOf(restarted), new WorkerId(restarted.name(), 2));
         run(20);
         assertOneSettledGroup();
+    }
+
+    @Test
+    void aViewThatBreaksItsGroupIsLeftAloneUntilItIsMended() {
+        for (long id = 10; id < 18; id++) {
+            createView(id);
+        }
+        run(30);
+        brokenView = 13;
+        run(40);
+        assertThat(groups())
+                .filteredOn(group -> !group.isSettled())
+                .singleElement()
+                .satisfies(group -> {
+                    assertThat(group.views()).containsExactly(13L);
+                    assertThat(group.speaker().health().waitingFor()).isEqualTo("memory");
+                });
+        brokenView = 0;
+        run(700);
+        assertThat(groups()).allMatch(Group::isSettled);
     }
 
     @Test

@@ -3,7 +3,6 @@ package io.freshet.sql.bind;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
-import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeKind;
 import io.freshet.plan.Catalog;
@@ -120,16 +119,9 @@ final class DefinitionBinder {
         List<ColumnDef> columns = Lists.map(
                 fields,
                 field -> new ColumnDef(field.name(), field.value().type(), !rel.mayBeNull(field.value()), null));
-        Plan plan = rel.toPlan().mapExpressions(DefinitionBinder::timeless);
+        Plan plan = rel.toPlan();
         ViewDef view = new ViewDef(newId(), name.name(), create.text(), columns, plan, catalog.sourcesOf(plan));
         return define(tag, List.of(new CatalogChange.CreateView(view)), List.of());
-    }
-
-    private static Expr timeless(Expr expression) {
-        if (Exprs.usesNow(expression)) {
-            throw SqlException.unsupported("now() in a view");
-        }
-        return expression;
     }
 
     /** Each source is a schema already, and there are no others. */
