@@ -9,9 +9,10 @@ SELECT ARRAY[[1]]
 SELECT B'101'
 SELECT U&'a'
 SELECT make_interval(days => 1)
-SELECT generate_series(1, 2)
+SELECT generate_series(1, 2), generate_series(1, 3)
+SELECT generate_series(1, 2), count(*) FROM s.t
 SELECT random()
-SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY a) FROM s.t
+SELECT mode() WITHIN GROUP (ORDER BY a) FROM s.t
 SELECT sum(a) OVER (ORDER BY id ROWS 1 PRECEDING EXCLUDE TIES) FROM s.t
 SELECT lag(a, a) OVER () FROM s.t
 SELECT * FROM s.t, generate_series(1, a)

@@ -25,23 +25,39 @@ final class CaseGenerator {
         return new CaseGenerator(seed).draw(seed + 1);
     }
 
+    /** A case with this one view, over two tables that have these columns. */
+    static Case around(Case.View view, List<Type> columns, long seed) {
+        CaseGenerator generator = new CaseGenerator(seed);
+        List<String> tables = List.of(generator.table(columns, false), generator.table(columns, false));
+        return new Case(tables, List.of(view), generator.transactions(), generator.dice.between(1, 3), seed);
+    }
+
     private Case draw(long tuning) {
-        List<String> definitions = dice.several(1, 3, this::table);
+        List<String> definitions = dice.several(1, 3, this::anyTable);
+        List<List<String>> transactions = transactions();
+        return new Case(definitions, views(), transactions, dice.between(1, 3), tuning);
+    }
+
+    private List<List<String>> transactions() {
         List<List<String>> transactions = new ArrayList<>();
         transactions.add(tables.stream()
                 .filter(_ -> dice.percent(85))
                 .map(table -> insert(table, 8))
                 .toList());
         transactions.addAll(dice.several(6, 10, () -> dice.several(1, dice.percent(30) ? 5 : 1, this::change)));
-        return new Case(definitions, views(), transactions, dice.between(1, 3), tuning);
+return transactions;
     }
 
     /** Each table has integers id and a. The first table's key is id alone. */
-    private String table() {
+    private String anyTable() {
         List<Type> types = Lists.concat(List.of(Type.INTEGER, Type.INTEGER), dice.several(2, 4, () -> Type.any(dice)));
-        List<String> columns = List.of("id", "a", "b", "c", "d", "e").subList(0, types.size());
+        return table(types, !tables.isEmpty() && dice.percent(25));
+}
+
+private String table(List<Type> types, boolean composite) {
+List<String> columns = List.of("id", "a", "b", "c", "d", "e", "f").subList(0, types.size());
         String name = "s.t" + tables.size();
-        boolean composite = !tables.isEmpty() && dice.percent(25);
+        
         StringJoiner definition = new StringJoiner(", ", "CREATE TABLE " + name + " (", ")");
         for (int i = 0; i < types.size(); i++) {
             boolean notNull = dice.percent(25) || (composite && i == 1);

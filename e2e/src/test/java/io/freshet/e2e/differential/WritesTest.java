@@ -20,15 +20,9 @@ class WritesTest {
     @Test
     void writesDoWhatTheyDoInPostgres() throws SQLException, IOException {
         try (Connection freshet = TestCluster.shared().connect(1);
-                Connection postgres = PostgresServer.shared().newDatabase();
-                InputStream script = WritesTest.class.getResourceAsStream("writes.sql")) {
+                Connection postgres = PostgresServer.shared().newDatabase()) {
             run(postgres, "CREATE SCHEMA orders");
-            for (String line : new String(script.readAllBytes(), StandardCharsets.UTF_8)
-                    .lines()
-                    .toList()) {
-                if (line.isBlank() || line.startsWith("--")) {
-                    continue;
-                }
+            for (String line : Scripts.lines("writes.sql")) {
                 assertThat(run(freshet, line)).as(line).isEqualTo(run(postgres, line));
                 for (String table : TABLES) {
                     String read = "SELECT * FROM " + table;

@@ -1,5 +1,6 @@
 package io.freshet.sql.bind;
 
+import java.util.function.Supplier;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
@@ -180,12 +181,18 @@ final class ExpressionBinder {
                         resolver.settle(bind(choice.operand())),
                         choice.branches().size());
         List<Expr.When> branches = new ArrayList<>();
+        List<Expr> missed = new ArrayList<>();
         for (Expression.When branch : choice.branches()) {
-            Expr tested = bind(branch.condition());
-            Expr condition = operand == null ? tested : resolver.operator("=", operand, tested);
-            branches.add(new Expr.When(resolver.condition(condition, "CASE/WHEN"), bind(branch.result())));
+            Expr tested = lazily(branch.condition(), () -> Exprs.and(missed));
+            Expr condition = resolver.condition(operand == null ? tested : resolver.operator("=", operand, tested), "CASE/WHEN");
+            branches.add(new Expr.When(condition, lazily(branch.result(), () -> Exprs.and(Lists.append(missed, condition)))));
+            missed.add(Exprs.not(Exprs.isTrue(condition)));
         }
-        return resolver.caseWhen(branches, choice.otherwise() == null ? NULL : bind(choice.otherwise()));
+        return resolver.caseWhen(branches, choice.otherwise() == null ? NULL : lazily(choice.otherwise(), () -> Exprs.and(missed)));
+    }
+
+    private Expr lazily(Expression part, Supplier<Expr> reached) {
+        return context.subqueries.guarded(bind(part), () -> context.repeated(reached.get(), 1));
     }
 
     /** A cast of {@code ARRAY[...]} applies to each element, which is how an empty array gets its type. */

@@ -1,5 +1,8 @@
 package io.freshet.sql.bind;
 
+import io.freshet.sql.ast.Expression;
+import org.jspecify.annotations.Nullable;
+import io.freshet.core.SqlException;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Expr.Column;
 import io.freshet.plan.AggregateCall;
@@ -35,6 +38,8 @@ final class Level {
     private final BitSet inputs = new BitSet();
     private final List<Column> inputColumns = new ArrayList<>();
     private Clause clause;
+private Expression.@Nullable Call seriesCall;
+private @Nullable Rel series;
 
     Level(Clause clause) {
         this.clause = clause;
@@ -64,6 +69,19 @@ final class Level {
         }
         return known;
     }
+
+    /** The column of the one {@code generate_series} that a select list may have. It repeats every row of the level. */
+    Column series(Expression.Call call, Supplier<Rel> binding) {
+        if (series == null) {
+            series = binding.get();
+            seriesCall = call;
+        } else if (!call.equals(seriesCall)) {
+            throw SqlException.unsupported("more than one generate_series() in a select list");
+        }
+        return series.columns().getFirst();
+    }
+
+    @Nullable Rel series() { return series; }
 
     void addInputs(Rel rel) {
         inputs.or(rel.columnSet());

@@ -123,11 +123,11 @@ final class SubqueryBinder {
     }
 
     private Expr exists(Rel rows, Expr condition) {
-        return context.subqueries.placeholder(new Subquery(Subquery.Kind.EXISTS, rows, condition));
+        return context.subqueries.placeholder(new Subquery(Subquery.Kind.EXISTS, rows, condition, Exprs.TRUE));
     }
 
     private Expr scalar(Rel rows, Expr value) {
-        return context.subqueries.placeholder(new Subquery(Subquery.Kind.SCALAR, rows, value));
+        return context.subqueries.placeholder(new Subquery(Subquery.Kind.SCALAR, rows, value, Exprs.TRUE));
     }
 
     private static Field onlyField(Selection selection) {

@@ -65,7 +65,7 @@ final class TableFunctions {
         }
         Rel rel;
         if (schema.equals(Relations.SYSTEM_SCHEMA) && name.name().equals("generate_series")) {
-            rel = series(expressions.bindAll(call.arguments()));
+            rel = series(call.arguments());
         } else {
             Expr value = resolver.settle(
                     expressions.bind(new Expression.Call(name, call.arguments(), Expression.CallOptions.NONE)));
@@ -77,7 +77,8 @@ final class TableFunctions {
         return new Input(rel, Namespace.of(new Namespace.Range(null, name.name(), fields, List.of())));
     }
 
-    private Rel series(List<Expr> arguments) {
+    Rel series(List<Expression> written) {
+List<Expr> arguments = expressions.bindAll(written);
         if (arguments.size() != 2 && arguments.size() != 3) {
             throw new SqlException(
                     SqlState.UNDEFINED_FUNCTION, "function generate_series takes two or three arguments");

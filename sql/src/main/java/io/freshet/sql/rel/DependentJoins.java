@@ -1,5 +1,6 @@
 package io.freshet.sql.rel;
 
+import java.util.Optional;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Comparison;
@@ -23,15 +24,18 @@ import java.util.Set;
 final class DependentJoins {
     private final Rel outer;
     private final Rel base;
-    private final ColumnIds ids;
+    private final Expr guard;
+private final ColumnIds ids;
 
     /**
      * Prepares to join.
      *
      * @param base the outer query before other subqueries were joined to it. Taking domains from it keeps the plan from
      *     doubling with each subquery.
+     * @param guard the inner relation is computed only for the outer rows for which this is true
      */
-    DependentJoins(Rel outer, Rel base, ColumnIds ids) {
+    DependentJoins(Rel outer, Rel base, Expr guard, ColumnIds ids) {
+this.guard = guard;
         this.outer = outer;
         this.base = base;
         this.ids = ids;
@@ -140,9 +144,11 @@ final class DependentJoins {
 
     private Unnested unnest(Rel inner) {
         BitSet bound = outer.columnSet();
-        return new Lifter(bound, ids).lift(inner).orElseGet(() -> {
+        Optional<Unnested> lifted = guard.equals(Exprs.TRUE) || !inner.dependsOn(bound) ? new Lifter(bound, ids).lift(inner) : Optional.empty();
+return lifted.orElseGet(() -> {
             bound.andNot(base.columnSet());
-            return Domain.unnest(inner.dependsOn(bound) ? outer : base, inner, ids);
+            Rel source = inner.dependsOn(bound) || ColumnIds.uses(guard, bound) ? outer : base;
+            return Domain.unnest(source.filter(guard), inner, ids);
         });
     }
 }

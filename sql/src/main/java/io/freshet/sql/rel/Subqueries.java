@@ -1,5 +1,6 @@
 package io.freshet.sql.rel;
 
+import java.util.function.Supplier;
 import io.freshet.core.Check;
 import io.freshet.core.SqlException;
 import io.freshet.expr.Expr;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class Subqueries {
     private final ColumnIds ids;
     private final Map<Integer, Subquery> pending = new HashMap<>();
+private final Map<Subquery, Column> columns = new HashMap<>();
     private final BitSet placeholders = new BitSet();
 
     public Subqueries(ColumnIds ids) {
@@ -28,10 +30,19 @@ public final class Subqueries {
     }
 
     public Column placeholder(Subquery subquery) {
+        return columns.computeIfAbsent(subquery, _ -> {
         Column column = ids.fresh(subquery.type());
         pending.put(column.index(), subquery);
         placeholders.set(column.index());
-        return column;
+        return column;});
+    }
+
+    /** A part of a CASE, with its subqueries computed only for the rows that reach it, where that can matter. */
+    public Expr guarded(Expr part, Supplier<Expr> reached) {
+        return !occurIn(part) ? part : Exprs.replaceColumns(part, column -> {
+            Subquery s = find(column);
+            return s == null || !s.canFailOnOuterValues() ? column : placeholder(new Subquery(s.kind(), s.rows(), s.value(), Exprs.and(reached.get(), s.guard())));
+        });
     }
 
     /** The subquery that this column stands for, if it is a placeholder. */
@@ -55,7 +66,7 @@ public final class Subqueries {
     }
 
     private BitSet needs(Subquery subquery) {
-        BitSet needed = needs(List.of(subquery.value()), subquery.rows());
+        BitSet needed = needs(List.of(subquery.value(), subquery.guard()), subquery.rows());
         needed.andNot(subquery.rows().columnSet());
         needed.or(subquery.rows().free());
         return needed;
@@ -96,7 +107,7 @@ public final class Subqueries {
         if (kind == JoinKind.INNER) {
             return filter(joins(left, left).join(kind, right, Exprs.TRUE), condition);
         }
-        List<Column> columns = Lists.concat(left.columns(), right.columns());
+        List<Column> own = Lists.concat(left.columns(), right.columns());
         Rel wideLeft = attach(left, independentOf(right, condition));
         Rel wideRight = attach(
                 right,
@@ -104,14 +115,14 @@ public final class Subqueries {
                         .filter(column -> !wideLeft.columns().contains(column))
                         .toList());
         if (missing(missing(List.of(condition), wideLeft), wideRight).isEmpty()) {
-            return joins(wideLeft, left).join(kind, wideRight, condition).keep(columns);
+            return joins(wideLeft, left).join(kind, wideRight, condition).keep(own);
         }
         if (kind == JoinKind.FULL) {
             throw SqlException.unsupported("a subquery that uses both sides of a FULL JOIN in its condition");
         }
         return joins(left, left)
                 .join(kind, filter(right, condition), Exprs.TRUE)
-                .keep(columns);
+                .keep(own);
     }
 
     private List<Column> independentOf(Rel side, Expr condition) {
@@ -126,7 +137,7 @@ public final class Subqueries {
             Subquery subquery = subquery(column);
             rel = attachOperands(rel, base, subquery);
             if (!rel.columns().contains(column)) {
-                rel = joins(rel, base).compute(subquery, column);
+                rel = new DependentJoins(rel, base, subquery.guard(), ids).compute(subquery, column);
             }
         }
         return rel;
@@ -134,7 +145,7 @@ public final class Subqueries {
 
     /** The left side of IN, which is part of the subquery's value, may itself be a subquery. */
     private Rel attachOperands(Rel input, Rel base, Subquery subquery) {
-        return attach(input, base, missing(List.of(subquery.value()), subquery.rows()));
+        return attach(input, base, missing(List.of(subquery.value(), subquery.guard()), subquery.rows()));
     }
 
     private List<Column> missing(Collection<? extends Expr> expressions, Rel input) {
@@ -152,6 +163,6 @@ public final class Subqueries {
     }
 
     private DependentJoins joins(Rel outer, Rel base) {
-        return new DependentJoins(outer, base, ids);
+        return new DependentJoins(outer, base, Exprs.TRUE, ids);
     }
 }

@@ -1,0 +1,17 @@
+package io.freshet.e2e.differential;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.nio.charset.StandardCharsets;
+/** Reads this package's SQL files. */
+final class Scripts {
+    private Scripts() {}
+
+    /** The lines that are neither blank nor comments. */
+    static List<String> lines(String name) throws IOException {
+        try (InputStream script = Scripts.class.getResourceAsStream(name)) {
+            return new String(script.readAllBytes(), StandardCharsets.UTF_8).lines().filter(line -> !line.isBlank() && !line.startsWith("--")).toList();
+        }
+    }
+}

@@ -1,0 +1,85 @@
+-- One view a line, over s.t0 and s.t1: (id integer, a integer, b integer, c text, d numeric, e date, f interval).
+-- Results are compared as text, so 1.0 and 1.00 differ.
+
+-- USING and NATURAL
+SELECT a, x.id, y.b FROM s.t0 x JOIN s.t1 y USING (a)
+SELECT a, c, x.id, y.b FROM s.t0 x FULL JOIN s.t1 y USING (a, c)
+SELECT * FROM (SELECT a, b FROM s.t0) x NATURAL RIGHT JOIN (SELECT c, a FROM s.t1) y
+SELECT d FROM (SELECT a AS d FROM s.t0) x JOIN s.t1 USING (d)
+SELECT d FROM (SELECT a AS d FROM s.t0) x LEFT JOIN s.t1 USING (d)
+SELECT z.id, a FROM (SELECT id FROM s.t0) z LEFT JOIN (s.t0 x FULL JOIN s.t1 y USING (a)) ON a = z.id
+SELECT a, count(*) FROM s.t0 x FULL JOIN s.t1 y USING (a) GROUP BY a
+
+-- Subqueries in the conditions of outer joins
+SELECT x.id, y.b FROM s.t0 x LEFT JOIN s.t1 y ON y.a = (SELECT max(a) FROM s.t1 z WHERE z.b = x.b)
+SELECT x.id, y.b FROM s.t0 x LEFT JOIN s.t1 y ON EXISTS (SELECT FROM s.t0 z WHERE z.a = x.a AND z.b = y.b)
+SELECT x.id, y.b FROM s.t0 x FULL JOIN s.t1 y ON x.a = y.a AND x.b IN (SELECT a FROM s.t1) AND y.b NOT IN (SELECT id FROM s.t0)
+
+-- Outer values that are equal but written differently
+SELECT id, (SELECT max(x.d::text || y.id) FROM s.t1 y) FROM s.t0 x
+SELECT id, (SELECT count(*) FROM s.t1 y WHERE length(x.f::text) > y.id + 3) FROM s.t0 x
+SELECT id, z.* FROM s.t0 x, LATERAL (SELECT d AS p UNION ALL SELECT d * 2) z
+SELECT id, (SELECT y.d FROM s.t1 y WHERE y.id = x.a) FROM s.t0 x
+
+-- Correlation
+SELECT id, (SELECT count(*) FROM s.t1 y WHERE y.a = x.a HAVING count(*) < 2) FROM s.t0 x
+SELECT id, (SELECT count(*) FROM s.t1 y WHERE y.a < x.a AND EXISTS (SELECT FROM s.t0 z WHERE z.b = x.b AND z.a <> y.a)) FROM s.t0 x
+SELECT id, (SELECT count(*) FROM (SELECT a FROM s.t1 WHERE b = x.b) p FULL JOIN (SELECT a FROM s.t0 WHERE b < x.a) q USING (a)) FROM s.t0 x
+SELECT id, (WITH w AS (SELECT a FROM s.t1 WHERE b <= x.b) SELECT count(*) FROM w WHERE a IN (SELECT a + 1 FROM w)) FROM s.t0 x
+SELECT id, (SELECT min(a) FROM s.t1 y WHERE y.b = x.b) NOT IN (SELECT b FROM s.t1 y WHERE y.id > x.id) AS p FROM s.t0 x
+SELECT id, (a, b) = (SELECT a, b FROM s.t1 y WHERE y.id = x.id) AS p, (a, b) < ANY (SELECT b, a FROM s.t1) AS q FROM s.t0 x
+SELECT id, c LIKE ANY (SELECT c || '%' FROM s.t1) AS p, c NOT LIKE ALL (SELECT c FROM s.t1) AS q FROM s.t0
+SELECT id, ARRAY(SELECT b FROM s.t1 y WHERE y.a >= x.a ORDER BY id DESC LIMIT 3) FROM s.t0 x
+SELECT x.id, z.b FROM s.t0 x, LATERAL (SELECT b FROM s.t1 ORDER BY id LIMIT x.id OFFSET abs(x.a)) z
+SELECT id FROM s.t0 ORDER BY id LIMIT (SELECT count(*) FROM s.t1 WHERE a > 1)
+SELECT x.id, z.p FROM s.t0 x, s.t1 y JOIN LATERAL (SELECT x.a + y.a AS p OFFSET 0) z ON p > 3
+
+-- Failures that PostgreSQL never reaches
+SELECT id, (SELECT 12 / y.b FROM s.t1 y WHERE y.id = x.a) FROM s.t0 x
+SELECT id, (SELECT sum(12 / y.b) FROM s.t1 y WHERE y.a = x.a) FROM s.t0 x
+SELECT id, CASE WHEN a <> 0 THEN (SELECT sum(y.id / x.a) FROM s.t1 y) END FROM s.t0 x
+SELECT id, CASE WHEN a <> 0 THEN (SELECT count(*) FROM s.t1 y WHERE y.id / x.a > 1) END FROM s.t0 x
+SELECT id, CASE WHEN a = 0 THEN false ELSE EXISTS (SELECT FROM s.t1 y WHERE y.id = 12 / x.a) END FROM s.t0 x
+SELECT id, CASE WHEN a > 2 THEN (SELECT y.id FROM s.t1 y WHERE y.a = x.b) END FROM s.t0 x
+SELECT b, CASE WHEN b = 0 THEN NULL WHEN count(*) > 1 THEN 12 / b IN (SELECT a FROM s.t1) END FROM s.t0 GROUP BY b
+SELECT id, CASE WHEN a IN (SELECT b FROM s.t1 WHERE b <> 0) THEN CASE b WHEN 0 THEN 0 ELSE (SELECT count(*) FROM s.t1 y WHERE y.id = x.b / x.a + x.a / x.b) END END FROM s.t0 x
+SELECT id FROM s.t0 x WHERE a <> 0 AND EXISTS (SELECT FROM s.t1 y WHERE y.id / x.a > 1)
+SELECT id FROM s.t0 WHERE EXISTS (SELECT 1 / b FROM s.t1) OR NULL < 1 / a
+
+-- Grouping
+SELECT x.id, x.c, x.d, count(y.id) FROM s.t0 x LEFT JOIN s.t1 y ON y.a = x.a GROUP BY x.id
+SELECT a, (SELECT count(*) FROM s.t1 y WHERE y.b < max(x.b)) FROM s.t0 x GROUP BY a
+SELECT (SELECT max(x.a) + count(*) FROM s.t1) AS p FROM s.t0 x
+SELECT a + 1 IN (SELECT b FROM s.t1) AS p, sum((SELECT max(id) FROM s.t1 y WHERE y.a = x.b)) FROM s.t0 x GROUP BY a + 1
+SELECT (SELECT min(c) FROM s.t1 y WHERE y.a = x.a) AS p, count(*) FROM s.t0 x GROUP BY p
+SELECT a, b % 2 AS p, grouping(a, b % 2), count(*) FROM s.t0 GROUP BY CUBE (a, b % 2)
+SELECT a, 'k' AS p, count(*) FROM s.t0 GROUP BY GROUPING SETS ((a), (a), (2), (), ())
+SELECT a, b FROM s.t0 GROUP BY DISTINCT ROLLUP (a, b), ROLLUP (a) HAVING grouping(b) = 1
+SELECT 1 AS p FROM s.t0 HAVING EXISTS (SELECT FROM s.t1)
+SELECT a, array_agg(b ORDER BY id DESC), jsonb_agg(c ORDER BY id), var_samp(b), stddev_pop(b), avg(f), sum(d) FROM s.t0 GROUP BY a
+SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY a) AS p, percentile_cont(0.9) WITHIN GROUP (ORDER BY d DESC) AS q FROM s.t0
+SELECT a, percentile_disc(0) WITHIN GROUP (ORDER BY c) AS p, percentile_disc(0.6) WITHIN GROUP (ORDER BY e DESC) FILTER (WHERE b > 0) AS q FROM s.t0 GROUP BY a
+SELECT percentile_cont(0.3) WITHIN GROUP (ORDER BY justify_hours(f) + id * interval '3 days 1 s') AS p, percentile_disc(NULL::float8) WITHIN GROUP (ORDER BY a) AS q FROM s.t0
+SELECT percentile_cont(1.5) WITHIN GROUP (ORDER BY a) FROM s.t0
+
+-- Order and windows
+SELECT a, b FROM s.t0 ORDER BY a DESC FETCH FIRST 2 ROWS WITH TIES
+SELECT a + 1 AS p FROM s.t0 ORDER BY p OFFSET 1 FETCH FIRST 2 ROWS WITH TIES
+SELECT a FROM s.t0 UNION SELECT b FROM s.t1 ORDER BY 1 DESC NULLS LAST LIMIT 2
+SELECT DISTINCT ON (a % 2, c) id, c FROM s.t0 ORDER BY c, a % 2, id DESC
+SELECT id, percent_rank() OVER w, cume_dist() OVER w, rank() OVER w FROM s.t0 WINDOW w AS (PARTITION BY a > 1 ORDER BY b)
+SELECT id, lag(a, 1, -b) OVER w, lead(c, -2, 'none') OVER w, ntile(4) OVER w FROM s.t0 WINDOW w AS (ORDER BY id)
+SELECT id, row_number() OVER (ORDER BY a, id) AS p, row_number() OVER (PARTITION BY c ORDER BY id DESC) AS q FROM s.t0
+SELECT * FROM (SELECT id, row_number() OVER (ORDER BY a, id) AS p, row_number() OVER (ORDER BY id) AS q FROM s.t0) z WHERE p <= 3 AND q <= 4
+SELECT id, count(*) OVER (ORDER BY e DESC RANGE BETWEEN interval '1 day' PRECEDING AND '12 hours' FOLLOWING) FROM s.t0
+SELECT id, sum(a) OVER (ORDER BY d RANGE 1.5 PRECEDING), string_agg(c, '-') OVER (ORDER BY id ROWS 2 PRECEDING) FROM s.t0
+SELECT a, sum(count(*)) OVER (ORDER BY a), 100 * count(*) / sum(count(*)) OVER () AS p FROM s.t0 GROUP BY a
+SELECT id, row_number() OVER (ORDER BY (SELECT max(b) FROM s.t1 y WHERE y.a = x.a), id) IN (SELECT a FROM s.t1) AS p FROM s.t0 x
+
+-- Series and rows without columns
+SELECT g, count(id) FROM generate_series(5, -1, -2) g LEFT JOIN s.t0 ON a = g GROUP BY g
+SELECT day, id FROM generate_series(timestamp '2024-02-27', '2024-03-02', '1 day') day LEFT JOIN s.t0 ON e = day
+SELECT count(*), sum(g), (SELECT count(*) FROM generate_series(2, 1)) AS p FROM generate_series(1, 2500) g
+SELECT id, generate_series(1, 2) AS g, generate_series(1, 2) * a AS p FROM s.t0 ORDER BY g DESC, id LIMIT 9
+SELECT count(*) FROM (SELECT FROM s.t0 UNION SELECT FROM s.t1) z
+SELECT count(*) FROM (SELECT FROM s.t0 EXCEPT ALL SELECT FROM s.t1) z
