@@ -45,19 +45,19 @@ final class CaseGenerator {
                 .map(table -> insert(table, 8))
                 .toList());
         transactions.addAll(dice.several(6, 10, () -> dice.several(1, dice.percent(30) ? 5 : 1, this::change)));
-return transactions;
+        return transactions;
     }
 
     /** Each table has integers id and a. The first table's key is id alone. */
     private String anyTable() {
         List<Type> types = Lists.concat(List.of(Type.INTEGER, Type.INTEGER), dice.several(2, 4, () -> Type.any(dice)));
         return table(types, !tables.isEmpty() && dice.percent(25));
-}
+    }
 
-private String table(List<Type> types, boolean composite) {
-List<String> columns = List.of("id", "a", "b", "c", "d", "e", "f").subList(0, types.size());
+    private String table(List<Type> types, boolean composite) {
+        List<String> columns = List.of("id", "a", "b", "c", "d", "e", "f").subList(0, types.size());
         String name = "s.t" + tables.size();
-        
+
         StringJoiner definition = new StringJoiner(", ", "CREATE TABLE " + name + " (", ")");
         for (int i = 0; i < types.size(); i++) {
             boolean notNull = dice.percent(25) || (composite && i == 1);

@@ -1,11 +1,13 @@
 package io.freshet.e2e.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
+
 import java.io.IOException;
-import java.util.List;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+
 /** Runs each line of {@code queries.sql}, which has what the generator doesn't write, through random histories. */
 class QueriesTest {
     private static final int HISTORIES = Integer.getInteger("differential.histories", 3);

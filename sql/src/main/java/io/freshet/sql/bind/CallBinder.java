@@ -1,7 +1,5 @@
 package io.freshet.sql.bind;
 
-import io.freshet.sql.rel.Conditions;
-import io.freshet.sql.syntax.Parser;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
@@ -18,9 +16,11 @@ import io.freshet.sql.ast.Expression.CallOptions;
 import io.freshet.sql.ast.Name;
 import io.freshet.sql.bound.SessionCall;
 import io.freshet.sql.bound.SystemObjects;
+import io.freshet.sql.rel.Conditions;
 import io.freshet.sql.rel.Lists;
 import io.freshet.sql.rel.Rel;
 import io.freshet.sql.rel.Sort;
+import io.freshet.sql.syntax.Parser;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -69,9 +69,9 @@ final class CallBinder {
             return aggregate(call);
         } else if (WindowBinder.isWindowFunction(name)) {
             throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "window function " + name + " requires an OVER clause");
-} else if (name.equals("generate_series") && scope.level().clause() == Clause.OUTPUT) {
-requirePlain(call);
-return scope.level().series(call, () -> new TableFunctions(context, scope).series(call.arguments()));
+        } else if (name.equals("generate_series") && scope.level().clause() == Clause.OUTPUT) {
+            requirePlain(call);
+            return scope.level().series(call, () -> new TableFunctions(context, scope).series(call.arguments()));
         } else if (UNSUPPORTED.contains(name)) {
             throw SqlException.unsupported(name + "() in an expression");
         }
@@ -113,7 +113,8 @@ return scope.level().series(call, () -> new TableFunctions(context, scope).serie
         AggregateSignature signature = context.resolver.aggregate(name, expressions.bindAll(call.arguments()));
         List<Expr> arguments =
                 options.distinct() ? Lists.map(signature.arguments(), context::comparable) : signature.arguments();
-        return new AggregateCall(signature.kind(), arguments, options.distinct(), filter(options), List.of(), signature.type());
+        return new AggregateCall(
+                signature.kind(), arguments, options.distinct(), filter(options), List.of(), signature.type());
     }
 
     private Expr aggregate(Call written) {
@@ -125,33 +126,39 @@ return scope.level().series(call, () -> new TableFunctions(context, scope).serie
                     SqlState.INVALID_COLUMN_REFERENCE,
                     "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
         }
-return register(call, order);
-}
-
-private Expr percentile(Call call) {
-    String name = call.function().name();
-    CallOptions options = call.options();
-    if (!Percentiles.has(name) || options.over() != null) {
-        throw SqlException.unsupported(name + "() WITHIN GROUP" + (options.over() == null ? "" : " with OVER"));
+        return register(call, order);
     }
-    if (call.arguments().size() != 1 || options.order().size() != 1 || options.distinct()) {
-        throw new SqlException(SqlState.UNDEFINED_FUNCTION, "function " + name + " takes one fraction and one value to order by");
+
+    private Expr percentile(Call call) {
+        String name = call.function().name();
+        CallOptions options = call.options();
+        if (!Percentiles.has(name) || options.over() != null) {
+            throw SqlException.unsupported(name + "() WITHIN GROUP" + (options.over() == null ? "" : " with OVER"));
+        }
+        if (call.arguments().size() != 1 || options.order().size() != 1 || options.distinct()) {
+            throw new SqlException(
+                    SqlState.UNDEFINED_FUNCTION, "function " + name + " takes one fraction and one value to order by");
+        }
+        Percentiles percentiles = new Percentiles(context.resolver, name);
+        Sort order = expressions.sort(options.order().getFirst()).map(percentiles::input);
+        AggregateSignature list = context.resolver.aggregate("array_agg", List.of(order.value()));
+        Expr filter = Exprs.and(filter(options), Conditions.isNotNull(order.value()));
+        Expr values = register(
+                new AggregateCall(list.kind(), list.arguments(), false, filter, List.of(), list.type()),
+                List.of(order));
+        return percentiles.of(expressions.bind(call.arguments().getFirst()), values);
     }
-    Percentiles percentiles = new Percentiles(context.resolver, name);
-    Sort order = expressions.sort(options.order().getFirst()).map(percentiles::input);
-    AggregateSignature list = context.resolver.aggregate("array_agg", List.of(order.value()));
-    Expr filter = Exprs.and(filter(options), Conditions.isNotNull(order.value()));
-    Expr values = register(new AggregateCall(list.kind(), list.arguments(), false, filter, List.of(), list.type()), List.of(order));
-    return percentiles.of(expressions.bind(call.arguments().getFirst()), values);
-}
 
-private Expr filter(CallOptions options) {
-    return options.filter() == null ? Exprs.TRUE : expressions.condition(options.filter(), "FILTER");
-}
+    private Expr filter(CallOptions options) {
+        return options.filter() == null ? Exprs.TRUE : expressions.condition(options.filter(), "FILTER");
+    }
 
-private Expr register(AggregateCall call, List<Sort> order) {
-        Level level = levelFor(Lists.append(Lists.concat(call.arguments(), Lists.map(order, Sort::value)), call.filter()));
-        if (level.aggregates.size() > Parser.MAX_COLUMNS) { throw Parser.tooManyColumns("a query's aggregates"); }
+    private Expr register(AggregateCall call, List<Sort> order) {
+        Level level =
+                levelFor(Lists.append(Lists.concat(call.arguments(), Lists.map(order, Sort::value)), call.filter()));
+        if (level.aggregates.size() > Parser.MAX_COLUMNS) {
+            throw Parser.tooManyColumns("a query's aggregates");
+        }
         Level.Aggregation aggregation = new Level.Aggregation(call, dependsOnOrder(call.kind()) ? order : List.of());
         return level.aggregates.computeIfAbsent(aggregation, _ -> context.ids.fresh(call.type()));
     }
@@ -176,10 +183,10 @@ private Expr register(AggregateCall call, List<Sort> order) {
         if (level.hasAggregateIn(used)) {
             throw new SqlException(SqlState.GROUPING_ERROR, "aggregate function calls cannot be nested");
         }
-Rel series = scope.level().series();
-if (series != null && used.intersects(series.columnSet())) {
-    throw SqlException.unsupported("generate_series() in an aggregate");
-}
+        Rel series = scope.level().series();
+        if (series != null && used.intersects(series.columnSet())) {
+            throw SqlException.unsupported("generate_series() in an aggregate");
+        }
         if (scope.level().windows.occurIn(used)) {
             throw new SqlException(
                     SqlState.GROUPING_ERROR, "aggregate function calls cannot contain window function calls");

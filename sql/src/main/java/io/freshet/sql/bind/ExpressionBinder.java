@@ -1,6 +1,5 @@
 package io.freshet.sql.bind;
 
-import java.util.function.Supplier;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
@@ -17,6 +16,7 @@ import io.freshet.sql.rel.Sort;
 import io.freshet.sql.syntax.Parser;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Binds value expressions in one scope. Comparisons, subqueries and calls have binders of their own. */
@@ -184,11 +184,14 @@ final class ExpressionBinder {
         List<Expr> missed = new ArrayList<>();
         for (Expression.When branch : choice.branches()) {
             Expr tested = lazily(branch.condition(), () -> Exprs.and(missed));
-            Expr condition = resolver.condition(operand == null ? tested : resolver.operator("=", operand, tested), "CASE/WHEN");
-            branches.add(new Expr.When(condition, lazily(branch.result(), () -> Exprs.and(Lists.append(missed, condition)))));
+            Expr condition =
+                    resolver.condition(operand == null ? tested : resolver.operator("=", operand, tested), "CASE/WHEN");
+            branches.add(new Expr.When(
+                    condition, lazily(branch.result(), () -> Exprs.and(Lists.append(missed, condition)))));
             missed.add(Exprs.not(Exprs.isTrue(condition)));
         }
-        return resolver.caseWhen(branches, choice.otherwise() == null ? NULL : lazily(choice.otherwise(), () -> Exprs.and(missed)));
+        return resolver.caseWhen(
+                branches, choice.otherwise() == null ? NULL : lazily(choice.otherwise(), () -> Exprs.and(missed)));
     }
 
     private Expr lazily(Expression part, Supplier<Expr> reached) {

@@ -80,7 +80,8 @@ final class Grouping {
             BitSet free = subquery.rows().free();
             level.inputs().stream().filter(input -> free.get(input.index())).forEach(this::requireGrouped);
             Expr value = rewrite(subquery.value(), subquery.rows().columnSet());
-            rewritten = context.subqueries.placeholder(new Subquery(subquery.kind(), subquery.rows(), value, rewrite(subquery.guard(), new BitSet())));
+            rewritten = context.subqueries.placeholder(
+                    new Subquery(subquery.kind(), subquery.rows(), value, rewrite(subquery.guard(), new BitSet())));
             rewrittenSubqueries.put(column, rewritten);
         }
         return rewritten;

@@ -1,11 +1,10 @@
 package io.freshet.sql.bind;
 
-import io.freshet.sql.ast.Expression;
-import org.jspecify.annotations.Nullable;
 import io.freshet.core.SqlException;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Expr.Column;
 import io.freshet.plan.AggregateCall;
+import io.freshet.sql.ast.Expression;
 import io.freshet.sql.rel.Rel;
 import io.freshet.sql.rel.Sort;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One query level while its expressions are bound. Its aggregates and window functions are collected here, and stand in
@@ -38,8 +38,8 @@ final class Level {
     private final BitSet inputs = new BitSet();
     private final List<Column> inputColumns = new ArrayList<>();
     private Clause clause;
-private Expression.@Nullable Call seriesCall;
-private @Nullable Rel series;
+    private Expression.@Nullable Call seriesCall;
+    private @Nullable Rel series;
 
     Level(Clause clause) {
         this.clause = clause;
@@ -81,7 +81,10 @@ private @Nullable Rel series;
         return series.columns().getFirst();
     }
 
-    @Nullable Rel series() { return series; }
+    @Nullable
+    Rel series() {
+        return series;
+    }
 
     void addInputs(Rel rel) {
         inputs.or(rel.columnSet());

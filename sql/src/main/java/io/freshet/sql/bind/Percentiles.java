@@ -1,15 +1,16 @@
 package io.freshet.sql.bind;
 
-import io.freshet.expr.resolve.CastContext;
-import io.freshet.sql.rel.Conditions;
-import io.freshet.expr.Expr;
-import io.freshet.expr.Exprs;
-import java.util.List;
-import io.freshet.expr.resolve.Resolver;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeKind;
+import io.freshet.expr.resolve.CastContext;
+import io.freshet.expr.resolve.Resolver;
+import io.freshet.sql.rel.Conditions;
+import java.util.List;
+
 /** {@code percentile_cont} and {@code percentile_disc}, as expressions over the sorted array of a group's values. */
 final class Percentiles {
     private static final String CONTINUOUS = "percentile_cont";
@@ -42,10 +43,14 @@ final class Percentiles {
         Expr share = number(fraction);
         Expr count = resolver.function("cardinality", List.of(values));
         Expr result = continuous ? interpolate(share, values, count) : firstReaching(share, values, count);
-        Expr inRange = Exprs.and(resolver.operator(">=", share, Exprs.int4(0)), resolver.operator("<=", share, Exprs.int4(1)));
-        Expr failure = Resolver.raise(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "percentile value is not between 0 and 1", result.type());
+        Expr inRange =
+                Exprs.and(resolver.operator(">=", share, Exprs.int4(0)), resolver.operator("<=", share, Exprs.int4(1)));
+        Expr failure = Resolver.raise(
+                SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "percentile value is not between 0 and 1", result.type());
         return new Expr.Case(
-                List.of(new Expr.When(inRange, result), new Expr.When(new Expr.Not(inRange), failure)), Exprs.nullOf(result.type()), result.type());
+                List.of(new Expr.When(inRange, result), new Expr.When(new Expr.Not(inRange), failure)),
+                Exprs.nullOf(result.type()),
+                result.type());
     }
 
     private Expr firstReaching(Expr share, Expr values, Expr count) {
@@ -59,12 +64,14 @@ final class Percentiles {
         Expr low = resolver.subscript(values, resolver.operator("+", below, Exprs.int4(1)));
         Expr high = resolver.subscript(values, resolver.operator("+", below, Exprs.int4(2)));
         Expr part = resolver.operator("*", resolver.operator("-", high, low), resolver.operator("-", exact, below));
-        return Conditions.choose(resolver.operator("=", exact, below), low, resolver.operator("+", low, part), low.type());
+        return Conditions.choose(
+                resolver.operator("=", exact, below), low, resolver.operator("+", low, part), low.type());
     }
 
     private Expr number(Expr value) {
         if (!Resolver.canCast(value.type(), SqlType.FLOAT8, CastContext.IMPLICIT)) {
-            throw new SqlException(SqlState.UNDEFINED_FUNCTION, "a percentile function does not exist for type " + value.type());
+            throw new SqlException(
+                    SqlState.UNDEFINED_FUNCTION, "a percentile function does not exist for type " + value.type());
         }
         return resolver.cast(value, SqlType.FLOAT8, CastContext.IMPLICIT);
     }

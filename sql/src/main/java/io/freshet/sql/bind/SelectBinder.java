@@ -1,11 +1,11 @@
 package io.freshet.sql.bind;
 
-import io.freshet.plan.JoinKind;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Expr.Column;
 import io.freshet.expr.Exprs;
+import io.freshet.plan.JoinKind;
 import io.freshet.plan.SortKey;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.OrderItem;
@@ -70,13 +70,13 @@ final class SelectBinder {
         having = regroup.apply(having);
         Windows.Computation windows = level.windows.rewrite(regroup);
 
-Rel series = level.series();
-if (series != null) {
-    if (grouping != null || !windows.windows().isEmpty()) {
-        throw SqlException.unsupported("generate_series() in a select list with grouping or windows");
-    }
-    rel = rel.join(JoinKind.INNER, series, Exprs.TRUE);
-}
+        Rel series = level.series();
+        if (series != null) {
+            if (grouping != null || !windows.windows().isEmpty()) {
+                throw SqlException.unsupported("generate_series() in a select list with grouping or windows");
+            }
+            rel = rel.join(JoinKind.INNER, series, Exprs.TRUE);
+        }
         if (grouping != null) {
             // PostgreSQL doesn't look at the rows if no group can pass, so nothing in them can fail.
             boolean never = Conditions.forFilter(having, Rel.UNIT).equals(Exprs.FALSE);

@@ -78,7 +78,7 @@ final class TableFunctions {
     }
 
     Rel series(List<Expression> written) {
-List<Expr> arguments = expressions.bindAll(written);
+        List<Expr> arguments = expressions.bindAll(written);
         if (arguments.size() != 2 && arguments.size() != 3) {
             throw new SqlException(
                     SqlState.UNDEFINED_FUNCTION, "function generate_series takes two or three arguments");

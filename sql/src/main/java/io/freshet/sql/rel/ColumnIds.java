@@ -13,14 +13,16 @@ import java.util.List;
 /** Draws the identities of one statement's columns. */
 public final class ColumnIds {
     /** Every operator holds sets of identities, so their number bounds the memory that binding takes. */
-private static final int MAX_COLUMNS = 50_000;
+    private static final int MAX_COLUMNS = 50_000;
 
     private int next;
 
     public Column fresh(SqlType type) {
-if (next == MAX_COLUMNS) {
-throw new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "statement's tables and subqueries have more than " + MAX_COLUMNS + " columns in all");
-}
+        if (next == MAX_COLUMNS) {
+            throw new SqlException(
+                    SqlState.STATEMENT_TOO_COMPLEX,
+                    "statement's tables and subqueries have more than " + MAX_COLUMNS + " columns in all");
+        }
         return new Column(next++, type);
     }
 

@@ -1,6 +1,5 @@
 package io.freshet.sql.rel;
 
-import java.util.Optional;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Comparison;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** Joins an outer query with relations that may read its columns, using plain joins only. */
@@ -25,7 +25,7 @@ final class DependentJoins {
     private final Rel outer;
     private final Rel base;
     private final Expr guard;
-private final ColumnIds ids;
+    private final ColumnIds ids;
 
     /**
      * Prepares to join.
@@ -35,7 +35,7 @@ private final ColumnIds ids;
      * @param guard the inner relation is computed only for the outer rows for which this is true
      */
     DependentJoins(Rel outer, Rel base, Expr guard, ColumnIds ids) {
-this.guard = guard;
+        this.guard = guard;
         this.outer = outer;
         this.base = base;
         this.ids = ids;
@@ -144,8 +144,10 @@ this.guard = guard;
 
     private Unnested unnest(Rel inner) {
         BitSet bound = outer.columnSet();
-        Optional<Unnested> lifted = guard.equals(Exprs.TRUE) || !inner.dependsOn(bound) ? new Lifter(bound, ids).lift(inner) : Optional.empty();
-return lifted.orElseGet(() -> {
+        Optional<Unnested> lifted = guard.equals(Exprs.TRUE) || !inner.dependsOn(bound)
+                ? new Lifter(bound, ids).lift(inner)
+                : Optional.empty();
+        return lifted.orElseGet(() -> {
             bound.andNot(base.columnSet());
             Rel source = inner.dependsOn(bound) || ColumnIds.uses(guard, bound) ? outer : base;
             return Domain.unnest(source.filter(guard), inner, ids);

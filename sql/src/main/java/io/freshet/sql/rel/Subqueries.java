@@ -1,6 +1,5 @@
 package io.freshet.sql.rel;
 
-import java.util.function.Supplier;
 import io.freshet.core.Check;
 import io.freshet.core.SqlException;
 import io.freshet.expr.Expr;
@@ -12,6 +11,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class Subqueries {
     private final ColumnIds ids;
     private final Map<Integer, Subquery> pending = new HashMap<>();
-private final Map<Subquery, Column> columns = new HashMap<>();
+    private final Map<Subquery, Column> columns = new HashMap<>();
     private final BitSet placeholders = new BitSet();
 
     public Subqueries(ColumnIds ids) {
@@ -31,18 +31,24 @@ private final Map<Subquery, Column> columns = new HashMap<>();
 
     public Column placeholder(Subquery subquery) {
         return columns.computeIfAbsent(subquery, _ -> {
-        Column column = ids.fresh(subquery.type());
-        pending.put(column.index(), subquery);
-        placeholders.set(column.index());
-        return column;});
+            Column column = ids.fresh(subquery.type());
+            pending.put(column.index(), subquery);
+            placeholders.set(column.index());
+            return column;
+        });
     }
 
     /** A part of a CASE, with its subqueries computed only for the rows that reach it, where that can matter. */
     public Expr guarded(Expr part, Supplier<Expr> reached) {
-        return !occurIn(part) ? part : Exprs.replaceColumns(part, column -> {
-            Subquery s = find(column);
-            return s == null || !s.canFailOnOuterValues() ? column : placeholder(new Subquery(s.kind(), s.rows(), s.value(), Exprs.and(reached.get(), s.guard())));
-        });
+        return !occurIn(part)
+                ? part
+                : Exprs.replaceColumns(part, column -> {
+                    Subquery s = find(column);
+                    return s == null || !s.canFailOnOuterValues()
+                            ? column
+                            : placeholder(
+                                    new Subquery(s.kind(), s.rows(), s.value(), Exprs.and(reached.get(), s.guard())));
+                });
     }
 
     /** The subquery that this column stands for, if it is a placeholder. */

@@ -1,9 +1,9 @@
 package io.freshet.sql.rel;
 
-import java.util.BitSet;
-import io.freshet.expr.Exprs;
 import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
+import java.util.BitSet;
 
 /**
  * A subquery in an expression that has yet to be joined in. Every other kind is written in terms of these two.
@@ -23,19 +23,21 @@ public record Subquery(Kind kind, Rel rows, Expr value, Expr guard) {
         return kind == Kind.EXISTS ? SqlType.BOOLEAN : value.type();
     }
 
-/** Whether some outer row's values could make a filter, join or key inside it fail. */
-boolean canFailOnOuterValues() {
-    BitSet outer = Exprs.columns(value);
-    outer.andNot(rows.columnSet());
-    return (kind == Kind.EXISTS && failsOn(value, outer)) || failsOn(rows, rows.free());
-}
+    /** Whether some outer row's values could make a filter, join or key inside it fail. */
+    boolean canFailOnOuterValues() {
+        BitSet outer = Exprs.columns(value);
+        outer.andNot(rows.columnSet());
+        return (kind == Kind.EXISTS && failsOn(value, outer)) || failsOn(rows, rows.free());
+    }
 
-private static boolean failsOn(Rel rel, BitSet outer) {
-    return rel.dependsOn(outer) && (rel.step().expressions().stream().anyMatch(expression -> failsOn(expression, outer))
-        || rel.step().inputs().stream().anyMatch(input -> failsOn(input, outer)));
-}
+    private static boolean failsOn(Rel rel, BitSet outer) {
+        return rel.dependsOn(outer)
+                && (rel.step().expressions().stream().anyMatch(expression -> failsOn(expression, outer))
+                        || rel.step().inputs().stream().anyMatch(input -> failsOn(input, outer)));
+    }
 
-private static boolean failsOn(Expr expression, BitSet outer) {
-    return Exprs.conjuncts(expression).stream().anyMatch(part -> Exprs.canFail(part) && ColumnIds.uses(part, outer));
-}
+    private static boolean failsOn(Expr expression, BitSet outer) {
+        return Exprs.conjuncts(expression).stream()
+                .anyMatch(part -> Exprs.canFail(part) && ColumnIds.uses(part, outer));
+    }
 }

@@ -167,8 +167,10 @@ final class QueryParser {
     /** The items of the ORDER BY that comes next, or none. */
     List<OrderItem> orderBy() {
         List<OrderItem> items = in.accept("order", "by") ? in.commaList(this::orderItem) : List.of();
-if (items.size() > Parser.MAX_COLUMNS) { throw Parser.tooManyColumns("ORDER BY"); }
-return items;
+        if (items.size() > Parser.MAX_COLUMNS) {
+            throw Parser.tooManyColumns("ORDER BY");
+        }
+        return items;
     }
 
     private OrderItem orderItem() {
