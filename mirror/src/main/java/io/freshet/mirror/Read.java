@@ -4,6 +4,7 @@ import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
+import io.freshet.core.row.RowBatch;
 import io.freshet.mirror.contents.Changes;
 import io.freshet.mirror.contents.Filter;
 import io.freshet.mirror.contents.Query;
@@ -11,6 +12,7 @@ import io.freshet.mirror.follow.FollowedView;
 import io.freshet.mirror.follow.Past;
 import io.freshet.mirror.follow.Request;
 import io.freshet.runtime.Env;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,12 @@ record Read(
     public boolean attempt(FollowedView view, Moment latest) {
         if (!latest.frontier().covers(atLeast) || !view.prepare(filter)) {
             return false;
+        }
+        List<RowBatch> all =
+                pinned == null && filter.keepsEveryRow() ? view.contents().lazyRows() : null;
+        if (all != null) {
+            answer.complete(new ViewRows(latest, all));
+            return true;
         }
         switch (pinned == null ? new Past.Known(Changes.NONE) : view.since(atLeast)) {
             case Past.Recalling _ -> {

@@ -8,6 +8,7 @@ import java.util.List;
  * The answer to a read.
  *
  * @param moment what the rows reflect, restricted to the view's sources
- * @param rows each distinct row once, with its number of copies, in batches of modest size
+ * @param rows each distinct row once, with its number of copies, in batches of modest size. A batch may be computed each time
+ *     that it is asked for, so go through them once.
  */
 public record ViewRows(Moment moment, List<RowBatch> rows) {}

@@ -35,7 +35,7 @@ final class JvmOptions {
         }
         options.addAll(sharedClasses());
         for (String setting :
-                List.of("java_options", "java_options." + node.role().label())) {
+                List.of("java_options", "java_options." + node.role().label(), "java_options." + node.name())) {
             Arrays.stream(config.setting(setting, "").split("\\s+"))
                     .filter(option -> !option.isEmpty())
                     .forEach(options::add);

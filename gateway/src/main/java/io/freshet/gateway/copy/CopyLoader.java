@@ -112,8 +112,13 @@ public final class CopyLoader {
 
     /** Whether this is an empty row that could not be data: it has too few fields, or its key would be NULL. */
     private boolean isLeftover(Fields fields) {
-        if (names.size() < 2 || options.format() == CopyOptions.Format.BINARY || !fields.isEmptyRow()) {
+        if (names.size() < 2 || options.format() == CopyOptions.Format.BINARY) {
             return false;
+        }
+        if (!fields.isEmptyRow()) {
+            return fields.count() == 1
+                    && fields.kind(0) == Fields.Kind.BARE
+                    && fields.text(0).isBlank();
         }
         int key = targets[table.primaryKey().getFirst()].field;
         return fields.count() != names.size()

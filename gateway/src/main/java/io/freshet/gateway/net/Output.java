@@ -73,6 +73,16 @@ public final class Output {
         }
     }
 
+    /** Sends bytes at once. Nothing may have gathered. */
+    public void send(byte[] bytes) {
+        ByteBuf copy = channel.alloc().ioBuffer(bytes.length).writeBytes(bytes);
+        var _ = channel.writeAndFlush(framing.apply(copy), channel.voidPromise());
+    }
+
+    public boolean hasRoom() {
+        return channel.isWritable();
+    }
+
     /** Flushes if much has gathered, and completes when the client can take more. */
     public CompletableFuture<Done> room(Job job) {
         if (size() >= FLUSH_BYTES) {

@@ -4,9 +4,8 @@ import io.freshet.core.row.RowBatch;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
-import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -36,16 +35,16 @@ public interface RowSource {
 
     /** Rows that are all at hand. */
     static RowSource of(List<RowBatch> batches) {
-        Queue<RowBatch> left = new ArrayDeque<>(batches);
+        Iterator<RowBatch> left = batches.iterator();
         return new RowSource() {
             @Override
             public @Nullable RowBatch poll() {
-                return left.poll();
+                return left.hasNext() ? left.next() : null;
             }
 
             @Override
             public boolean ended() {
-                return left.isEmpty();
+                return !left.hasNext();
             }
 
             @Override
@@ -54,9 +53,7 @@ public interface RowSource {
             }
 
             @Override
-            public void close() {
-                left.clear();
-            }
+            public void close() {}
         };
     }
 }

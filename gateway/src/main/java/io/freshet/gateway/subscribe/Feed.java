@@ -37,6 +37,8 @@ public final class Feed implements AutoCloseable {
     private final long openedAt;
     private long noticedAt;
     private int steps;
+    private boolean drained;
+    private @Nullable Runnable reader;
     private @Nullable Update first;
     private @Nullable SqlException failure;
 
@@ -67,11 +69,16 @@ public final class Feed implements AutoCloseable {
      */
     @Nullable
     Update poll() {
-        Update update = first != null ? first : pull();
-        first = null;
+        Update update = first;
+        if (update != null) {
+            first = null;
+        } else {
+            update = pull();
+        }
         if (failure != null) {
             throw failure;
         }
+        drained = update == null;
         return update;
     }
 
@@ -80,8 +87,17 @@ public final class Feed implements AutoCloseable {
         return ready.await(job);
     }
 
+    /** From now on this is called, in place of any waits, when there may be more after a null from {@link #poll}. */
+    void setReader(Runnable reader) {
+        this.reader = reader;
+    }
+
     void wakeReader() {
-        ready.fire();
+        if (reader == null) {
+            ready.fire();
+        } else if (drained) {
+            reader.run();
+        }
     }
 
     CompletableFuture<Done> awaitFirst(Job job, Duration patience) {
@@ -113,7 +129,8 @@ public final class Feed implements AutoCloseable {
 
     void checkLag() {
         long now = cluster.env().nanoTime();
-        if (now - noticedAt < NOTICE_GAP_NANOS || !ready.isAwaited()) {
+        boolean clientIsWaiting = reader == null ? ready.isAwaited() : drained;
+        if (now - noticedAt < NOTICE_GAP_NANOS || !clientIsWaiting) {
             return;
         }
         Moment latest = subscription.latest();

@@ -51,7 +51,7 @@ class CopyLoaderTest {
                 "name,count\rbolt,1\rnut,\r",
                 "name,count\r\nbolt,1\nnut,\r\n",
                 "\uFEFFName,COUNT\nbolt,1\nnut,\n",
-                "\nname,count\n\nbolt,1\n,\nnut,\n\n",
+                "\nname,count\n\nbolt,1\n,\n  \nnut,\n\n",
                 "name,count\nbolt,1\nnut,\n\\.\n"
             })
     void readsAFileAsPeopleSaveIt(String data) {

@@ -57,6 +57,10 @@ public final class Filter {
         return keyColumns;
     }
 
+    public boolean keepsEveryRow() {
+        return keyColumns.isEmpty() && evaluator == null;
+    }
+
     public Slice key() {
         return key;
     }

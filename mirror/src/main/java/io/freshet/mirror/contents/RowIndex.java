@@ -5,8 +5,10 @@ import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Slice;
 import io.freshet.store.rows.Batches;
 import io.freshet.store.rows.RowSum;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All the rows of a view, in buckets by the hash of a key. A change is only appended to its bucket, and a bucket is
@@ -15,6 +17,7 @@ import java.util.List;
  */
 final class RowIndex {
     private static final int BYTES_PER_BUCKET = 8 << 10;
+    private static final int MAX_LAZY_BUCKET_BYTES = 256 << 10;
     private static final int SLACK_BYTES = 512;
 
     private final KeyColumns columns;
@@ -95,6 +98,34 @@ final class RowIndex {
         List<RowBatch> all = new ArrayList<>();
         buckets.forEach(bucket -> all.addAll(bucket.seal()));
         return all;
+    }
+
+    /**
+     * Each row once, in a list that adds up a bucket whenever its batch is asked for, on any thread. So a reader of the
+     * first few rows pays for no others. Null if a bucket is too big to add up between other work.
+     */
+    @Nullable
+    List<RowBatch> lazySum() {
+        if (buckets.stream().anyMatch(bucket -> bucket.bytes > MAX_LAZY_BUCKET_BYTES)) {
+            return null;
+        }
+        List<List<RowBatch>> parts = buckets.stream()
+                .filter(bucket -> bucket.bytes > 0)
+                .map(bucket -> List.copyOf(bucket.seal()))
+                .toList();
+        return new AbstractList<>() {
+            @Override
+            public RowBatch get(int index) {
+                RowBatch.Builder rows = RowBatch.builder();
+                RowSum.of(parts.get(index)).forEach(rows::addAll);
+                return rows.build();
+            }
+
+            @Override
+            public int size() {
+                return parts.size();
+            }
+        };
     }
 
     private void compact(Bucket bucket) {

@@ -75,6 +75,12 @@ public final class ViewContents {
         return Changes.of(errors);
     }
 
+    /** Every row, added up only as it is read; or null if that can't be done, or the view has an error to report. */
+    public @Nullable List<RowBatch> lazyRows() {
+        indexRecent();
+        return error() == null ? indexes.getFirst().index.lazySum() : null;
+    }
+
     /** Changes that add up to the errors and at least the rows that pass the filter. */
     public Changes candidates(Filter filter) {
         Use use = filter.keyColumns().isEmpty() ? null : find(filter.keyColumns());
