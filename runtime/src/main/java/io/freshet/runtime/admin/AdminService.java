@@ -45,6 +45,7 @@ public final class AdminService {
     private @Nullable Node node;
     private NodeStatus lastStatus = new NodeStatus(false, false, 0, "starting");
     private Cuts cuts = Cuts.NONE;
+    private Timer gossip = () -> {};
 
     /** Serves on {@code env} for the node that will run on {@code nodeLoop}. */
     public AdminService(Env env, Env nodeLoop, Controls controls, CompositeMeterRegistry metrics) {
@@ -121,17 +122,15 @@ public final class AdminService {
                     "Injected partitions: {}",
                     cuts.islands().stream().map(Cuts.Island::nodes).toList());
             controls.setCuts(cuts);
-            if (before.islands().isEmpty()) {
-                gossip(cuts.islands().getFirst());
+            gossip.cancel();
+            if (!cuts.islands().isEmpty()) {
+                gossip = env.every(GOSSIP_PERIOD, this::compareNotes);
             }
         }
     }
 
     // While there is a cut, nodes compare notes, so that one which slept through the healing does not stay cut off.
-    private void gossip(Cuts.Island reason) {
-        if (!cuts.islands().contains(reason)) {
-            return;
-        }
+    private void compareNotes() {
         List<NodeSpec> nodes = env.config().nodes();
         String other = nodes.get(env.random().nextInt(nodes.size())).name();
         CallClient<Request, Reply> client = new CallClient<>(env, other, AdminMessages.PROTOCOL);
@@ -141,6 +140,5 @@ public final class AdminService {
                 learn(known.cuts());
             }
         });
-        env.schedule(GOSSIP_PERIOD, () -> gossip(reason));
     }
 }
