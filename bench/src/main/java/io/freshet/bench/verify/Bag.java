@@ -6,6 +6,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.function.ObjLongConsumer;
 
 /** Rows with signed counts. A row is its values' text forms with tabs between them, and {@code \N} for a null. */
 public final class Bag {
@@ -40,6 +41,10 @@ public final class Bag {
 
     public void addAll(Bag other, int sign) {
         other.counts.object2LongEntrySet().fastForEach(entry -> add(entry.getKey(), sign * entry.getLongValue()));
+    }
+
+    public void forEach(ObjLongConsumer<String> action) {
+        counts.object2LongEntrySet().fastForEach(entry -> action.accept(entry.getKey(), entry.getLongValue()));
     }
 
     public Bag copy() {

@@ -53,11 +53,11 @@ public final class History {
         return directory;
     }
 
-    Path loadedFile(Table table) {
+    public Path loadedFile(Table table) {
         return directory.resolve(table.sqlName() + ".loaded.tsv");
     }
 
-    Path changedFile(Table table) {
+    public Path changedFile(Table table) {
         return directory.resolve(table.sqlName() + ".changed.tsv");
     }
 

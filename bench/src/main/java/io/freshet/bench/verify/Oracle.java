@@ -67,7 +67,7 @@ public final class Oracle implements AutoCloseable {
     }
 
     /** A source that the frontier lacks has no position, so its tables are empty. */
-    private Bag recompute(String from, Frontier frontier) throws SQLException {
+    public Bag recompute(String from, Frontier frontier) throws SQLException {
         try (Connection session = database.duplicate();
                 Statement sql = session.createStatement()) {
             for (String source : frontier.sources()) {

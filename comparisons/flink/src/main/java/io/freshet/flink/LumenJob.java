@@ -1,0 +1,86 @@
+package io.freshet.flink;
+
+import io.freshet.bench.data.LumenSql;
+import io.freshet.bench.data.Source;
+import io.freshet.bench.data.Table;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import org.apache.flink.configuration.Configuration;
+import org.apache.flink.configuration.ConfigurationUtils;
+import org.apache.flink.core.execution.JobClient;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.table.api.Schema;
+import org.apache.flink.table.api.StatementSet;
+import org.apache.flink.table.api.TableDescriptor;
+import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
+import org.apache.flink.table.types.DataType;
+import org.apache.flink.table.types.logical.LogicalType;
+
+/** Lumen's tables and views as one Flink job. */
+final class LumenJob {
+    private final StreamTableEnvironment sql;
+
+    /** The settings override those in {@code flink.properties}. */
+    LumenJob(Map<String, String> settings) throws IOException {
+        Properties properties = new Properties();
+        try (InputStream in = LumenJob.class.getResourceAsStream("/flink.properties")) {
+            properties.load(in);
+        }
+        properties.putAll(settings);
+        Configuration configuration = ConfigurationUtils.createConfiguration(properties);
+        sql = StreamTableEnvironment.create(StreamExecutionEnvironment.createLocalEnvironment(configuration));
+        sql.getConfig().addConfiguration(configuration);
+        Source.sqlNames().forEach(source -> sql.executeSql("CREATE DATABASE " + source));
+        LumenSql.createTables().forEach(table -> sql.executeSql(tableInFlinksDialect(table)));
+    }
+
+    List<LogicalType> types(Table table) {
+        return sql.from(table.qualifiedName()).getResolvedSchema().getColumnDataTypes().stream()
+                .map(DataType::getLogicalType)
+                .toList();
+    }
+
+    /** The names of the views that are computed: all, or those that the setting {@code lumen.views} matches. */
+    List<String> views() {
+        String pattern = sql.getConfig().getConfiguration().getString("lumen.views", ".*");
+        return LumenSql.views().stream()
+                .map(LumenSql.View::name)
+                .filter(name -> name.matches(pattern))
+                .toList();
+    }
+
+    JobClient start() {
+        sql.executeSql("CREATE DATABASE sinks");
+        StatementSet inserts = sql.createStatementSet();
+        for (LumenSql.View view : LumenSql.views()) {
+            sql.executeSql("CREATE TEMPORARY VIEW " + view.name() + " AS " + queryInFlinksDialect(view.query()));
+        }
+        for (String view : views()) {
+            org.apache.flink.table.api.Table rows = sql.from(view);
+            Schema schema = Schema.newBuilder()
+                    .fromRowDataType(rows.getResolvedSchema().toPhysicalRowDataType())
+                    .build();
+            sql.createTemporaryTable(
+                    "sinks." + view,
+                    TableDescriptor.forConnector("lumen").schema(schema).build());
+            inserts.addInsert("sinks." + view, rows);
+        }
+        return inserts.execute().getJobClient().orElseThrow();
+    }
+
+    private static String tableInFlinksDialect(String statement) {
+        return statement
+                        .replace(" text", " STRING")
+                        .replace(" timestamp", " TIMESTAMP(3)")
+                        .replaceAll("PRIMARY KEY( \\(.*?\\))?", "$0 NOT ENFORCED")
+                + " WITH ('connector' = 'lumen')";
+    }
+
+    /** Without the cast, the planner fails with a type mismatch where it sums this column above a join. */
+    private static String queryInFlinksDialect(String query) {
+        return query.contains("JOIN") ? query.replace("sum(o.amount)", "sum(CAST(o.amount AS DECIMAL(38, 2)))") : query;
+    }
+}
