@@ -28,7 +28,8 @@ public record Lumen(Run run, Traffic traffic, Writers writers, Dispatchers dispa
     /** What was set up, and how long it took. */
     public record Preparation(long rows, int views, int subscribers, double loadSeconds, double fillSeconds) {}
 
-    public static Lumen prepare(Gateways gateways, Load load, @Nullable History history, PrintWriter out) throws SQLException {
+    public static Lumen prepare(Gateways gateways, Load load, @Nullable History history, PrintWriter out)
+            throws SQLException {
         Supervisor supervisor = new Supervisor();
         Setup setup = new Setup(gateways, supervisor);
         LumenData data = LumenData.generate(load.seed(), load.scale());

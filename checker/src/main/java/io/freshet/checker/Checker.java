@@ -53,7 +53,9 @@ public final class Checker implements Callable<Integer> {
     @Option(names = "--untimed", description = "Report times, but judge only answers. For a busy machine.")
     private boolean isUntimed;
 
-    @Option(names = "--dir", description = "A new folder for the cluster and the record. The default is a temporary one.")
+    @Option(
+            names = "--dir",
+            description = "A new folder for the cluster and the record. The default is a temporary one.")
     private @Nullable Path folder;
 
     @Option(names = "--up", paramLabel = "OPTION", description = "An option for freshet up, such as --up=--port=7000.")
@@ -104,7 +106,8 @@ public final class Checker implements Callable<Integer> {
         }
     }
 
-    private @Nullable LumenLoad strike(List<String> faults, Path run, Verdict verdict) throws IOException, SQLException {
+    private @Nullable LumenLoad strike(List<String> faults, Path run, Verdict verdict)
+            throws IOException, SQLException {
         Path command = Path.of(System.getProperty("freshet.root"), "freshet");
         SplittableRandom random = new SplittableRandom(seed);
         try (LocalCluster cluster = LocalCluster.start(command, run.resolve("cluster"), upOptions)) {
@@ -122,8 +125,10 @@ public final class Checker implements Callable<Integer> {
     }
 
     private @Nullable LumenLoad watch(Path urls, Path run, Verdict verdict) throws IOException, SQLException {
-        Gateways gateways = new Gateways(
-                Files.readAllLines(urls).stream().map(URI::create).map(Gateway::at).toList());
+        Gateways gateways = new Gateways(Files.readAllLines(urls).stream()
+                .map(URI::create)
+                .map(Gateway::at)
+                .toList());
         try (LumenLoad lumen = loadLumen(gateways, run, verdict);
                 Audit audit = new Audit(gateways, lumen, verdict, new SplittableRandom(seed), run)) {
             warmUp(audit);
@@ -146,13 +151,15 @@ public final class Checker implements Callable<Integer> {
                 .check(Promise.FRESH, audit.awaitCurrent(), () -> "the cluster can't keep up even without a fault");
     }
 
-    private @Nullable LumenLoad loadLumen(Gateways gateways, Path run, Verdict verdict) throws IOException, SQLException {
+    private @Nullable LumenLoad loadLumen(Gateways gateways, Path run, Verdict verdict)
+            throws IOException, SQLException {
         if (scale == 0) {
             return null;
         }
         History history = withoutHistory ? null : new History(run.resolve("lumen"));
         Load load = new Load(seed, scale, Load.usualRate(scale));
-        return new LumenLoad(gateways, load, history, verdict, spec.commandLine().getOut());
+        return new LumenLoad(
+                gateways, load, history, verdict, spec.commandLine().getOut());
     }
 
     /** Plays the named faults, then random ones until their time is up, unless the cluster fails to come back. */
@@ -173,8 +180,8 @@ public final class Checker implements Callable<Integer> {
     private static int summarize(Verdict verdict) {
         Map<Promise, Long> violations = verdict.violations();
         verdict.checked()
-                .forEach((promise, count) -> verdict.announce(
-                        "%-14s %,12d checks %,8d broken".formatted(promise, count, violations.getOrDefault(promise, 0L))));
+                .forEach((promise, count) -> verdict.announce("%-14s %,12d checks %,8d broken"
+                        .formatted(promise, count, violations.getOrDefault(promise, 0L))));
         verdict.announce(violations.isEmpty() ? "PASSED" : "FAILED " + violations.keySet());
         return violations.isEmpty() ? 0 : 1;
     }

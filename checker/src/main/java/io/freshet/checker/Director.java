@@ -76,16 +76,17 @@ final class Director {
         }
         verdict.announce("  " + Footprint.of(status.nodes()));
         Map<Promise, Long> broken = verdict.takeRecent();
-        verdict.announce("RESULT %s freshness_ms=%d unaffected_ms=%d resumed_ms=%d write_ms=%d recover_ms=%d whole_ms=%d %s"
-                .formatted(
-                        name,
-                        waits.worst(Wait.Kind.FRESHNESS).toMillis(),
-                        aftermath.limits().worstFreshness(waits).toMillis(),
-                        waits.worst(Wait.Kind.RESUMED).toMillis(),
-                        waits.worst(Wait.Kind.WRITE).toMillis(),
-                        recovery.toMillis(),
-                        repair.toMillis(),
-                        broken.isEmpty() ? "ok" : "BROKEN " + broken));
+        verdict.announce(
+                "RESULT %s freshness_ms=%d unaffected_ms=%d resumed_ms=%d write_ms=%d recover_ms=%d whole_ms=%d %s"
+                        .formatted(
+                                name,
+                                waits.worst(Wait.Kind.FRESHNESS).toMillis(),
+                                aftermath.limits().worstFreshness(waits).toMillis(),
+                                waits.worst(Wait.Kind.RESUMED).toMillis(),
+                                waits.worst(Wait.Kind.WRITE).toMillis(),
+                                recovery.toMillis(),
+                                repair.toMillis(),
+                                broken.isEmpty() ? "ok" : "BROKEN " + broken));
         return isCurrent && isWhole;
     }
 

@@ -87,12 +87,15 @@ public final class LocalCluster implements AutoCloseable {
 
     /** A dead process stays listed until its parent collects it, but then it has no command line. */
     public static boolean isRunning(Node node) {
-        return ProcessHandle.of(node.pid()).flatMap(process -> process.info().command()).isPresent();
+        return ProcessHandle.of(node.pid())
+                .flatMap(process -> process.info().command())
+                .isPresent();
     }
 
     private static void signal(String name, List<Node> nodes) throws IOException {
         Stream<String> pids = nodes.stream().filter(LocalCluster::isRunning).map(node -> Long.toString(node.pid()));
-        run(Stream.concat(Stream.of("sh", "-c", "kill -" + name + " \"$@\"", "sh"), pids).toList());
+        run(Stream.concat(Stream.of("sh", "-c", "kill -" + name + " \"$@\"", "sh"), pids)
+                .toList());
     }
 
     private String freshet(List<String> words, List<String> more) throws IOException {

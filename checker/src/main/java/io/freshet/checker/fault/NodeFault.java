@@ -34,7 +34,8 @@ record NodeFault(Blow blow, Target target, During during) implements Fault {
             case NOTHING -> deal(stage, node);
             case BIG_TRANSACTION -> {
                 String source = node.source().isEmpty() ? stage.anyOf(View.SOURCES) : node.source();
-                Errand load = new BulkLoader(stage.context(), source, BULK_ROWS, stage.random().nextBoolean());
+                Errand load = new BulkLoader(
+                        stage.context(), source, BULK_ROWS, stage.random().nextBoolean());
                 yield interrupt(stage, node, load, new Limits(List.of(source), List.of(source), false));
             }
             case FILL -> interrupt(stage, node, new Scaffolder(stage.context(), stage.hasLumen()), Limits.ONE_NODE);
@@ -92,7 +93,8 @@ record NodeFault(Blow blow, Target target, During during) implements Fault {
 
     private static long checkpointWrittenAt(Node node) {
         return Folders.files(node.folder()).stream()
-                .filter(file -> node.folder().relativize(file.toPath()).toString().contains("checkpoint"))
+                .filter(file ->
+                        node.folder().relativize(file.toPath()).toString().contains("checkpoint"))
                 .mapToLong(File::lastModified)
                 .max()
                 .orElse(0);

@@ -103,7 +103,8 @@ final class Scripts {
         LocalCluster cluster = stage.cluster();
         Node leader = leaders.pick(stage);
         List<Node> followers = stage.status()
-                .nodes(node -> node.role().equals(leader.role()) && node.group().equals(leader.group()) && !node.leader());
+                .nodes(node ->
+                        node.role().equals(leader.role()) && node.group().equals(leader.group()) && !node.leader());
         List<Node> away = List.of(followers.getFirst());
         Node wiped = followers.getLast();
         stage.strike("isolate", away);
