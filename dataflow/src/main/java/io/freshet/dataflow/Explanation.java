@@ -36,8 +36,9 @@ final class Explanation {
             case Op.Index index -> "index by " + index.keys();
             case Op.Exchange exchange -> "exchange by " + exchange.keys();
             case Op.Aggregate aggregate ->
-                "group by %s for %s"
+                "%s by %s for %s"
                         .formatted(
+                                aggregate.partial() ? "partly group" : "group",
                                 aggregate.keys(),
                                 aggregate.folds().stream()
                                         .map(fold -> lowerCase(fold.kind().name()))

@@ -40,8 +40,12 @@ public sealed interface Op {
         }
     }
 
-    /** The keys and then the folds, for each group that has a row. */
-    record Aggregate(List<Integer> keys, List<Fold> folds) implements Op {}
+    /**
+     * The keys and then the folds, for each group that has a row.
+     *
+     * @param partial whether its results are merged later, so that each range may give its own row for a group
+     */
+    record Aggregate(List<Integer> keys, List<Fold> folds, boolean partial) implements Op {}
 
     /**
      * The first rows of each partition.

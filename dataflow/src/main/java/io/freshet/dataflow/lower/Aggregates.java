@@ -99,7 +99,7 @@ final class Aggregates {
         List<Fold> folds = measures.stream()
                 .map(measure -> measure.fold(value -> extended.places().get(values.indexOf(value))))
                 .toList();
-        Op op = new Op.Aggregate(List.copyOf(extended.places().subList(0, keys.size())), folds);
+        Op op = new Op.Aggregate(List.copyOf(extended.places().subList(0, keys.size())), folds, false);
         return graph.select(graph.add(op, extended.node()), outputs);
     }
 

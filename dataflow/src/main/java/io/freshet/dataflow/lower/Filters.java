@@ -125,8 +125,8 @@ final class Filters {
             case Op.Join join
             when join.kind() == JoinKind.INNER ->
                 column -> Math.max(column - node.input().width(), NOT_BELOW);
-            case Op.Aggregate(List<Integer> keys, var _) ->
-                column -> column < keys.size() ? keys.get(column) : NOT_BELOW;
+            case Op.Aggregate aggregate ->
+                column -> column < aggregate.keys().size() ? aggregate.keys().get(column) : NOT_BELOW;
             case Op.TopK top -> column -> top.partition().contains(column) ? column : NOT_BELOW;
             case Op.Window window -> column -> window.partition().contains(column) ? column : NOT_BELOW;
             default -> _ -> NOT_BELOW;

@@ -18,16 +18,20 @@ import java.util.stream.IntStream;
 final class Distribution {
     /** The most rows of a join's side that every range keeps a copy of. */
     private static final double MAX_BROADCAST_ROWS = 20_000;
-    /** A range must be guessed to hold this many rows for each that it would send, to reduce them before it does. */
+    /** The least ratio of the rows that are spared an exchange to those that are sent in their place. */
     private static final double MIN_REDUCTION = 16;
+    /**
+     * With more groups than this, few of a step's changes share one and no group is likely to be hot, so reducing them in
+     * each range first only does the work twice.
+     */
+    private static final double MAX_LOCAL_GROUPS = 1000;
 
     private final Graph graph;
     private final Estimates estimates;
     private final int ranges;
     private final Set<Technique> techniques;
-    /** The columns by whose hash a node's rows are placed. With none they are all in one range; absent, anywhere. */
-    private final Map<Node, List<Integer>> hashedBy = new HashMap<>();
-
+    /** A node that isn't here may have its rows anywhere. */
+    private final Map<Node, Placement> placements = new HashMap<>();
     /** The nodes between a recursion's feedback and its fixpoint. */
     private final Set<Node> inLoop = new HashSet<>();
 
@@ -46,87 +50,74 @@ final class Distribution {
         }
         return switch (node.op()) {
             case Op.Source _ -> node;
-            case Op.Constant _, Op.Clock _ -> placed(node, Optional.of(List.of()));
+            case Op.Constant _, Op.Clock _ -> placed(node, Optional.of(Placement.ONE_RANGE));
             case Op.Project project -> placed(graph.add(project, inputs), follow(inputs.getFirst(), project.outputs()));
             case Op.Aggregate aggregate -> aggregate(aggregate, inputs.getFirst());
             case Op.TopK top -> topK(top, inputs.getFirst());
             case Op.Join join -> join(join, inputs.getFirst(), inputs.getLast());
-            case Op.Window window -> {
-                Node rows = isGrouped(inputs.getFirst(), window.partition())
-                        ? inputs.getFirst()
-                        : exchange(inputs.getFirst(), window.partition());
-                yield placed(graph.add(window, rows), hashOf(rows));
-            }
-            case Op.Threshold threshold -> {
-                Node bound = ranges == 1 ? inputs.getLast() : graph.add(new Op.Broadcast(), inputs.getLast());
-                yield placed(graph.add(threshold, inputs.getFirst(), bound), hashOf(inputs.getFirst()));
-            }
+            case Op.Window window -> inPlace(window, grouped(inputs.getFirst(), window.partition()));
+            case Op.Threshold threshold -> inPlace(threshold, inputs.getFirst(), broadcast(inputs.getLast()));
             default -> {
-                boolean alike = inputs.stream().map(this::hashOf).distinct().count() == 1;
-                yield placed(graph.add(node.op(), inputs), alike ? hashOf(inputs.getFirst()) : Optional.empty());
+                boolean alike =
+                        inputs.stream().map(this::placementOf).distinct().count() == 1;
+                yield placed(graph.add(node.op(), inputs), alike ? placementOf(inputs.getFirst()) : Optional.empty());
             }
         };
     }
 
     /** A loop goes round without waiting for a stage, so all that it reads is brought to one range. */
     private Node placeInLoop(Node node, List<Node> inputs) {
-        List<Node> gathered = inputs.stream()
-                .map(input -> ranges == 1 ? input : exchange(input, List.of()))
-                .toList();
+        List<Node> gathered =
+                inputs.stream().map(input -> grouped(input, List.of())).toList();
         Node result = node.op() instanceof Op.Join join
                 ? indexed(join, gathered.getFirst(), gathered.getLast())
                 : graph.add(node.op(), gathered);
         if (!(node.op() instanceof Op.Fixpoint)) {
             inLoop.add(result);
         }
-        return placed(result, Optional.of(List.of()));
+        return placed(result, Optional.of(Placement.ONE_RANGE));
     }
 
     private Node aggregate(Op.Aggregate aggregate, Node input) {
-        if (isGrouped(input, aggregate.keys())) {
+        if (aggregate.partial() || isGrouped(input, aggregate.keys())) {
             List<Expr> keys = aggregate.keys().stream().map(input::column).toList();
             return placed(graph.add(aggregate, input), follow(input, keys));
         }
         if (EarlyAggregation.canSplit(aggregate) && reduces(input, aggregate.keys(), 1)) {
             Op.Aggregate merging = EarlyAggregation.merging(aggregate);
-            return aggregate(merging, exchange(graph.add(aggregate, input), merging.keys()));
+            Node local = graph.add(new Op.Aggregate(aggregate.keys(), aggregate.folds(), true), input);
+            return aggregate(merging, exchange(local, merging.keys()));
         }
         return aggregate(aggregate, exchange(input, aggregate.keys()));
     }
 
     private Node topK(Op.TopK top, Node input) {
-        if (isGrouped(input, top.partition())) {
-            return placed(graph.add(top, input), hashOf(input));
-        }
         Op local = new Op.TopK(top.partition(), top.order(), top.tagColumn(), top.limits(), false, top.ties());
-        Node candidates = reduces(input, top.partition(), top.limits().getFirst()) ? graph.add(local, input) : input;
-        return topK(top, exchange(candidates, top.partition()));
+        boolean twice = !isGrouped(input, top.partition())
+                && reduces(input, top.partition(), top.limits().getFirst());
+        return inPlace(top, grouped(twice ? graph.add(local, input) : input, top.partition()));
     }
 
     private Node join(Op.Join join, Node left, Node right) {
-        boolean together = ranges == 1 || (isInOneRange(left) && isInOneRange(right));
-        if (together) {
-            return placed(indexed(join, left, right), hashOf(left));
+        if (isGrouped(left, List.of()) && isGrouped(right, List.of())) {
+            return joined(join, left, right, placementOf(left));
         }
         boolean leftIsSmaller = join.kind() == JoinKind.INNER && estimates.rows(left) < estimates.rows(right);
         if (leftIsSmaller && shouldBroadcast(join, left, right)) {
-            return placed(
-                    indexed(join, graph.add(new Op.Broadcast(), left), right),
-                    hashOf(right)
-                            .map(columns ->
-                                    columns.stream().map(c -> left.width() + c).toList()));
+            return joined(join, broadcast(left), right, placementOf(right).map(own -> own.map(c -> left.width() + c)));
         }
         if (shouldBroadcast(join, right, left)) {
-            return placed(indexed(join, left, graph.add(new Op.Broadcast(), right)), hashOf(left));
+            return joined(join, left, broadcast(right), placementOf(left));
         }
-        List<Integer> order = keyOrder(left, join.columns(0))
-                .or(() -> keyOrder(right, join.columns(1)))
+        List<Integer> order = placementOf(left)
+                .flatMap(own -> own.orderOf(join.columns(0)))
+                .or(() -> placementOf(right).flatMap(own -> own.orderOf(join.columns(1))))
                 .orElse(IntStream.range(0, join.keys().size()).boxed().toList());
         Node leftPlaced =
                 exchange(left, order.stream().map(join.columns(0)::get).toList());
         Node rightPlaced =
                 exchange(right, order.stream().map(join.columns(1)::get).toList());
-        return placed(indexed(join, leftPlaced, rightPlaced), hashOf(leftPlaced));
+        return joined(join, leftPlaced, rightPlaced, placementOf(leftPlaced));
     }
 
     /** Copying the small side leaves the big one where it is, so a hot key's rows stay spread over all ranges. */
@@ -135,11 +126,12 @@ final class Distribution {
         return join.keys().isEmpty() || (rows <= MAX_BROADCAST_ROWS && rows * MIN_REDUCTION <= estimates.rows(big));
     }
 
-    /** The order in which a side is already hashed by all its keys. */
-    private Optional<List<Integer>> keyOrder(Node side, List<Integer> keys) {
-        return hashOf(side)
-                .filter(columns -> Set.copyOf(columns).equals(Set.copyOf(keys)))
-                .map(columns -> columns.stream().map(keys::indexOf).toList());
+    private Node joined(Op.Join join, Node left, Node right, Optional<Placement> placement) {
+        Optional<Placement> known = placement;
+        for (JoinKey key : join.kind() == JoinKind.INNER ? join.keys() : List.<JoinKey>of()) {
+            known = known.map(own -> own.withEqual(key.left(), left.width() + key.right()));
+        }
+        return placed(indexed(join, left, right), known);
     }
 
     private Node indexed(Op.Join join, Node left, Node right) {
@@ -154,45 +146,45 @@ final class Distribution {
     }
 
     private boolean reduces(Node input, List<Integer> keys, double rowsPerKey) {
+        double groups = estimates.combinations(input, keys);
         return techniques.contains(Technique.EARLY_AGGREGATION)
-                && estimates.combinations(input, keys) * rowsPerKey * MIN_REDUCTION <= estimates.rows(input) / ranges;
+                && groups <= MAX_LOCAL_GROUPS
+                && groups * rowsPerKey * MIN_REDUCTION <= estimates.rows(input) / ranges;
     }
 
     private boolean isGrouped(Node node, List<Integer> keys) {
-        return ranges == 1 || hashOf(node).filter(keys::containsAll).isPresent();
+        return ranges == 1 || placementOf(node).filter(own -> own.groups(keys)).isPresent();
     }
 
-    private boolean isInOneRange(Node node) {
-        return hashOf(node).filter(List::isEmpty).isPresent();
+    private Node grouped(Node input, List<Integer> keys) {
+        return isGrouped(input, keys) ? input : exchange(input, keys);
     }
 
     private Node exchange(Node input, List<Integer> keys) {
-        return hashOf(input).equals(Optional.of(keys))
+        return placementOf(input).filter(own -> own.is(keys)).isPresent()
                 ? input
-                : placed(graph.add(new Op.Exchange(keys), input), Optional.of(keys));
+                : placed(graph.add(new Op.Exchange(keys), input), Optional.of(Placement.by(keys)));
     }
 
-    /** Where the columns that the input is hashed by are among these outputs, if they all are. */
-    private Optional<List<Integer>> follow(Node input, List<Expr> outputs) {
-        return hashOf(input)
-                .map(columns ->
-                        columns.stream().map(column -> placeOf(column, outputs)).toList())
-                .filter(places -> !places.contains(-1));
+    private Node broadcast(Node input) {
+        return ranges == 1 ? input : graph.add(new Op.Broadcast(), input);
     }
 
-    private static int placeOf(int column, List<Expr> outputs) {
-        return IntStream.range(0, outputs.size())
-                .filter(i -> outputs.get(i) instanceof Expr.Column output && output.index() == column)
-                .findFirst()
-                .orElse(-1);
+    /** An operation whose rows stay where its first input's are, in the same columns. */
+    private Node inPlace(Op op, Node... inputs) {
+        return placed(graph.add(op, inputs), placementOf(inputs[0]));
     }
 
-    private Optional<List<Integer>> hashOf(Node node) {
-        return Optional.ofNullable(hashedBy.get(node));
+    private Optional<Placement> follow(Node input, List<Expr> outputs) {
+        return placementOf(input).flatMap(own -> own.after(outputs));
     }
 
-    private Node placed(Node node, Optional<List<Integer>> columns) {
-        columns.ifPresent(known -> hashedBy.put(node, known));
+    private Optional<Placement> placementOf(Node node) {
+        return Optional.ofNullable(placements.get(node));
+    }
+
+    private Node placed(Node node, Optional<Placement> placement) {
+        placement.ifPresent(known -> placements.put(node, known));
         return node;
     }
 }

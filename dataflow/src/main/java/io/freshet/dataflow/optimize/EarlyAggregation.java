@@ -53,7 +53,7 @@ final class EarlyAggregation {
             Fold.Kind kind = fold.kind() == Fold.Kind.COUNT ? Fold.Kind.TOTAL : fold.kind();
             folds.add(Fold.of(kind, keys + folds.size(), fold.type()));
         }
-        return new Op.Aggregate(IntStream.range(0, keys).boxed().toList(), folds);
+        return new Op.Aggregate(IntStream.range(0, keys).boxed().toList(), folds, aggregate.partial());
     }
 
     /** A node whose operation is an aggregate, with the same result as this one. */
@@ -146,7 +146,7 @@ final class EarlyAggregation {
             List<Fold> folds = aggregate.folds().stream()
                     .map(fold -> fold.map(column -> extended.places().get(read.indexOf(column))))
                     .toList();
-            return belowJoins(new Op.Aggregate(keys, folds), extended.node());
+            return belowJoins(new Op.Aggregate(keys, folds, true), extended.node());
         }
 
         private Node merge(List<Integer> keys, Node partial) {

@@ -32,6 +32,6 @@ final class EmptyInput {
         }
         Node rows = graph.project(input, arguments);
         Node seed = graph.add(new Op.Constant(rows.types(), List.of(Collections.nCopies(rows.width(), Datum.NULL))));
-        return graph.add(new Op.Aggregate(List.of(), folds), graph.add(new Op.Union(), rows, seed));
+        return graph.add(new Op.Aggregate(List.of(), folds, false), graph.add(new Op.Union(), rows, seed));
     }
 }

@@ -152,7 +152,8 @@ final class Families {
             case Op.Project _ -> new Parameterised(graph, memberships, members).project();
             case Op.Join join -> join(join, members);
             case Op.Aggregate aggregate -> {
-                Op op = new Op.Aggregate(with(aggregate.keys(), first.input().width()), aggregate.folds());
+                Op op = new Op.Aggregate(
+                        with(aggregate.keys(), first.input().width()), aggregate.folds(), aggregate.partial());
                 yield moveToEnd(
                         graph.add(op, tagged(members, 0)), aggregate.keys().size());
             }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class BTree implements SortedBag {
     private static final int BATCH = 32;
     /** Trees of fewer pages take each change at once. */
-    private static final int CACHED_PAGES = 256;
+    private static final int CACHED_PAGES = 64;
 
     private final HeapStore store;
     private final Arena tails;

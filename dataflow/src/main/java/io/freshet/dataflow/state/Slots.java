@@ -8,8 +8,10 @@ import java.util.Arrays;
  */
 final class Slots {
     private static final int MIN_CAPACITY = 8;
-    /** A table smaller than this stays in the processor's cache. */
-    private static final int CACHED_CAPACITY = 1 << 12;
+    /** A table smaller than this is in the cache after a few searches. */
+    private static final int CACHED_CAPACITY = 1 << 8;
+    /** A table this small isn't worth shrinking. */
+    private static final int KEPT_CAPACITY = 1 << 14;
 
     private final HeapStore store;
     private final Arena arena;
@@ -99,14 +101,14 @@ final class Slots {
             }
         }
         slots[gap] = 0;
-        if (--size < slots.length / 16 && slots.length > CACHED_CAPACITY) {
+        if (--size < slots.length / 16 && slots.length > KEPT_CAPACITY) {
             resize(slots.length / 4);
         }
     }
 
     /** Empties the table, keeping its capacity if that is small and was put to use. */
     void clear() {
-        if (slots.length <= 4 * CACHED_CAPACITY && size >= slots.length / 16) {
+        if (slots.length <= KEPT_CAPACITY && size >= slots.length / 16) {
             Arrays.fill(slots, 0);
         } else {
             store.account((long) Long.BYTES * (MIN_CAPACITY - slots.length));
