@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Big inputs and deep plans. Work is counted in checkpoints, of which there is one for each chunk of rows. */
 class ScaleTest {
     private static final int ROWS = 100_000;
-    private static final int FEW_CHUNKS = 24;
+    private static final int FEW_CHUNKS = 40;
 
     private final Schema schema = new Schema("s")
             .define("CREATE TABLE s.big (id integer PRIMARY KEY, k integer, v integer);"
@@ -107,6 +107,26 @@ class ScaleTest {
         ranges.feed(big, row(1, 1, 0, 0).build());
         ranges.completeStep(contents);
         assertThat(contents.lines(count)).containsExactly(Long.toString(1L << 50));
+    }
+
+    @Test
+    void countThatOverflowsStopsRatherThanWraps() {
+        Ranges ranges =
+                start(schema.view("v", "SELECT count(*) FROM s.big a, s.big b, s.big c, s.big d"), 1, Long.MAX_VALUE);
+        assertThatThrownBy(() -> {
+                    ranges.feed(
+                            big,
+                            RowBatch.builder()
+                                    .add(
+                                            ROWS,
+                                            new RowBuilder()
+                                                    .addWord(1)
+                                                    .addWord(1)
+                                                    .addWord(1))
+                                    .build());
+                    ranges.completeStep(contents);
+                })
+                .hasMessageContaining("more rows than a bigint can count");
     }
 
     @Test

@@ -24,6 +24,7 @@ final class RangeTask implements Refresh.Ending {
     private final KeyRange range;
     private volatile RangeReport report;
     private volatile long computed;
+    private volatile boolean stopping;
     private @Nullable Refresh refresh;
 
     RangeTask(Env worker, Work.Build build, int index) {
@@ -51,7 +52,13 @@ final class RangeTask implements Refresh.Ending {
         });
     }
 
+    @Override
+    public boolean isStopping() {
+        return stopping;
+    }
+
     void stop() {
+        stopping = true;
         loop.execute(() -> {
             closeRefresh();
             loop.close();
@@ -98,6 +105,10 @@ final class RangeTask implements Refresh.Ending {
 
     @Override
     public void broken(RuntimeException cause) {
+        if (stopping) {
+            closeRefresh();
+            return;
+        }
         LOG.error("Range {} of run {} can't be computed", range.index(), run.id(), cause);
         end(Phase.BROKEN, "a change to the view or its data, because " + cause.getMessage());
     }

@@ -15,6 +15,7 @@ import io.freshet.runtime.Env;
 import io.freshet.store.publish.RangeOutput;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,9 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
 
         /** Its dataflow can't go on, so another run of the same views is likely to stop too. */
         void broken(RuntimeException cause);
+
+        /** Whether the range has been told to stop. Its loop doesn't hear of that while a long computation runs. */
+        boolean isStopping();
     }
 
     private enum State {
@@ -69,7 +73,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
         this.ending = ending;
         this.step = run.start();
         this.times = new StepTimes(env);
-        this.dataflow = group.open(range.index(), limits(env));
+        this.dataflow = group.open(range.index(), limits(env, ending));
         this.gate = new Gate(env, group.inputs(), range, run.start(), this);
         this.exchange = new Exchange(env, run, range, this);
         this.lead = range.index() == 0 ? new Lead(env, run, views, this::onProgress) : null;
@@ -77,10 +81,14 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
     }
 
     /** A join that explodes must fail its own run before it takes the worker, and every other run there, with it. */
-    private static Limits limits(Env env) {
+    private static Limits limits(Env env, Ending ending) {
         long megabytes = env.config()
                 .setting("worker.range_memory_mb", (Runtime.getRuntime().maxMemory() >> 20) * 2 / 5);
-        return new Limits(megabytes << 20, () -> {});
+        return new Limits(megabytes << 20, () -> {
+            if (ending.isStopping()) {
+                throw new CancellationException("its run was stopped");
+            }
+        });
     }
 
     /** The seq of the last moment computed. */

@@ -19,7 +19,7 @@ public final class ConsolidateOperator extends Operator {
     public ConsolidateOperator(Columns columns, Workspace workspace) {
         this.rows = new PackedRows(columns.input());
         this.tally = new Tally(workspace.store());
-        this.output = new ChunkWriter(new Layout(columns.width(), columns.input()), this::emit);
+        this.output = workspace.writer(new Layout(columns.width(), columns.input()), this::emit);
     }
 
     @Override

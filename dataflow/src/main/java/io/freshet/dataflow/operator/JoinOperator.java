@@ -33,7 +33,6 @@ public final class JoinOperator extends Operator {
     /** Right changes with stored left rows. */
     private final Matches fromRight;
 
-    private final Runnable checkpoint;
     /** Keys that have no row on the right any more, but are still in P. */
     private final Tally leaving;
 
@@ -52,11 +51,13 @@ public final class JoinOperator extends Operator {
         this.kind = kind;
         this.left = leftIndex.rows();
         this.right = rightIndex.rows();
-        this.checkpoint = workspace.checkpoint();
+
         this.leftSieve = new Sieve(columns.input());
         this.rightSieve = new Sieve(columns.read().getLast().stream().toArray());
-        this.fromLeft = new Matches(rightIndex, rightIndex.layout(leftWidth, columns.live(), width), 0, this::give);
-        this.fromRight = new Matches(leftIndex, leftIndex.layout(0, columns.live(), width), leftWidth, this::give);
+        this.fromLeft =
+                new Matches(rightIndex, rightIndex.layout(leftWidth, columns.live(), width), 0, workspace, this::emit);
+        this.fromRight =
+                new Matches(leftIndex, leftIndex.layout(0, columns.live(), width), leftWidth, workspace, this::emit);
         this.leaving = new Tally(workspace.store());
         this.nullRow = nullRow(width - leftWidth);
         leftIndex.listen(this::leftChanged);
@@ -154,11 +155,6 @@ public final class JoinOperator extends Operator {
 
     private boolean isLeaving(PackedRows keys, int row) {
         return leaving.count(keys.data(), keys.start(row), keys.keyLength(row), keys.hash(row)) != 0;
-    }
-
-    private void give(Chunk output) {
-        checkpoint.run();
-        emit(output);
     }
 
     private static int first(RowIndex index, PackedRows keys, int row) {

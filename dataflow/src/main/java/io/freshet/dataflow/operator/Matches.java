@@ -5,6 +5,7 @@ import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.batch.ChunkWriter;
 import io.freshet.dataflow.batch.Column;
 import io.freshet.dataflow.batch.Layout;
+import io.freshet.dataflow.state.Counts;
 import io.freshet.dataflow.state.RowIndex;
 import io.freshet.dataflow.state.StateStore;
 import java.util.function.Consumer;
@@ -13,7 +14,7 @@ import java.util.function.Consumer;
 final class Matches {
     private final RowIndex index;
     private final int storedColumns;
-    private final int probeOffset;
+
     private final ChunkWriter writer;
     private final int[] probeRows = new int[Chunk.CAPACITY];
     private Chunk probe = new Chunk(0, new long[0], new Column[0]);
@@ -22,12 +23,12 @@ final class Matches {
      * @param layout where the stored rows go in the output
      * @param probeOffset where the chunk's columns go
      */
-    Matches(IndexOperator stored, Layout layout, int probeOffset, Consumer<Chunk> target) {
+    Matches(IndexOperator stored, Layout layout, int probeOffset, Workspace workspace, Consumer<Chunk> target) {
         this.index = stored.rows();
         this.storedColumns = stored.storedColumns();
-        this.probeOffset = probeOffset;
-        this.writer = new ChunkWriter(layout, output -> {
-            probe.gatherInto(output.columns(), this.probeOffset, probeRows, output.size());
+
+        this.writer = workspace.writer(layout, output -> {
+            probe.gatherInto(output.columns(), probeOffset, probeRows, output.size());
             target.accept(output);
         });
     }
@@ -39,7 +40,7 @@ final class Matches {
     /** Joins a row to every entry from {@code first} on, and with {@code pair} the row after it too. */
     void addAll(int first, int row, long diff, boolean pair) {
         for (int entry = first; entry != StateStore.NONE; entry = index.next(entry)) {
-            long product = diff * index.count(entry);
+            long product = Counts.multiply(diff, index.count(entry));
             index.appendRow(entry, start(row, product));
             if (pair) {
                 index.appendRow(entry, start(row + 1, -product));

@@ -52,7 +52,7 @@ public final class ThresholdOperator extends Operator {
         this.packed = new PackedRows(kept, 0);
         int[] places =
                 IntStream.concat(IntStream.of(kept), IntStream.of(verdict)).toArray();
-        this.output = new ChunkWriter(new Layout(columns.width(), places), this::emit);
+        this.output = workspace.writer(new Layout(columns.width(), places), this::emit);
         this.rows = workspace.store().sortedBag();
         this.cursor = rows.cursor();
     }

@@ -66,7 +66,7 @@ public final class TopKOperator extends Operator {
                         IntStream.of(stored), numbered ? IntStream.of(inputTypes.size()) : IntStream.empty())
                 .map(column -> columns.live().get(column) ? column : Layout.SKIP)
                 .toArray();
-        this.output = new ChunkWriter(new Layout(columns.width(), places), this::emit);
+        this.output = workspace.writer(new Layout(columns.width(), places), this::emit);
         this.partitions = workspace.store().table(DIRTY + 1);
         this.all = workspace.store().sortedBag();
         this.shown = workspace.store().sortedBag();

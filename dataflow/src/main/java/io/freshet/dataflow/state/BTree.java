@@ -145,7 +145,7 @@ final class BTree implements SortedBag {
             key.store(leaf, cell);
             leaf.set(cell, COUNT, 0);
         }
-        long sum = leaf.get(cell, COUNT) + diff;
+        long sum = Counts.add(leaf.get(cell, COUNT), diff);
         leaf.set(cell, COUNT, sum);
         if (sum == 0) {
             leaf.freeTail(cell, tails);

@@ -21,7 +21,7 @@ public interface KeyedTable {
 
     void setWord(int entry, int slot, long value);
 
-    /** Adds to a word, and returns the sum. */
+    /** Adds to a word that is a {@link Counts count}, and returns the sum. */
     long addWord(int entry, int slot, long amount);
 
     void appendKey(int entry, RowBuilder out);

@@ -127,7 +127,7 @@ final class PagedIndex implements RowIndex {
     }
 
     private long addCount(int entry, long diff) {
-        long sum = count(entry) + diff;
+        long sum = Counts.add(count(entry), diff);
         arena.putLong(entry, COUNT, sum);
         return sum;
     }

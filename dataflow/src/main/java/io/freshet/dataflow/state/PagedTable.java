@@ -71,7 +71,7 @@ final class PagedTable implements KeyedTable {
 
     @Override
     public long addWord(int entry, int slot, long amount) {
-        long sum = word(entry, slot) + amount;
+        long sum = Counts.add(word(entry, slot), amount);
         setWord(entry, slot, sum);
         return sum;
     }

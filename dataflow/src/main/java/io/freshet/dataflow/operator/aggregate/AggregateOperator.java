@@ -53,10 +53,7 @@ public final class AggregateOperator extends Operator {
         this.keys = new PackedRows(Columns.toArray(aggregate.keys()));
         this.groups = new Groups(folds, inputTypes, workspace.store());
         this.table = groups.table();
-        this.output = new ChunkWriter(new Layout(columns.width(), places), chunk -> {
-            workspace.checkpoint().run();
-            emit(chunk);
-        });
+        this.output = workspace.writer(new Layout(columns.width(), places), this::emit);
     }
 
     @Override

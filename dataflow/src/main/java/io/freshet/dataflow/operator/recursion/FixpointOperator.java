@@ -28,10 +28,7 @@ public abstract sealed class FixpointOperator extends Operator permits BagFixpoi
         this.width = fixpoint.types().size() - 1;
         this.agenda = workspace.store().sortedBag();
         this.next = agenda.cursor();
-        this.output = new ChunkWriter(Layout.whole(width + 1), chunk -> {
-            workspace.checkpoint().run();
-            emit(chunk);
-        });
+        this.output = workspace.writer(Layout.whole(width + 1), this::emit);
     }
 
     public static FixpointOperator of(Op.Fixpoint fixpoint, Workspace workspace) {

@@ -67,10 +67,7 @@ public final class WindowOperator extends Operator {
         int[] places = IntStream.concat(IntStream.of(stored), IntStream.range(types.size(), columns.width()))
                 .map(column -> columns.live().get(column) ? column : Layout.SKIP)
                 .toArray();
-        this.output = new ChunkWriter(new Layout(columns.width(), places), chunk -> {
-            workspace.checkpoint().run();
-            emit(chunk);
-        });
+        this.output = workspace.writer(new Layout(columns.width(), places), this::emit);
         this.partitions = workspace.store().table(CHANGES + 1);
         this.rows = workspace.store().sortedBag();
         this.pending = workspace.store().sortedBag();
