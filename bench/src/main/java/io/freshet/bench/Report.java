@@ -55,8 +55,10 @@ public final class Report {
     public String json() {
         Map<String, @Nullable Object> all = new LinkedHashMap<>(values);
         all.put("wrong_answers", wrongAnswers);
-        all.put("events", timeline.events());
-        all.put("timeline", wrongAnswers.isEmpty() ? timeline.seconds() : null);
+        if (!timeline.events().isEmpty()) {
+            all.put("events", timeline.events());
+            all.put("timeline", wrongAnswers.isEmpty() ? timeline.seconds() : null);
+        }
         try {
             return new ObjectMapper()
                     .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)

@@ -30,7 +30,7 @@ final class JvmOptions {
                 "--sun-misc-unsafe-memory-access=allow"));
         boolean isLight = machine.isSmall() || heapMb < MIN_HEAP_FOR_G1_MB || node.role() == Role.CONTROLLER;
         options.addAll(isLight ? light() : heavy(node.role(), heapMb));
-        if (machine.isSmall()) {
+        if (machine.isSmall() || node.role() == Role.CONTROLLER) {
             options.add("-XX:TieredStopAtLevel=1");
         }
         options.addAll(sharedClasses());
@@ -83,6 +83,9 @@ final class JvmOptions {
                 "-XX:MaxNewSize=" + Math.min(heapMb / 4, role == Role.WORKER ? 512 : 256) + "m",
                 "-XX:G1HeapRegionSize=4m",
                 "-XX:MaxGCPauseMillis=" + (role == Role.WORKER ? 30 : 10),
+                "-XX:GCTimeRatio=4", // With these three, a heap stays near the size of its contents.
+                "-XX:MinHeapFreeRatio=10",
+                "-XX:MaxHeapFreeRatio=30",
                 "-XX:ParallelGCThreads=4",
                 "-XX:ConcGCThreads=1",
                 "-XX:CICompilerCount=3",

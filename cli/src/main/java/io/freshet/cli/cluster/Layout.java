@@ -21,8 +21,10 @@ public record Layout(List<String> sources, int shards, int workers, int gateways
     public static final int DEFAULT_PORT = 6543;
     public static final int USUAL_GATEWAYS = 2;
 
+    static final int MAX_PORTS = 1000;
+
     private static final String LOOPBACK = "127.0.0.1";
-    private static final int MAX_PORTS = 1000;
+
     private static final int VOTERS = 3;
     private static final int REPLICAS = 2;
     /** A frontier's entry for now(), the schemas that exist already, and names that other nodes have. */

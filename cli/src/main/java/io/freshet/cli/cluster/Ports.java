@@ -5,31 +5,35 @@ import io.freshet.runtime.config.NodeSpec;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Finds out whether ports are free, by listening on them for an instant. */
 public final class Ports {
-    /** Below the ports that Linux gives to outgoing connections, one of which could take a stopped node's. */
-    private static final int FIRST = 20_000;
-
-    private static final int LAST = 31_000;
+    private static final Path OUTGOING_PORTS = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
+    private static final int LEAST_PORT = 1024;
+    private static final int SPAN = 8000;
     private static final int ATTEMPTS = 100;
 
     private Ports() {}
 
-    /** The layout on ports that are free now, chosen at random. */
-    public static Layout anywhereFree(Layout layout) {
+    /** The layout on random free ports below those of outgoing connections, one of which could take a node's. */
+    public static Layout anywhereFree(Layout layout) throws IOException {
+        int outgoing =
+                Integer.parseInt(Files.readAllLines(OUTGOING_PORTS).getFirst().split("\\s", -1)[0]);
+        int first = Math.max(LEAST_PORT, outgoing - Layout.MAX_PORTS - SPAN);
         for (int i = 0; i < ATTEMPTS; i++) {
             Layout moved =
-                    layout.choosing(null, null, ThreadLocalRandom.current().nextInt(FIRST, LAST));
+                    layout.choosing(null, null, ThreadLocalRandom.current().nextInt(first, first + SPAN));
             if (areFree(moved)) {
                 return moved;
             }
         }
         throw new CommandException(
-                "no run of ports is free from " + FIRST + " to " + LAST + ": choose one with --port");
+                "no run of ports is free from " + first + " to " + (first + SPAN) + ": choose one with --port");
     }
 
     public static boolean areFree(Layout layout) {
