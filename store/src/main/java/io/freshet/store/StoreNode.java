@@ -10,8 +10,6 @@ import io.freshet.runtime.Node;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.net.Calls;
 import io.freshet.store.protocol.Administration;
-import io.freshet.store.protocol.Beside;
-import io.freshet.store.protocol.Command;
 import io.freshet.store.protocol.Feed;
 import io.freshet.store.protocol.LogEntry;
 import io.freshet.store.protocol.Publishing;
@@ -26,9 +24,7 @@ import io.freshet.store.shard.ShardLoader;
 import io.freshet.store.shard.StoredView;
 import io.micrometer.core.instrument.Counter;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One voter of a view-store shard. */
@@ -39,7 +35,6 @@ public final class StoreNode implements Node {
     private final Counter steps;
     private final List<String> restoreMarks;
     private final ReplicatedGroup<Result> group;
-    private final Map<Command.Apply, Command.Apply> copies = new HashMap<>();
     private Shard shard;
     private @Nullable Leadership leadership;
 
@@ -67,10 +62,6 @@ public final class StoreNode implements Node {
     }
 
     private void serve() {
-        env.network().serve(Beside.PROTOCOL, link -> piece -> {
-            copies.put(Beside.recordOf(piece), piece);
-            link.send(new Beside.Held());
-        });
         group.serve(Publishing.PROTOCOL, link -> leadership().acceptPublisher(link));
         group.serve(Feed.PROTOCOL, link -> leadership().acceptMirror(link));
         group.serve(Administration.CONTROL, link -> leadership().acceptController(link));
@@ -99,11 +90,7 @@ public final class StoreNode implements Node {
     private final class Machine implements StateMachine<Result>, ShardListener {
         @Override
         public Result apply(byte[] command) {
-            Command logged = LogEntry.decode(command);
-            return shard.apply(
-                    logged instanceof Command.Apply piece
-                            ? Check.notNull(copies.remove(piece), "the copy of a logged piece")
-                            : logged);
+            return shard.apply(LogEntry.decode(command));
         }
 
         @Override

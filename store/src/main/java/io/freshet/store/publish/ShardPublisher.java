@@ -32,7 +32,6 @@ final class ShardPublisher implements LeaderLink.Listener<Publishing.Reply> {
     private final Backlog backlog = new Backlog();
     private final TakeoverPolicy policy;
     private final LeaderLink<Publishing.Request, Publishing.Reply> link;
-    private final Copier copier;
     private @Nullable Tenure tenure;
     private @Nullable String rebuildReason;
     private boolean reported;
@@ -52,7 +51,6 @@ final class ShardPublisher implements LeaderLink.Listener<Publishing.Reply> {
         this.standings = new Standings(views);
         this.policy = new TakeoverPolicy(run, backlog);
         this.link = new LeaderLink<>(env, env.config().storeVoters(shard), Publishing.PROTOCOL, this);
-        this.copier = new Copier(env, env.config().storeVoters(shard), link::send);
     }
 
     void add(ComputedStep whole) {
@@ -263,6 +261,6 @@ final class ShardPublisher implements LeaderLink.Listener<Publishing.Reply> {
 
     private void submit(Command command) {
         lastSentTick = policy.now();
-        copier.submit(nextId++, command);
+        link.send(new Publishing.Submit(nextId++, command));
     }
 }
