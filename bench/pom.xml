@@ -72,6 +72,13 @@
           <include>*.sql</include>
         </includes>
       </resource>
+      <resource>
+        <directory>../chorus</directory>
+        <targetPath>chorus</targetPath>
+        <includes>
+          <include>*.sql</include>
+        </includes>
+      </resource>
     </resources>
   </build>
 </project>

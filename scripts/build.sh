@@ -6,7 +6,7 @@ builds=${tools:?}/builds
 
 source_hash() (
   cd "${root:?}" &&
-    { cat "$JAVA_HOME/release" && find pom.xml ./*/pom.xml ./*/src/main lumen scripts -type f -print0 |
+    { cat "$JAVA_HOME/release" && find pom.xml ./*/pom.xml ./*/src/main lumen chorus scripts -type f -print0 |
       LC_ALL=C sort -z | xargs -0 sha1sum; } | sha1sum | cut -c1-12
 )
 

@@ -1,6 +1,5 @@
 package io.freshet.bench;
 
-import io.freshet.bench.data.Source;
 import io.freshet.bench.drive.Gateways;
 import io.freshet.bench.drive.Parallel;
 import io.freshet.bench.drive.Progress;
@@ -128,7 +127,7 @@ public final class Bench {
         lumen.dispatchers().sampleWholeViews(reading);
         reading.finish();
         lumen.writers().finish();
-        for (String source : Source.sqlNames()) {
+        for (String source : options.load().workload().sourceNames()) {
             long gaps = meters.acks(source).gaps();
             if (gaps > 0) {
                 run.findings().wrong(gaps + " positions of " + source + " belong to no commit that was acknowledged");
@@ -139,7 +138,7 @@ public final class Bench {
     private void verify(History history, Findings findings) throws SQLException {
         List<Sample> samples = findings.samples();
         Progress progress = new Progress(out, "Recomputing %,d answers with DuckDB", samples.size());
-        try (Oracle oracle = new Oracle(history)) {
+        try (Oracle oracle = new Oracle(options.load().workload(), history)) {
             Parallel.map(samples, Parallel.clientThreads(), (_, sample) -> {
                         Optional<String> difference = oracle.judge(sample);
                         progress.advance(1);

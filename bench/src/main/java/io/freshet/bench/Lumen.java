@@ -1,7 +1,7 @@
 package io.freshet.bench;
 
-import io.freshet.bench.data.LumenData;
-import io.freshet.bench.data.LumenSql;
+import io.freshet.bench.data.Dataset;
+import io.freshet.bench.data.Workload;
 import io.freshet.bench.drive.Dispatchers;
 import io.freshet.bench.drive.Gateways;
 import io.freshet.bench.drive.Progress;
@@ -10,7 +10,7 @@ import io.freshet.bench.drive.Setup;
 import io.freshet.bench.drive.Supervisor;
 import io.freshet.bench.drive.Writers;
 import io.freshet.bench.measure.Meters;
-import io.freshet.bench.traffic.Traffic;
+import io.freshet.bench.traffic.Commits;
 import io.freshet.bench.verify.Findings;
 import io.freshet.bench.verify.History;
 import io.freshet.core.Frontier;
@@ -21,8 +21,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
-/** Lumen on a cluster: its rows loaded, its views filled, and its clients ready to start. */
-public record Lumen(Run run, Traffic traffic, Writers writers, Dispatchers dispatchers, Preparation preparation)
+/** A workload on a cluster: its rows loaded, its views filled, and its clients ready to start. */
+public record Lumen(Run run, Commits traffic, Writers writers, Dispatchers dispatchers, Preparation preparation)
         implements AutoCloseable {
 
     /** What was set up, and how long it took. */
@@ -32,25 +32,24 @@ public record Lumen(Run run, Traffic traffic, Writers writers, Dispatchers dispa
             throws SQLException {
         Supervisor supervisor = new Supervisor();
         Setup setup = new Setup(gateways, supervisor);
-        LumenData data = LumenData.generate(load.seed(), load.scale());
+        Dataset data = load.generate();
         Progress loading = new Progress(out, "Loading %,d rows", data.rowCount());
         Frontier loaded = setup.load(data, history, loading);
         double loadSeconds = loading.finish();
 
-        List<LumenSql.View> views = LumenSql.views();
+        List<Workload.View> views = load.workload().views();
         Progress filling = new Progress(out, "Creating and filling %,d views", views.size());
         setup.fillViews(views, loaded, filling);
         double fillSeconds = filling.finish();
 
         Run run = new Run(supervisor, new Meters(loaded, load.rate()), new Findings(), history);
-        Traffic traffic = new Traffic(data);
+        Commits traffic = Commits.on(data);
         int subscribers = load.dispatchers(views.size());
         return new Lumen(
                 run,
                 traffic,
                 new Writers(run, traffic, gateways, load.rate()),
-                new Dispatchers(
-                        run, gateways, views.stream().map(LumenSql.View::name).toList(), subscribers),
+                new Dispatchers(run, gateways, load.workload(), subscribers),
                 new Preparation(data.rowCount(), views.size(), subscribers, loadSeconds, fillSeconds));
     }
 

@@ -77,6 +77,7 @@ public final class Report {
     }
 
     private void addSetup(Bench.Options options, Lumen.Preparation preparation, double seconds) {
+        values.put("workload", options.load().workload().toString());
         values.put("scenario", options.scenario().toString());
         values.put("seed", options.load().seed());
         values.put("scale", options.load().scale());

@@ -3,9 +3,9 @@ package io.freshet.dataflow;
 import io.freshet.bench.data.Column;
 import io.freshet.bench.data.Format;
 import io.freshet.bench.data.LumenData;
-import io.freshet.bench.data.LumenSql;
 import io.freshet.bench.data.Rows;
 import io.freshet.bench.data.Table;
+import io.freshet.bench.data.Workload;
 import io.freshet.bench.traffic.Change;
 import io.freshet.bench.traffic.Commit;
 import io.freshet.bench.traffic.Traffic;
@@ -38,10 +38,10 @@ final class Lumen {
     private final Queue<Commit> dependent = new ArrayDeque<>();
 
     Lumen(long seed, double scale) {
-        LumenSql.createTables().forEach(schema::define);
-        LumenSql.views().forEach(view -> views.add(schema.view(view.name(), view.query())));
+        Workload.LUMEN.createTables().forEach(schema::define);
+        Workload.LUMEN.views().forEach(view -> views.add(schema.view(view.name(), view.query())));
         LumenData data = LumenData.generate(seed, scale);
-        for (Table table : Table.values()) {
+        for (Table table : Workload.LUMEN.tables()) {
             TableDef definition = schema.table(table.sqlName());
             tables.put(table, definition);
             table.columns()

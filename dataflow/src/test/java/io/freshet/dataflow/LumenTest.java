@@ -2,7 +2,7 @@ package io.freshet.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.bench.data.LumenSql;
+import io.freshet.bench.data.Workload;
 import io.freshet.core.row.RowBatch;
 import io.freshet.expr.Datum;
 import io.freshet.plan.TableDef;
@@ -83,7 +83,7 @@ class LumenTest {
 
     private void load(Oracle oracle) throws SQLException, IOException {
         oracle.execute("CREATE SCHEMA carriers; CREATE SCHEMA orders; CREATE SCHEMA shipments;");
-        oracle.execute(String.join(";", LumenSql.createTables()));
+        oracle.execute(String.join(";", Workload.LUMEN.createTables()));
         for (TableDef table : lumen.tables()) {
             String lines = tables.get(table).keySet().stream()
                     .map(row -> Contents.line(row, table.types()))
@@ -92,7 +92,7 @@ class LumenTest {
             oracle.connection().unwrap(PGConnection.class).getCopyAPI().copyIn(copy, new StringReader(lines));
         }
         oracle.execute("ANALYZE");
-        for (LumenSql.View view : LumenSql.views()) {
+        for (Workload.View view : Workload.LUMEN.views()) {
             oracle.execute("CREATE VIEW " + view.name() + " AS " + view.query());
         }
     }

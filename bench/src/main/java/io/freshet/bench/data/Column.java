@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 
-/** The columns of {@code lumen/schema.sql}. Each is named after its table, in the singular, and its SQL name. */
+/** The columns of every {@link Table}. Each is named after its table, in the singular, and its SQL name. */
 @SuppressWarnings("ImmutableEnumChecker") // Formats are stateless.
 public enum Column {
     CUSTOMER_ID(Table.CUSTOMERS, 0, Format.INTEGER),
@@ -66,7 +66,44 @@ public enum Column {
 
     CAPACITY_CARRIER_ID(Table.CAPACITY, 0, Format.INTEGER),
     CAPACITY_REGION(Table.CAPACITY, 1, Format.REGION),
-    CAPACITY_FREE_KG(Table.CAPACITY, 2, Format.INTEGER);
+    CAPACITY_FREE_KG(Table.CAPACITY, 2, Format.INTEGER),
+
+    ARTIST_ID(Table.ARTISTS, 0, Format.INTEGER),
+    ARTIST_NAME(Table.ARTISTS, 1, Format.numbered("Artist")),
+    ARTIST_LABEL(Table.ARTISTS, 2, Format.INTEGER),
+    ARTIST_COUNTRY(Table.ARTISTS, 3, Format.COUNTRY),
+
+    TRACK_ID(Table.TRACKS, 0, Format.INTEGER),
+    TRACK_ARTIST_ID(Table.TRACKS, 1, Format.INTEGER),
+    TRACK_GENRE(Table.TRACKS, 2, Format.GENRE),
+    TRACK_SECONDS(Table.TRACKS, 3, Format.INTEGER),
+    TRACK_EXPLICIT(Table.TRACKS, 4, Format.BOOLEAN),
+    TRACK_YEAR(Table.TRACKS, 5, Format.INTEGER),
+
+    LISTENER_ID(Table.LISTENERS, 0, Format.INTEGER),
+    LISTENER_COUNTRY(Table.LISTENERS, 1, Format.COUNTRY),
+    LISTENER_PLAN(Table.LISTENERS, 2, Format.oneOf("free", "solo", "family", "student")),
+    LISTENER_AGE(Table.LISTENERS, 3, Format.INTEGER),
+
+    PAYMENT_ID(Table.PAYMENTS, 0, Format.INTEGER),
+    PAYMENT_LISTENER_ID(Table.PAYMENTS, 1, Format.INTEGER),
+    PAYMENT_CENTS(Table.PAYMENTS, 2, Format.INTEGER),
+    PAYMENT_METHOD(Table.PAYMENTS, 3, Format.oneOf("card", "wallet", "carrier", "voucher")),
+    PAYMENT_STATE(Table.PAYMENTS, 4, Format.oneOf("pending", "settled", "refused")),
+
+    PLAY_ID(Table.PLAYS, 0, Format.INTEGER),
+    PLAY_LISTENER_ID(Table.PLAYS, 1, Format.INTEGER),
+    PLAY_TRACK_ID(Table.PLAYS, 2, Format.INTEGER),
+    PLAY_DEVICE(Table.PLAYS, 3, Format.oneOf("phone", "desktop", "car", "speaker", "tv")),
+    PLAY_COUNTRY(Table.PLAYS, 4, Format.COUNTRY),
+    PLAY_STATE(Table.PLAYS, 5, Format.oneOf("playing", "finished", "skipped")),
+    PLAY_SECONDS(Table.PLAYS, 6, Format.INTEGER),
+    PLAY_STARTED_AT(Table.PLAYS, 7, Format.TIMESTAMP),
+
+    RATING_ID(Table.RATINGS, 0, Format.INTEGER),
+    RATING_LISTENER_ID(Table.RATINGS, 1, Format.INTEGER),
+    RATING_TRACK_ID(Table.RATINGS, 2, Format.INTEGER),
+    RATING_STARS(Table.RATINGS, 3, Format.INTEGER);
 
     private static final Map<Table, List<Column>> BY_TABLE = Arrays.stream(values())
             .collect(Collectors.groupingBy(

@@ -28,6 +28,10 @@ public interface Format {
     /** 0 is {@code r01}. */
     Format REGION = (region, out) -> appendTwoDigits(region + 1, out.append('r'));
 
+    Format COUNTRY = oneOf("us br in de gb mx fr jp es it ca au nl se pl ar ng id tr kr".split(" ", -1));
+
+    Format GENRE = oneOf("pop rock rap dance latin soul country metal jazz folk classical reggae".split(" ", -1));
+
     void append(int value, StringBuilder out);
 
     /** The value is an index into the labels. */

@@ -3,12 +3,8 @@ package io.freshet.bench.data;
 import static io.freshet.bench.data.Dice.DAY;
 import static io.freshet.bench.data.Dice.HOUR;
 
-import java.util.EnumMap;
-import java.util.Map;
-import java.util.Objects;
-
 /** The contents of Lumen's tables: about ten million rows at scale 1. */
-public final class LumenData {
+public final class LumenData extends Dataset {
     /** When the first rows are current, as {@link Format#TIMESTAMP} counts. */
     public static final int START_TIME = 150 * DAY;
 
@@ -16,16 +12,13 @@ public final class LumenData {
     /** Closed orders are wholly delivered. With these for the rest, the statuses come to 8%, 4%, 18% and 70%. */
     private static final Weights STATUSES_UNLESS_CLOSED = Weights.of(8, 4, 18, 7);
 
-    private final Map<Table, Rows> tables = new EnumMap<>(Table.class);
     private final Links shipmentsOfOrders = new Links();
     private final Links incidentsOfShipments = new Links();
     private final Dice dice;
 
     private LumenData(Dice dice) {
+        super(Workload.LUMEN);
         this.dice = dice;
-        for (Table table : Table.values()) {
-            tables.put(table, new Rows(table));
-        }
     }
 
     public static LumenData generate(long seed, double scale) {
@@ -38,14 +31,6 @@ public final class LumenData {
         data.addTrucks(scaled(200_000, scale, 4 * carriers), carriers);
         data.addOrders(scaled(4_000_000, scale, 500));
         return data;
-    }
-
-    public Rows rows(Table table) {
-        return Objects.requireNonNull(tables.get(table));
-    }
-
-    public long rowCount() {
-        return tables.values().stream().mapToLong(Rows::slots).sum();
     }
 
     public Links shipmentsOfOrders() {
@@ -170,9 +155,5 @@ public final class LumenData {
                 }
             }
         }
-    }
-
-    private static int scaled(int full, double scale, int least) {
-        return Math.max(least, Math.toIntExact(Math.round(full * scale)));
     }
 }

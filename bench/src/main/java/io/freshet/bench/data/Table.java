@@ -3,7 +3,7 @@ package io.freshet.bench.data;
 import java.util.List;
 import java.util.Locale;
 
-/** The tables of {@code lumen/schema.sql}. */
+/** The tables of every workload's {@code schema.sql}. {@link Workload#tables} gives those of one. */
 public enum Table {
     CUSTOMERS(Source.ORDERS, 1),
     ORDERS(Source.ORDERS, 1),
@@ -12,7 +12,14 @@ public enum Table {
     INCIDENTS(Source.SHIPMENTS, 1),
     CARRIERS(Source.CARRIERS, 1),
     TRUCKS(Source.CARRIERS, 1),
-    CAPACITY(Source.CARRIERS, 2);
+    CAPACITY(Source.CARRIERS, 2),
+
+    ARTISTS(Source.LIBRARY, 1),
+    TRACKS(Source.LIBRARY, 1),
+    LISTENERS(Source.MEMBERS, 1),
+    PAYMENTS(Source.MEMBERS, 1),
+    PLAYS(Source.PLAYBACK, 1),
+    RATINGS(Source.PLAYBACK, 1);
 
     private final Source source;
     private final int keyLength;

@@ -1,6 +1,6 @@
 package io.freshet.bench.drive;
 
-import io.freshet.bench.data.LumenSql;
+import io.freshet.bench.data.Workload;
 import io.freshet.bench.verify.Filter;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
@@ -15,11 +15,12 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** What one dispatcher looks at: a view, or its rows for one depot, carrier, customer or region. */
+/** What one dispatcher looks at: a view, or its rows with one value, such as one depot's. */
 record Desk(String view, @Nullable Filter filter) {
     /** Desks for one view, with values drawn from those that it holds. A view that holds none is watched whole. */
-    static List<Desk> draw(Statement sql, String view, int count, SplittableRandom random) throws SQLException {
-        Optional<String> column = filterColumn(sql, view);
+    static List<Desk> draw(Statement sql, Workload workload, String view, int count, SplittableRandom random)
+            throws SQLException {
+        Optional<String> column = filterColumn(sql, view, workload.filterColumns(view));
         List<String> values = column.isEmpty() ? List.of() : values(sql, view, column.get());
         List<Desk> desks = new ArrayList<>();
         for (int i = 0; i < count; i++) {
@@ -33,10 +34,10 @@ record Desk(String view, @Nullable Filter filter) {
     }
 
     boolean mustStayEmpty() {
-        return LumenSql.ALWAYS_EMPTY.contains(view);
+        return Workload.ALWAYS_EMPTY.contains(view);
     }
 
-    private static Optional<String> filterColumn(Statement sql, String view) throws SQLException {
+    private static Optional<String> filterColumn(Statement sql, String view, List<String> choices) throws SQLException {
         Set<String> columns = new HashSet<>();
         try (ResultSet none = sql.executeQuery("SELECT * FROM " + view + " LIMIT 0")) {
             ResultSetMetaData description = none.getMetaData();
@@ -44,11 +45,7 @@ record Desk(String view, @Nullable Filter filter) {
                 columns.add(description.getColumnLabel(i));
             }
         }
-        List<String> choices =
-                view.equals("customer_spend") ? List.of("customer_id") : List.of("depot_id", "carrier_id", "region");
-        return LumenSql.ALWAYS_EMPTY.contains(view)
-                ? Optional.empty()
-                : choices.stream().filter(columns::contains).findFirst();
+        return choices.stream().filter(columns::contains).findFirst();
     }
 
     private static List<String> values(Statement sql, String view, String column) throws SQLException {

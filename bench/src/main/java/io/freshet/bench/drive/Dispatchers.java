@@ -1,6 +1,6 @@
 package io.freshet.bench.drive;
 
-import io.freshet.bench.data.LumenSql;
+import io.freshet.bench.data.Workload;
 import io.freshet.bench.verify.Bag;
 import io.freshet.bench.verify.Sample;
 import io.freshet.bench.wire.Loops;
@@ -29,6 +29,7 @@ public final class Dispatchers implements AutoCloseable {
 
     private final Run run;
     private final Gateways gateways;
+    private final Workload workload;
     private final List<String> views;
     private final int count;
     private final Loops subscriberLoops;
@@ -37,10 +38,11 @@ public final class Dispatchers implements AutoCloseable {
     private final List<Desk> desks = new ArrayList<>();
 
     /** There must be at least as many dispatchers as views. */
-    public Dispatchers(Run run, Gateways gateways, List<String> views, int count) {
+    public Dispatchers(Run run, Gateways gateways, Workload workload, int count) {
         this.run = run;
         this.gateways = gateways;
-        this.views = views;
+        this.workload = workload;
+        this.views = workload.views().stream().map(Workload.View::name).toList();
         this.count = count;
         this.subscriberLoops = new Loops("subscriber", Math.ceilDiv(count, SUBSCRIBERS_PER_LOOP));
     }
@@ -118,7 +120,7 @@ public final class Dispatchers implements AutoCloseable {
     }
 
     private void keep(Sample sample) {
-        if (LumenSql.ALWAYS_EMPTY.contains(sample.view()) && sample.rows().distinctRows() > 0) {
+        if (Workload.ALWAYS_EMPTY.contains(sample.view()) && sample.rows().distinctRows() > 0) {
             run.findings().phantom(sample.view(), "at " + sample.frontier());
         }
         run.findings().sample(sample);
@@ -131,7 +133,7 @@ public final class Dispatchers implements AutoCloseable {
             try (Connection connection = gateways.pick(index).connect();
                     Statement sql = connection.createStatement()) {
                 int share = count / views.size() + (index < count % views.size() ? 1 : 0);
-                return Desk.draw(sql, view, share, randoms.get(index));
+                return Desk.draw(sql, workload, view, share, randoms.get(index));
             }
         });
     }

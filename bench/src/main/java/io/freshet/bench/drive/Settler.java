@@ -53,6 +53,7 @@ final class Settler implements AutoCloseable {
 
     private final Run run;
     private final Gateways gateways;
+    private final List<Source> sources;
     private final Queue<Case> cases = new ConcurrentLinkedQueue<>();
     private final AtomicLong count = new AtomicLong();
     /** For each source, a position up to which every commit is acknowledged. */
@@ -61,7 +62,8 @@ final class Settler implements AutoCloseable {
     private final Thread thread;
     private int gateway;
 
-    Settler(Run run, Gateways gateways) {
+    Settler(Run run, Gateways gateways, List<Source> sources) {
+        this.sources = sources;
         this.run = run;
         this.gateways = gateways;
         this.thread = Thread.ofPlatform()
@@ -88,7 +90,7 @@ final class Settler implements AutoCloseable {
         while (true) {
             try {
                 Thread.sleep(POLL);
-                for (Source source : Source.ALL) {
+                for (Source source : sources) {
                     settle(source);
                 }
             } catch (SQLException _) {

@@ -1,9 +1,9 @@
 package io.freshet.bench.drive;
 
-import io.freshet.bench.data.LumenData;
-import io.freshet.bench.data.LumenSql;
+import io.freshet.bench.data.Dataset;
 import io.freshet.bench.data.Rows;
 import io.freshet.bench.data.Table;
+import io.freshet.bench.data.Workload;
 import io.freshet.bench.measure.Clock;
 import io.freshet.bench.verify.History;
 import io.freshet.core.Frontier;
@@ -21,7 +21,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 
-/** Creates Lumen's tables, loads their rows, and creates and fills its views. */
+/** Creates a workload's tables, loads their rows, and creates and fills its views. */
 public final class Setup {
     private static final int ROWS_PER_COPY = 50_000;
     private static final Duration FILL_LIMIT = Duration.ofMinutes(15);
@@ -37,10 +37,10 @@ public final class Setup {
     }
 
     /** Returns the sources' positions after the load. */
-    public Frontier load(LumenData data, @Nullable History history, Progress progress) throws SQLException {
+    public Frontier load(Dataset data, @Nullable History history, Progress progress) throws SQLException {
         try (Connection connection = gateways.pick(0).connect();
                 Statement sql = connection.createStatement()) {
-            for (String table : LumenSql.createTables()) {
+            for (String table : data.workload().createTables()) {
                 sql.execute(table);
             }
         }
@@ -61,11 +61,11 @@ public final class Setup {
     }
 
     /** Creates the views in one transaction, and returns when all hold the load and have their standbys. */
-    public void fillViews(List<LumenSql.View> views, Frontier loaded, Progress progress) throws SQLException {
+    public void fillViews(List<Workload.View> views, Frontier loaded, Progress progress) throws SQLException {
         try (Connection connection = gateways.pick(0).connect();
                 Statement sql = connection.createStatement()) {
             connection.setAutoCommit(false);
-            for (LumenSql.View view : views) {
+            for (Workload.View view : views) {
                 sql.execute(view.createStatement());
             }
             connection.setAutoCommit(true);
@@ -105,10 +105,10 @@ public final class Setup {
     }
 
     /** The tables take turns, so that all sources load at once. */
-    private static List<Piece> pieces(LumenData data) {
+    private static List<Piece> pieces(Dataset data) {
         List<Piece> pieces = new ArrayList<>();
         for (int from = 0; from < data.rowCount(); from += ROWS_PER_COPY) {
-            for (Table table : Table.values()) {
+            for (Table table : data.workload().tables()) {
                 Rows rows = data.rows(table);
                 if (from < rows.slots()) {
                     pieces.add(new Piece(rows, from, Math.min(rows.slots(), from + ROWS_PER_COPY)));

@@ -7,6 +7,7 @@ import io.freshet.bench.data.Table;
 import io.freshet.bench.measure.Clock;
 import io.freshet.bench.traffic.Change;
 import io.freshet.bench.traffic.Commit;
+import io.freshet.bench.traffic.Commits;
 import io.freshet.bench.traffic.Traffic;
 import io.freshet.bench.wire.Loops;
 import io.freshet.bench.wire.PgConnection;
@@ -38,14 +39,12 @@ public final class Writers implements AutoCloseable {
     /** With 12,000 subscribers, this stays under the common limit of open files. */
     private static final int MAX_CONNECTIONS = 4000;
 
-    private static final Map<Source, Double> SHARES =
-            Map.of(Source.CARRIERS, 0.15, Source.ORDERS, 0.25, Source.SHIPMENTS, 0.6);
     private static final int MAX_UNFINISHED_SECONDS = 30;
     private static final long RETRY_NANOS = 10 * Clock.MILLISECOND;
     private static final int BULK_PIECE = 500;
 
     private final Run run;
-    private final Traffic traffic;
+    private final Commits traffic;
     private final Gateways gateways;
     private final int rate;
     private final ToLongBiFunction<PgConnection, Source> positionOfLastCommit;
@@ -57,17 +56,17 @@ public final class Writers implements AutoCloseable {
     private volatile String lastTrouble = "no error came";
     private volatile boolean stopping;
 
-    public Writers(Run run, Traffic traffic, Gateways gateways, int rate) {
+    public Writers(Run run, Commits traffic, Gateways gateways, int rate) {
         this(run, traffic, gateways, rate, Writers::reportedPosition);
     }
 
-    Writers(Run run, Traffic traffic, Gateways gateways, int rate, ToLongBiFunction<PgConnection, Source> positions) {
+    Writers(Run run, Commits traffic, Gateways gateways, int rate, ToLongBiFunction<PgConnection, Source> positions) {
         this.run = run;
         this.traffic = traffic;
         this.gateways = gateways;
         this.rate = rate;
         this.positionOfLastCommit = positions;
-        this.settler = new Settler(run, gateways);
+        this.settler = new Settler(run, gateways, traffic.workload().sources());
         this.loops = new Loops("writer", Math.ceilDiv(rate, RATE_PER_LOOP));
     }
 
@@ -86,12 +85,12 @@ public final class Writers implements AutoCloseable {
     }
 
     /** Copies in new shipments in one transaction, and returns when that is saved. */
-    public void bulkLoad(int shipments) throws SQLException, IOException {
+    public void bulkLoad(Traffic lumen, int shipments) throws SQLException, IOException {
         // Made in pieces, so that the other commits never wait long for the traffic's lock.
         List<Commit> pieces = new ArrayList<>();
         StringBuilder lines = new StringBuilder();
         for (int left = shipments; left > 0; left -= BULK_PIECE) {
-            pieces.add(traffic.bookShipments(Math.min(left, BULK_PIECE)));
+            pieces.add(lumen.bookShipments(Math.min(left, BULK_PIECE)));
             pieces.getLast().changes().forEach(change -> Table.SHIPMENTS.appendLine(change.row(), lines));
         }
         try (Connection connection = gateways.pick(0).connect()) {
@@ -163,9 +162,9 @@ public final class Writers implements AutoCloseable {
         Lane(EventLoop loop, SplittableRandom random) {
             this.loop = loop;
             this.pacer = new Pacer(loop, random, this, run.supervisor());
-            SHARES.forEach((source, part) -> {
+            traffic.workload().sources().forEach(source -> {
                 int size = Math.max(4, (int) (Math.min(rate * ROOM_SECONDS, MAX_CONNECTIONS)
-                        * part
+                        * source.share()
                         / loops.all().size()));
                 pools.put(source, new Pool(loop, gateways.forWriters(source), size, run.supervisor()::fail));
             });

@@ -30,6 +30,11 @@ public enum Scenario {
         return SHARED_GATEWAYS + (this == PARTITION || this == THREE_FAILURES ? 1 : 0);
     }
 
+    /** Whether it names Lumen's sources or rows. The others suit any workload. */
+    public boolean needsLumen() {
+        return this == BULK_LOAD || this == PARTITION || this == THREE_FAILURES || this == HOT_ROW;
+    }
+
     public Gateways route(Cluster cluster) {
         List<Endpoint> all = List.copyOf(cluster.gateways().values());
         return new Gateways(

@@ -30,7 +30,7 @@ final class Scripts {
         stage.waitSeconds(CALM_BEFORE);
         stage.note("COPY of " + rows + " shipments begins, and " + replicas.getFirst() + " lags 30 s");
         stage.cluster().lagReplay(replicas.getFirst(), LONG_LAG);
-        stage.writers().bulkLoad(rows);
+        stage.writers().bulkLoad(stage.traffic(), rows);
         stage.note("the COPY is acknowledged");
         stage.waitSeconds(20);
         stage.note("every replica of shipments lags 30 s");

@@ -4,6 +4,7 @@ import io.freshet.bench.drive.Dispatchers;
 import io.freshet.bench.drive.Gateways;
 import io.freshet.bench.drive.Supervisor;
 import io.freshet.bench.drive.Writers;
+import io.freshet.bench.traffic.Commits;
 import io.freshet.bench.traffic.Traffic;
 import java.time.Duration;
 import java.util.List;
@@ -19,13 +20,18 @@ import java.util.function.Predicate;
 public record Stage(
         Cluster cluster,
         Gateways gateways,
-        Traffic traffic,
+        Commits commits,
         Writers writers,
         Dispatchers dispatchers,
         Supervisor supervisor,
         double scale,
         Duration replayLag,
         Consumer<String> timeline) {
+
+    /** Only for the scenarios that {@link Scenario#needsLumen}. */
+    Traffic traffic() {
+        return (Traffic) commits;
+    }
 
     void note(String event) {
         timeline.accept(event);

@@ -3,26 +3,18 @@ package io.freshet.bench.traffic;
 import io.freshet.bench.data.Dice;
 import io.freshet.bench.data.LumenData;
 import io.freshet.bench.data.Status;
-import io.freshet.bench.data.Weights;
+import io.freshet.bench.data.Workload;
+import io.freshet.bench.traffic.Mix.Kind;
 import java.util.List;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
-/** Lumen's endless stream of commits. It changes the rows that it is given. */
-public final class Traffic {
-    /** Commits a second at scale 1. */
-    public static final int FULL_RATE = 40_000;
-
-    /** A kind of commit that is sent on the clock. It gives null when it finds no row to work on. */
-    private record Kind(int perSecond, Supplier<@Nullable Commit> maker) {}
-
+/** Lumen's commits. */
+public final class Traffic implements Commits {
     private final World world;
     private final Dice dice;
     private final OrderTraffic orders;
     private final ShipmentTraffic shipments;
     private final CarrierTraffic carriers;
-    private final List<Kind> kinds;
-    private final Weights mix;
+    private final Mix mix;
     /** The part of the usual mix that is sent on the clock. The rest follows acknowledgements. */
     private final double usualScheduledShare;
 
@@ -35,7 +27,7 @@ public final class Traffic {
         shipments = new ShipmentTraffic(world, orders);
         carriers = new CarrierTraffic(world, shipments);
         IncidentTraffic incidents = new IncidentTraffic(world, shipments);
-        kinds = List.of(
+        mix = new Mix(
                 new Kind(3000, orders::insert), // 3,750 inserts of shipments follow these.
                 new Kind(500, orders::confirm),
                 new Kind(3000, orders::finish),
@@ -58,27 +50,29 @@ public final class Traffic {
                 new Kind(5, carriers::beginVisit), // One more commit follows each of these two.
                 new Kind(5, carriers::endVisit),
                 new Kind(1, carriers::changeCarrier));
-        mix = Weights.of(kinds.stream().mapToDouble(Kind::perSecond).toArray());
-        usualScheduledShare = kinds.stream().mapToDouble(Kind::perSecond).sum() / FULL_RATE;
+        usualScheduledShare = mix.perSecond() / Workload.LUMEN.fullRate();
     }
 
-    /** The part of all commits that {@link #next} gives. {@link #acknowledge} gives the rest. */
+    @Override
+    public Workload workload() {
+        return Workload.LUMEN;
+    }
+
+    @Override
     public synchronized double scheduledShare() {
         return hotRowShare + (1 - hotRowShare) * usualScheduledShare;
     }
 
-    /** The next commit that is due on the clock. */
+    @Override
     public synchronized Commit next() {
         Commit commit = null;
         while (commit == null) {
-            commit = dice.chance(hotRowShare / scheduledShare())
-                    ? shipments.moveHotEta()
-                    : kinds.get(mix.draw(dice.random())).maker().get();
+            commit = dice.chance(hotRowShare / scheduledShare()) ? shipments.moveHotEta() : mix.draw(dice.random());
         }
         return commit;
     }
 
-    /** Notes that a commit is saved, and returns the commits that were waiting for it, which are due at once. */
+    @Override
     public synchronized List<Commit> acknowledge(Commit commit) {
         world.acknowledged(commit);
         return commit.runSequel();

@@ -17,7 +17,7 @@ final class World {
 
     World(LumenData data) {
         this.data = data;
-        for (Table table : Table.values()) {
+        for (Table table : data.workload().tables()) {
             tables.put(table, new LockedTable(data.rows(table), data.dice().random()));
         }
     }

@@ -1,9 +1,9 @@
 package io.freshet.bench.verify;
 
 import io.freshet.bench.data.Column;
-import io.freshet.bench.data.LumenSql;
 import io.freshet.bench.data.Source;
 import io.freshet.bench.data.Table;
+import io.freshet.bench.data.Workload;
 import io.freshet.core.Frontier;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,8 +18,8 @@ import java.util.stream.Collectors;
 import org.duckdb.DuckDBConnection;
 
 /**
- * DuckDB with every version of every row. Each Lumen table is a view of the versions that were current at a position
- * held in a session variable, so Lumen's views run unchanged at any frontier.
+ * DuckDB with every version of every row. Each table is a view of the versions that were current at a position
+ * held in a session variable, so the workload's views run unchanged at any frontier.
  */
 public final class Oracle implements AutoCloseable {
     /** DuckDB's own average is a float. This one is cut after 10 places, so rounding it to fewer is exact. */
@@ -29,23 +29,23 @@ public final class Oracle implements AutoCloseable {
 
     private final DuckDBConnection database;
 
-    public Oracle(History history) throws SQLException {
+    public Oracle(Workload workload, History history) throws SQLException {
         history.flush();
         database = (DuckDBConnection) DriverManager.getConnection("jdbc:duckdb:");
         try (Statement sql = database.createStatement()) {
             sql.execute("SET temp_directory = " + literal(history.directory().resolve("spill")));
             sql.execute("SET GLOBAL integer_division = true");
             sql.execute(EXACT_AVERAGE);
-            for (Source source : Source.ALL) {
+            for (Source source : workload.sources()) {
                 sql.execute("CREATE SCHEMA " + source.sqlName());
             }
-            for (String table : LumenSql.createTables()) {
+            for (String table : workload.createTables()) {
                 sql.execute(table);
             }
-            for (Table table : Table.values()) {
+            for (Table table : workload.tables()) {
                 loadVersions(sql, table, history);
             }
-            for (LumenSql.View view : LumenSql.views()) {
+            for (Workload.View view : workload.views()) {
                 sql.execute("CREATE VIEW " + view.name() + " AS " + view.query());
             }
         }

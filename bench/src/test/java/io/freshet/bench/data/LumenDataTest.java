@@ -55,11 +55,12 @@ class LumenDataTest {
 
     @Test
     void readsTheSchemaAndTheViews() {
-        assertThat(LumenSql.createTables()).hasSize(Table.values().length);
-        assertThat(LumenSql.views())
+        assertThat(Workload.LUMEN.createTables())
+                .hasSize(Workload.LUMEN.tables().size());
+        assertThat(Workload.LUMEN.views())
                 .hasSize(600)
-                .extracting(LumenSql.View::name)
-                .containsAll(LumenSql.ALWAYS_EMPTY);
+                .extracting(Workload.View::name)
+                .containsAll(Workload.ALWAYS_EMPTY);
     }
 
     private static String firstShipments(long seed) {

@@ -3,8 +3,8 @@ package io.freshet.bench.drive;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.bench.data.LumenData;
-import io.freshet.bench.data.LumenSql;
 import io.freshet.bench.data.Source;
+import io.freshet.bench.data.Workload;
 import io.freshet.bench.measure.Meters;
 import io.freshet.bench.traffic.Traffic;
 import io.freshet.bench.verify.Bag;
@@ -50,7 +50,7 @@ class LumenOnPostgresTest {
     static void drive(@TempDir Path scratch) throws Exception {
         try (Connection postgres = PostgresServer.shared().newDatabase();
                 Statement sql = postgres.createStatement()) {
-            for (String source : Source.sqlNames()) {
+            for (String source : Workload.LUMEN.sourceNames()) {
                 sql.execute("CREATE SCHEMA " + source);
             }
             Gateways gateways = new Gateways(List.of(endpoint(postgres.getCatalog())), Map.of());
@@ -60,13 +60,13 @@ class LumenOnPostgresTest {
             new Setup(gateways, run.supervisor())
                     .load(data, history, new Progress(new PrintWriter(Writer.nullWriter()), "%d", data.rowCount()));
             sql.execute("ANALYZE; SET jit = off");
-            for (LumenSql.View view : LumenSql.views()) {
+            for (Workload.View view : Workload.LUMEN.views()) {
                 sql.execute("CREATE VIEW " + view.name() + " AS " + view.query());
             }
             BEFORE.addAll(readOneRegionAndCarrier(sql, LOADED));
             write(run, new Traffic(data), gateways);
             AFTER.addAll(readOneRegionAndCarrier(sql, run.meters().heads()));
-            oracle = new Oracle(history);
+            oracle = new Oracle(Workload.LUMEN, history);
         }
     }
 
@@ -118,7 +118,7 @@ class LumenOnPostgresTest {
 
     private static List<Sample> readOneRegionAndCarrier(Statement sql, Frontier frontier) throws SQLException {
         List<Sample> samples = new ArrayList<>();
-        for (LumenSql.View view : LumenSql.views()) {
+        for (Workload.View view : Workload.LUMEN.views()) {
             if (view.name().matches(".*(01|\\D)")) {
                 try (ResultSet rows = sql.executeQuery("SELECT * FROM " + view.name())) {
                     samples.add(new Sample(Sample.Origin.WHOLE_VIEW, view.name(), null, frontier, Bag.of(rows)));

@@ -8,6 +8,7 @@ import io.freshet.bench.data.LumenData;
 import io.freshet.bench.data.Rows;
 import io.freshet.bench.data.Source;
 import io.freshet.bench.data.Table;
+import io.freshet.bench.data.Workload;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -31,7 +32,7 @@ class TrafficTest {
 
     @Test
     void keepsTheMixAndTheSizesAndNeverMakesAnOrphan() {
-        for (Table table : Table.values()) {
+        for (Table table : Workload.LUMEN.tables()) {
             tables.put(table, new HashMap<>());
             Rows rows = data.rows(table);
             for (int slot = 0; slot < rows.slots(); slot++) {

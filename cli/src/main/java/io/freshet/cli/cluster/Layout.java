@@ -2,7 +2,7 @@ package io.freshet.cli.cluster;
 
 import static io.freshet.cli.CommandException.require;
 
-import io.freshet.bench.data.Source;
+import io.freshet.bench.data.Workload;
 import io.freshet.core.Frontier;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
@@ -53,7 +53,12 @@ public record Layout(List<String> sources, int shards, int workers, int gateways
     /** A layout for this machine, with whichever choices the user has made. */
     public static Layout suiting(
             Machine machine, @Nullable List<String> sources, @Nullable Integer workers, @Nullable Integer port) {
-        return new Layout(Source.sqlNames(), machine.storeShards(), machine.workers(), USUAL_GATEWAYS, DEFAULT_PORT)
+        return new Layout(
+                        Workload.LUMEN.sourceNames(),
+                        machine.storeShards(),
+                        machine.workers(),
+                        USUAL_GATEWAYS,
+                        DEFAULT_PORT)
                 .choosing(sources, workers, port);
     }
 

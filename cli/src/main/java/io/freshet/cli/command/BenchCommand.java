@@ -4,6 +4,7 @@ import static io.freshet.cli.CommandException.require;
 
 import io.freshet.bench.Bench;
 import io.freshet.bench.Report;
+import io.freshet.bench.data.Workload;
 import io.freshet.bench.scenario.Scenario;
 import io.freshet.cli.CommandException;
 import io.freshet.cli.cluster.BenchCluster;
@@ -46,6 +47,12 @@ final class BenchCommand extends LumenCommand {
             description = "Milliseconds by which every replica replays late.")
     private @Nullable Integer replayLag;
 
+    @Option(
+            names = "--workload",
+            paramLabel = "W",
+            description = "One of ${COMPLETION-CANDIDATES}. The default is lumen.")
+    private Workload workload = Workload.LUMEN;
+
     @Option(names = "--json", description = "End with one line of JSON.")
     private boolean json;
 
@@ -59,7 +66,13 @@ final class BenchCommand extends LumenCommand {
         }
     }
 
+    @Override
+    Workload workload() {
+        return workload;
+    }
+
     private Bench.Options benchOptions() {
+        require(workload == Workload.LUMEN || !scenario.needsLumen(), scenario + " needs the lumen workload");
         Duration length = seconds == null ? scenario.usualLength() : Duration.ofSeconds(seconds);
         Duration lag = replayLag == null ? scenario.usualReplayLag() : Duration.ofMillis(replayLag);
         require(length.isPositive(), "--seconds must be at least 1");

@@ -3,6 +3,7 @@ package io.freshet.cli.command;
 import static io.freshet.cli.CommandException.require;
 
 import io.freshet.bench.Load;
+import io.freshet.bench.data.Workload;
 import io.freshet.bench.drive.Progress;
 import io.freshet.cli.cluster.Layout;
 import io.freshet.cli.cluster.LocalCluster;
@@ -38,16 +39,20 @@ abstract class LumenCommand extends BaseCommand {
             description = "Repeat an earlier run's rows. The default is a new seed.")
     private long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
 
+    Workload workload() {
+        return Workload.LUMEN;
+    }
+
     final Load load(double usualScale) {
         double chosenScale = scale == null ? usualScale : scale;
         require(chosenScale > 0 && chosenScale <= MAX_SCALE, "--scale must be above 0 and at most " + (int) MAX_SCALE);
-        int chosenRate = rate == null ? Load.usualRate(chosenScale) : rate;
+        int chosenRate = rate == null ? Load.usualRate(workload(), chosenScale) : rate;
         require(chosenRate > 0 && chosenRate <= MAX_RATE, "the rate must be from 1 to " + MAX_RATE);
-        return new Load(seed, chosenScale, chosenRate);
+        return new Load(workload(), seed, chosenScale, chosenRate);
     }
 
     final Layout layout() {
-        return options.layout(null);
+        return options.layout(workload().sourceNames());
     }
 
     static void start(LocalCluster cluster, PrintWriter out) throws IOException {

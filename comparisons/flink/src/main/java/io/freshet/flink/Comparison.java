@@ -2,6 +2,7 @@ package io.freshet.flink;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.freshet.bench.data.Workload;
 import io.freshet.bench.verify.History;
 import io.freshet.bench.verify.Oracle;
 import java.nio.file.Path;
@@ -113,7 +114,7 @@ public final class Comparison {
     private static List<String> wrongViews(List<String> views, History history, Recording recording)
             throws SQLException {
         List<String> wrong = new ArrayList<>();
-        try (Oracle oracle = new Oracle(history)) {
+        try (Oracle oracle = new Oracle(Workload.LUMEN, history)) {
             for (String view : views) {
                 if (!Tally.matches(view, oracle.recompute(view, recording.frontier()))) {
                     wrong.add(view);

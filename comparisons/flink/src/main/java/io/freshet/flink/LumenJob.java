@@ -1,8 +1,7 @@
 package io.freshet.flink;
 
-import io.freshet.bench.data.LumenSql;
-import io.freshet.bench.data.Source;
 import io.freshet.bench.data.Table;
+import io.freshet.bench.data.Workload;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -33,8 +32,8 @@ final class LumenJob {
         Configuration configuration = ConfigurationUtils.createConfiguration(properties);
         sql = StreamTableEnvironment.create(StreamExecutionEnvironment.createLocalEnvironment(configuration));
         sql.getConfig().addConfiguration(configuration);
-        Source.sqlNames().forEach(source -> sql.executeSql("CREATE DATABASE " + source));
-        LumenSql.createTables().forEach(table -> sql.executeSql(tableInFlinksDialect(table)));
+        Workload.LUMEN.sourceNames().forEach(source -> sql.executeSql("CREATE DATABASE " + source));
+        Workload.LUMEN.createTables().forEach(table -> sql.executeSql(tableInFlinksDialect(table)));
     }
 
     List<LogicalType> types(Table table) {
@@ -46,8 +45,8 @@ final class LumenJob {
     /** The names of the views that are computed: all, or those that the setting {@code lumen.views} matches. */
     List<String> views() {
         String pattern = sql.getConfig().getConfiguration().getString("lumen.views", ".*");
-        return LumenSql.views().stream()
-                .map(LumenSql.View::name)
+        return Workload.LUMEN.views().stream()
+                .map(Workload.View::name)
                 .filter(name -> name.matches(pattern))
                 .toList();
     }
@@ -55,7 +54,7 @@ final class LumenJob {
     JobClient start() {
         sql.executeSql("CREATE DATABASE sinks");
         StatementSet inserts = sql.createStatementSet();
-        for (LumenSql.View view : LumenSql.views()) {
+        for (Workload.View view : Workload.LUMEN.views()) {
             sql.executeSql("CREATE TEMPORARY VIEW " + view.name() + " AS " + queryInFlinksDialect(view.query()));
         }
         for (String view : views()) {

@@ -2,6 +2,7 @@ package io.freshet.flink;
 
 import io.freshet.bench.data.Source;
 import io.freshet.bench.data.Table;
+import io.freshet.bench.data.Workload;
 import io.freshet.bench.verify.History;
 import io.freshet.core.Frontier;
 import java.io.IOException;
@@ -42,13 +43,13 @@ final class Recording {
 
     Recording(History history, long mostCommits, Function<Table, List<LogicalType>> types) {
         this.history = history;
-        for (Table table : Table.values()) {
+        for (Table table : Workload.LUMEN.tables()) {
             LongSummaryStatistics seen = positions.computeIfAbsent(table.source(), _ -> new LongSummaryStatistics());
             forEachLine(history.changedFile(table), line -> seen.accept(positionOf(line)));
         }
-        recorded = Source.ALL.stream().mapToLong(this::commitsOf).sum();
+        recorded = Workload.LUMEN.sources().stream().mapToLong(this::commitsOf).sum();
         commits = Math.min(mostCommits, recorded);
-        for (Table table : Table.values()) {
+        for (Table table : Workload.LUMEN.tables()) {
             changes.put(table, read(table, types.apply(table)));
         }
     }
@@ -63,7 +64,7 @@ final class Recording {
 
     /** Where the sources stand after the last change. */
     Frontier frontier() {
-        return Frontier.parse(Source.ALL.stream()
+        return Frontier.parse(Workload.LUMEN.sources().stream()
                 .map(source -> source.sqlName() + ":" + lastPosition(source))
                 .collect(Collectors.joining(",")));
     }
