@@ -78,8 +78,15 @@ final class LumenJob {
                 + " WITH ('connector' = 'lumen')";
     }
 
-    /** Without the cast, the planner fails with a type mismatch where it sums this column above a join. */
+    /** Steers round two faults of the planner, without changing any view's meaning. */
     private static String queryInFlinksDialect(String query) {
-        return query.contains("JOIN") ? query.replace("sum(o.amount)", "sum(CAST(o.amount AS DECIMAL(38, 2)))") : query;
+        if (!query.contains("JOIN")) {
+            return query;
+        }
+        return query
+                // Otherwise planning fails with a type mismatch.
+                .replace("sum(o.amount)", "sum(CAST(o.amount AS DECIMAL(38, 2)))")
+                // Otherwise it takes a count over a shared join to only ever rise, and its top 20 go wrong.
+                .replace("o.customer_id, count(*) AS late", "o.customer_id, abs(count(*)) AS late");
     }
 }
