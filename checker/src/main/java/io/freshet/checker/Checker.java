@@ -5,7 +5,7 @@ import io.freshet.bench.verify.History;
 import io.freshet.checker.client.Gateways;
 import io.freshet.checker.client.LumenLoad;
 import io.freshet.checker.cluster.Gateway;
-import io.freshet.checker.cluster.LocalCluster;
+import io.freshet.checker.cluster.Cluster;
 import io.freshet.checker.cluster.Pause;
 import io.freshet.checker.fault.Faults;
 import io.freshet.checker.judge.Promise;
@@ -18,6 +18,11 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.time.Instant;
+import picocli.CommandLine.ArgGroup;
+import io.freshet.checker.fault.Stage;
+import io.freshet.checker.cluster.Node;
+import io.freshet.checker.measure.Footprint;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
@@ -53,20 +58,35 @@ public final class Checker implements Callable<Integer> {
     @Option(names = "--untimed", description = "Report times, but judge only answers. For a busy machine.")
     private boolean isUntimed;
 
-    @Option(
-            names = "--dir",
-            description = "A new folder for the cluster and the record. The default is a temporary one.")
+    @Option(names = "--dir", description = "A new folder for the cluster and the record. The default is a temporary one.")
     private @Nullable Path folder;
 
     @Option(names = "--up", paramLabel = "OPTION", description = "An option for freshet up, such as --up=--port=7000.")
     private List<String> upOptions = List.of();
 
+    @ArgGroup(exclusive = false, heading = "On several machines, run the same command on each:%n")
+    private @Nullable Machines machines;
+
+    /** The options of a run on several machines. */
+    static final class Machines {
+        @Option(names = "--cluster", required = true, paramLabel = "FILE", description = "The cluster file.")
+        private Path file;
+
+        @Option(
+                names = "--host",
+                required = true,
+                description = "This machine's name in it. The one machine with no node runs the clients.")
+        private String host;
+
+        @Option(names = "--start", required = true, description = "When the first fault is due, as an ISO instant.")
+        private Instant start;
+    }
+
     @Option(
-            names = "--watch",
+            names = "--until-exists",
             paramLabel = "FILE",
-            description = "Judge an empty cluster that is already running, and whose faults are someone else's work, "
-                    + "until the file is deleted. The file has the URL of each gateway on a line.")
-    private @Nullable Path watched;
+            description = "After the faults, go on judging until this file exists. For faults made by other means.")
+    private @Nullable Path stopFile;
 
     @Option(names = "--list", description = "Print the faults' names.")
     private boolean isListing;
@@ -94,11 +114,20 @@ public final class Checker implements Callable<Integer> {
         List<String> faults = patterns.stream()
                 .flatMap(pattern -> Faults.matching(pattern).stream())
                 .toList();
+        Programme programme = new Programme(faults, Duration.ofSeconds(randomSeconds), seed);
         Path run = (folder == null ? Files.createTempDirectory("checker") : Files.createDirectories(folder))
                 .toAbsolutePath();
         try (Verdict verdict = new Verdict(run.resolve("record.gz"), out)) {
             verdict.announce("seed " + seed + ", scale " + scale + ", in " + run);
-            LumenLoad lumen = watched == null ? strike(faults, run, verdict) : watch(watched, run, verdict);
+            LumenLoad lumen = null;
+            try (Cluster cluster = startCluster(run.resolve("cluster"))) {
+                Stage.Setting setting = new Stage.Setting(cluster, verdict, run, scale > 0, machines != null);
+                if (cluster.isDirectedHere()) {
+                    lumen = direct(programme, setting);
+                } else {
+                    host(programme, setting);
+                }
+            }
             if (lumen != null) {
                 lumen.recompute();
             }
@@ -106,40 +135,48 @@ public final class Checker implements Callable<Integer> {
         }
     }
 
-    private @Nullable LumenLoad strike(List<String> faults, Path run, Verdict verdict)
-            throws IOException, SQLException {
-        Path command = Path.of(System.getProperty("freshet.root"), "freshet");
-        SplittableRandom random = new SplittableRandom(seed);
-        try (LocalCluster cluster = LocalCluster.start(command, run.resolve("cluster"), upOptions)) {
-            Gateways gateways = new Gateways(cluster.gateways());
-            try (LumenLoad lumen = loadLumen(gateways, run, verdict);
-                    Audit audit = new Audit(gateways, lumen, verdict, random.split(), run)) {
-                Director director = new Director(cluster, audit, run, lumen != null);
-                if (director.awaitWhole() && warmUp(audit)) {
-                    play(faults, director, random);
+    private Cluster startCluster(Path folder) throws IOException {
+        return machines == null ? Cluster.up(folder, upOptions) : Cluster.join(folder, machines.file, machines.host);
+    }
+
+    /** Runs the clients and the faults, and returns Lumen's load, whose views are recomputed once the cluster is gone. */
+    private @Nullable LumenLoad direct(Programme programme, Stage.Setting setting) throws IOException, SQLException {
+        Verdict verdict = setting.verdict();
+        Inspector inspector = new Inspector(setting.cluster(), verdict);
+        Gateways gateways = new Gateways(setting.cluster().gateways());
+        inspector.awaitWhole();
+        try (LumenLoad lumen = loadLumen(gateways, setting.scratch(), verdict);
+                Audit audit = new Audit(gateways, lumen, verdict, new SplittableRandom(seed), setting.scratch())) {
+            if (inspector.awaitWhole() && warmUp(audit)) {
+                verdict.announce("warm");
+                play(programme, inspector, new Director(inspector, audit, setting, !isUntimed));
+                while (stopFile != null && !Files.exists(stopFile)) {
+                    Pause.seconds(1);
+                    verdict.takeRecent();
                 }
-                audit.finish();
-                return lumen;
+                verdict.check(Promise.RECOVERS, audit.awaitCurrent(), () -> "clients are still waiting");
             }
+            audit.finish();
+            return lumen;
         }
     }
 
-    private @Nullable LumenLoad watch(Path urls, Path run, Verdict verdict) throws IOException, SQLException {
-        Gateways gateways = new Gateways(Files.readAllLines(urls).stream()
-                .map(URI::create)
-                .map(Gateway::at)
-                .toList());
-        try (LumenLoad lumen = loadLumen(gateways, run, verdict);
-                Audit audit = new Audit(gateways, lumen, verdict, new SplittableRandom(seed), run)) {
-            warmUp(audit);
-            verdict.announce("watching until " + urls + " is deleted");
-            while (Files.exists(urls)) {
-                Pause.seconds(1);
-                verdict.takeRecent();
-            }
-            verdict.check(Promise.RECOVERS, audit.awaitCurrent(), () -> "clients are still waiting");
-            audit.finish();
-            return lumen;
+    /** Plays the part of a machine that only holds nodes. They stay up while the clients finish. */
+    private void host(Programme programme, Stage.Setting setting) throws IOException {
+        Inspector inspector = new Inspector(setting.cluster(), setting.verdict());
+        play(programme, inspector, (name, status, random) -> {
+            setting.verdict().announce("FAULT " + name + " " + Footprint.of(status.nodes(Node::runsHere)));
+            Faults.named(name).play(new Stage(setting, status, null, random));
+            return true;
+        });
+        Pause.millis(Audit.PATIENCE.multipliedBy(2).toMillis());
+    }
+
+    private void play(Programme programme, Inspector inspector, Programme.Player player) throws IOException {
+        if (machines == null) {
+            programme.playInTurn(inspector, player);
+        } else {
+            programme.playByClock(machines.start, inspector, player);
         }
     }
 
@@ -151,37 +188,20 @@ public final class Checker implements Callable<Integer> {
                 .check(Promise.FRESH, audit.awaitCurrent(), () -> "the cluster can't keep up even without a fault");
     }
 
-    private @Nullable LumenLoad loadLumen(Gateways gateways, Path run, Verdict verdict)
-            throws IOException, SQLException {
+    private @Nullable LumenLoad loadLumen(Gateways gateways, Path run, Verdict verdict) throws IOException, SQLException {
         if (scale == 0) {
             return null;
         }
         History history = withoutHistory ? null : new History(run.resolve("lumen"));
         Load load = new Load(seed, scale, Load.usualRate(scale));
-        return new LumenLoad(
-                gateways, load, history, verdict, spec.commandLine().getOut());
-    }
-
-    /** Plays the named faults, then random ones until their time is up, unless the cluster fails to come back. */
-    private void play(List<String> named, Director director, SplittableRandom random) throws IOException {
-        for (String name : named) {
-            if (!director.play(name, !isUntimed, random.split())) {
-                return;
-            }
-        }
-        long end = System.nanoTime() + Duration.ofSeconds(randomSeconds).toNanos();
-        while (System.nanoTime() < end) {
-            if (!director.play(Faults.draw(random), !isUntimed, random.split())) {
-                return;
-            }
-        }
+        return new LumenLoad(gateways, load, history, verdict, spec.commandLine().getOut());
     }
 
     private static int summarize(Verdict verdict) {
         Map<Promise, Long> violations = verdict.violations();
         verdict.checked()
-                .forEach((promise, count) -> verdict.announce("%-14s %,12d checks %,8d broken"
-                        .formatted(promise, count, violations.getOrDefault(promise, 0L))));
+                .forEach((promise, count) -> verdict.announce(
+                        "%-14s %,12d checks %,8d broken".formatted(promise, count, violations.getOrDefault(promise, 0L))));
         verdict.announce(violations.isEmpty() ? "PASSED" : "FAILED " + violations.keySet());
         return violations.isEmpty() ? 0 : 1;
     }

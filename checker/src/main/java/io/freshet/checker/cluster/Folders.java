@@ -4,6 +4,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,7 +33,11 @@ public final class Folders {
         for (File file : files(from)) {
             Path copy = to.resolve(from.relativize(file.toPath()));
             Files.createDirectories(copy.getParent());
-            Files.copy(file.toPath(), copy);
+            try {
+                Files.copy(file.toPath(), copy);
+            } catch (NoSuchFileException _) {
+                // A running node has deleted it meanwhile.
+            }
         }
     }
 

@@ -18,13 +18,6 @@ public record Gateway(String name, String host, int sqlPort, int httpPort, Strin
     /** The name of the first user, and of the database. */
     public static final String USER = "freshet";
 
-    /** From a connection URL, with HTTP on the next port. */
-    public static Gateway at(URI url) {
-        String password = url.getUserInfo().substring(url.getUserInfo().indexOf(':') + 1);
-        return new Gateway(
-                url.getHost() + ":" + url.getPort(), url.getHost(), url.getPort(), url.getPort() + 1, password);
-    }
-
     public Connection connect(Duration silence) throws SQLException {
         Properties properties = new Properties();
         properties.setProperty("user", USER);
@@ -43,8 +36,7 @@ public record Gateway(String name, String host, int sqlPort, int httpPort, Strin
         request.setConnectTimeout((int) silence.toMillis());
         request.setReadTimeout((int) silence.toMillis());
         request.setRequestProperty(
-                "Authorization",
-                "Basic " + Base64.getEncoder().encodeToString((USER + ":" + password).getBytes(UTF_8)));
+                "Authorization", "Basic " + Base64.getEncoder().encodeToString((USER + ":" + password).getBytes(UTF_8)));
         return request;
     }
 

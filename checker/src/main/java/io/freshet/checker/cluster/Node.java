@@ -22,6 +22,11 @@ public record Node(
                 Path.of(json.path("dir").asText()));
     }
 
+    /** Whether its process is on this machine. A dead one stays listed until it is collected, but has no command. */
+    public boolean runsHere() {
+        return pid > 0 && ProcessHandle.of(pid).flatMap(process -> process.info().command()).isPresent();
+    }
+
     /** What the names of one replicated group's voters have in common. */
     public String group() {
         return name.substring(0, name.lastIndexOf('-'));

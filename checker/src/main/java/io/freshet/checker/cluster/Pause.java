@@ -1,6 +1,7 @@
 package io.freshet.checker.cluster;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.CancellationException;
 
 /** Sleeps. An interrupt cancels the caller. */
@@ -14,6 +15,10 @@ public final class Pause {
             Thread.currentThread().interrupt();
             throw new CancellationException();
         }
+    }
+
+    public static void until(Instant time) {
+        millis(Math.max(0, Duration.between(Instant.now(), time).toMillis()));
     }
 
     public static void seconds(long seconds) {

@@ -23,17 +23,4 @@ public record Status(JsonNode json) {
                 .map(JsonNode::asText)
                 .toList();
     }
-
-    List<Gateway> gateways(String password) {
-        return json.path("nodes")
-                .valueStream()
-                .filter(node -> node.path("role").asText().equals("gateway"))
-                .map(node -> new Gateway(
-                        node.path("name").asText(),
-                        "127.0.0.1",
-                        node.path("sql_port").asInt(),
-                        node.path("http_port").asInt(),
-                        password))
-                .toList();
-    }
 }

@@ -1,11 +1,12 @@
 package io.freshet.checker.fault;
 
 import io.freshet.checker.cluster.Folders;
-import io.freshet.checker.cluster.LocalCluster;
+import io.freshet.checker.cluster.Cluster;
 import io.freshet.checker.cluster.Node;
 import io.freshet.checker.cluster.Pause;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 
 /** What can happen to one node. */
@@ -28,13 +29,16 @@ enum Blow {
     /** Takes the copy that an old disk will hold. The node runs on, so its files may be of different ages. */
     void prepare(Stage stage, Node node) throws IOException {
         if (this == OLD_COPY) {
-            Folders.copy(node.folder(), oldCopy(stage));
-            Pause.seconds(2);
+            Instant end = Instant.now().plusSeconds(3);
+            if (stage.cluster().isHere(node)) {
+                Folders.copy(node.folder(), oldCopy(stage));
+            }
+            Pause.until(end);
         }
     }
 
     void deal(Stage stage, Node node) throws IOException {
-        LocalCluster cluster = stage.cluster();
+        Cluster cluster = stage.cluster();
         List<Node> nodes = List.of(node);
         stage.strike(Faults.nameOf(this), nodes);
         switch (this) {
@@ -50,7 +54,9 @@ enum Blow {
             }
             case KILL, EMPTY_DISK, OLD_COPY, TORN_TAIL, FLIP_BITS -> {
                 cluster.kill(nodes);
-                damage(stage, node.folder());
+                if (cluster.isHere(node)) {
+                    damage(stage, node.folder());
+                }
                 Pause.seconds(SECONDS);
                 cluster.start(node);
             }
@@ -72,6 +78,6 @@ enum Blow {
     }
 
     private static Path oldCopy(Stage stage) {
-        return stage.scratch().resolve("old-copy");
+        return stage.setting().scratch().resolve("old-copy");
     }
 }

@@ -1,6 +1,7 @@
 package io.freshet.checker.fault;
 
 import io.freshet.checker.fault.NodeFault.During;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -12,19 +13,25 @@ import java.util.regex.Pattern;
 
 /** Every fault, by name. A blow to a node is named like {@code pause:store-leader} or {@code kill:worker@fill}. */
 public final class Faults {
-    private static final SequencedMap<String, Fault> ALL = catalogue();
+    private static final SequencedMap<String, Entry> ALL = catalogue();
+
+    private record Entry(Fault fault, int seconds) {}
 
     private Faults() {}
 
     public static Fault named(String name) {
-        return Objects.requireNonNull(ALL.get(name), name);
+        return Objects.requireNonNull(ALL.get(name), name).fault();
+    }
+
+    /** How long a fault and its repair are given when faults are played by the clock. */
+    public static Duration timeFor(String name) {
+        return Duration.ofSeconds(Objects.requireNonNull(ALL.get(name), name).seconds());
     }
 
     /** The names that match a pattern, in which {@code *} stands for one word. */
     public static List<String> matching(String pattern) {
         Pattern regex = Pattern.compile(Pattern.quote(pattern).replace("*", "\\E[a-z-]*\\Q"));
-        List<String> names =
-                ALL.keySet().stream().filter(regex.asMatchPredicate()).toList();
+        List<String> names = ALL.keySet().stream().filter(regex.asMatchPredicate()).toList();
         if (names.isEmpty()) {
             throw new IllegalArgumentException("no fault is named " + pattern + "; see --list");
         }
@@ -46,33 +53,34 @@ public final class Faults {
         return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
 
-    private static SequencedMap<String, Fault> catalogue() {
-        SequencedMap<String, Fault> all = new LinkedHashMap<>();
-        all.put("calm", _ -> Scripts.calm());
+    private static SequencedMap<String, Entry> catalogue() {
+        SequencedMap<String, Entry> all = new LinkedHashMap<>();
+        all.put("calm", new Entry(_ -> Scripts.calm(), 18));
         for (During during : During.values()) {
             addBlows(during, all);
         }
-        all.put("lag-one", Scripts::lagOne);
-        all.put("lag-all", Scripts::lagAll);
-        all.put("zombie", Scripts::zombie);
-        all.put("partition", Scripts::partition);
-        all.put("three-failures", Scripts::threeFailures);
-        all.put("pause-all", Scripts::pauseAll);
-        all.put("kill-all", Scripts::killAll);
-        all.put("source-amnesia", stage -> Scripts.amnesia(stage, Target.SOURCE_LEADER));
-        all.put("controller-amnesia", stage -> Scripts.amnesia(stage, Target.CONTROLLER_LEADER));
-        all.put("store-amnesia", stage -> Scripts.amnesia(stage, Target.STORE_LEADER));
-        all.put("stuck-subscribers", Scripts::stuckSubscribers);
-        all.put("huge-transaction", Scripts::hugeTransaction);
+        all.put("lag-one", new Entry(Scripts::lagOne, 22));
+        all.put("lag-all", new Entry(Scripts::lagAll, 50));
+        all.put("zombie", new Entry(Scripts::zombie, 55));
+        all.put("partition", new Entry(Scripts::partition, 35));
+        all.put("three-failures", new Entry(Scripts::threeFailures, 60));
+        all.put("pause-all", new Entry(Scripts::pauseAll, 35));
+        all.put("kill-all", new Entry(Scripts::killAll, 60));
+        all.put("source-amnesia", new Entry(stage -> Scripts.amnesia(stage, Target.SOURCE_LEADER), 35));
+        all.put("controller-amnesia", new Entry(stage -> Scripts.amnesia(stage, Target.CONTROLLER_LEADER), 35));
+        all.put("store-amnesia", new Entry(stage -> Scripts.amnesia(stage, Target.STORE_LEADER), 35));
+        all.put("stuck-subscribers", new Entry(Scripts::stuckSubscribers, 60));
+        all.put("huge-transaction", new Entry(Scripts::hugeTransaction, 75));
         return all;
     }
 
-    private static void addBlows(During during, Map<String, Fault> all) {
+    private static void addBlows(During during, Map<String, Entry> all) {
         String suffix = during == During.NOTHING ? "" : "@" + nameOf(during);
         for (Blow blow : Blow.values()) {
             for (Target target : Target.values()) {
                 if (target.hasFiles() || !(blow.damagesFiles() || during == During.CHECKPOINT)) {
-                    all.put(nameOf(blow) + ":" + nameOf(target) + suffix, new NodeFault(blow, target, during));
+                    NodeFault fault = new NodeFault(blow, target, during);
+ all.put(nameOf(blow) + ":" + nameOf(target) + suffix, new Entry(fault, fault.seconds()));
                 }
             }
         }

@@ -10,6 +10,9 @@ import io.freshet.checker.model.View;
 import java.io.File;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import io.freshet.checker.client.Context;
 
 /** A blow to one node, perhaps in the middle of something. */
 record NodeFault(Blow blow, Target target, During during) implements Fault {
@@ -34,18 +37,30 @@ record NodeFault(Blow blow, Target target, During during) implements Fault {
             case NOTHING -> deal(stage, node);
             case BIG_TRANSACTION -> {
                 String source = node.source().isEmpty() ? stage.anyOf(View.SOURCES) : node.source();
-                Errand load = new BulkLoader(
-                        stage.context(), source, BULK_ROWS, stage.random().nextBoolean());
-                yield interrupt(stage, node, load, new Limits(List.of(source), List.of(source), false));
+                boolean isAtCommit = stage.random().nextBoolean();
+                yield interrupt(
+                        stage,
+                        node,
+                        clients -> new BulkLoader(clients, source, BULK_ROWS, isAtCommit),
+                        new Limits(List.of(source), List.of(source), false));
             }
-            case FILL -> interrupt(stage, node, new Scaffolder(stage.context(), stage.hasLumen()), Limits.ONE_NODE);
-            case DDL -> interrupt(stage, node, new Scaffolder(stage.context(), false), Limits.ONE_NODE);
+            case FILL, DDL -> {
+                boolean isHeavy = during == During.FILL && stage.setting().hasLumen();
+                yield interrupt(stage, node, clients -> new Scaffolder(clients, isHeavy), Limits.ONE_NODE);
+            }
             case CHECKPOINT -> {
-                awaitCheckpoint(stage, node);
+                if (!stage.setting().isByClock()) {
+                    awaitCheckpoint(stage, node);
+                }
                 yield deal(stage, node);
             }
             case TAKEOVER -> duringTakeover(stage, node);
         };
+    }
+
+    /** Long enough for the fault and the repair. */
+    int seconds() {
+        return (during == During.NOTHING ? 22 : 35) + (blow.damagesFiles() ? 5 : 0);
     }
 
     private Aftermath deal(Stage stage, Node node) throws IOException {
@@ -53,16 +68,21 @@ record NodeFault(Blow blow, Target target, During during) implements Fault {
         return Aftermath.of(Limits.ONE_NODE);
     }
 
-    private Aftermath interrupt(Stage stage, Node node, Errand errand, Limits limits) throws IOException {
-        errand.start();
-        errand.awaitMidway();
+    private Aftermath interrupt(Stage stage, Node node, Function<Context, Errand> newErrand, Limits limits)
+            throws IOException {
+        Optional<Errand> errand = stage.begin(newErrand);
+        if (stage.setting().isByClock()) {
+            Pause.millis(during == During.BIG_TRANSACTION ? stage.random().nextInt(1000, 4000) : 100);
+        } else {
+            errand.ifPresent(Errand::awaitMidway);
+        }
         Pause.millis(stage.random().nextInt(300));
         if (during == During.FILL) {
-            errand.stop();
+            errand.ifPresent(Errand::stop);
         }
         blow.deal(stage, node);
-        errand.stop();
-        return new Aftermath(limits, () -> stage.finish(errand));
+        errand.ifPresent(Errand::stop);
+        return new Aftermath(limits, () -> errand.ifPresent(stage::finish));
     }
 
     /** Kills a lease's holder, and deals the blow while its standby takes over. */
@@ -93,8 +113,7 @@ record NodeFault(Blow blow, Target target, During during) implements Fault {
 
     private static long checkpointWrittenAt(Node node) {
         return Folders.files(node.folder()).stream()
-                .filter(file ->
-                        node.folder().relativize(file.toPath()).toString().contains("checkpoint"))
+                .filter(file -> node.folder().relativize(file.toPath()).toString().contains("checkpoint"))
                 .mapToLong(File::lastModified)
                 .max()
                 .orElse(0);

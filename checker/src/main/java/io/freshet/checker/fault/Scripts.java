@@ -3,7 +3,7 @@ package io.freshet.checker.fault;
 import io.freshet.checker.client.BulkLoader;
 import io.freshet.checker.client.Sleepers;
 import io.freshet.checker.cluster.Folders;
-import io.freshet.checker.cluster.LocalCluster;
+import io.freshet.checker.cluster.Cluster;
 import io.freshet.checker.cluster.Node;
 import io.freshet.checker.cluster.Pause;
 import io.freshet.checker.fault.Fault.Aftermath;
@@ -11,6 +11,7 @@ import io.freshet.checker.judge.Promise;
 import io.freshet.checker.model.View;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 
 /** The faults that are more than one blow to one node. */
 final class Scripts {
@@ -72,7 +73,7 @@ final class Scripts {
 
     /** Carriers is cut off with a gateway, through which it goes on committing. */
     static Aftermath partition(Stage stage) throws IOException {
-        String gateway = stage.context().gateways().all().getLast().name();
+        String gateway = stage.cluster().gateways().getLast().name();
         List<Node> side = stage.status()
                 .nodes(node -> node.source().equals("carriers") || node.name().equals(gateway));
         stage.strike("isolate", side);
@@ -100,11 +101,10 @@ final class Scripts {
      * wiped voter helps to elect the one that missed the commits, they are lost. The group must stall instead.
      */
     static Aftermath amnesia(Stage stage, Target leaders) throws IOException {
-        LocalCluster cluster = stage.cluster();
+        Cluster cluster = stage.cluster();
         Node leader = leaders.pick(stage);
         List<Node> followers = stage.status()
-                .nodes(node ->
-                        node.role().equals(leader.role()) && node.group().equals(leader.group()) && !node.leader());
+                .nodes(node -> node.role().equals(leader.role()) && node.group().equals(leader.group()) && !node.leader());
         List<Node> away = List.of(followers.getFirst());
         Node wiped = followers.getLast();
         stage.strike("isolate", away);
@@ -113,7 +113,9 @@ final class Scripts {
         stage.strike("pause the first and wipe the second of", List.of(leader, wiped));
         cluster.pause(List.of(leader));
         cluster.kill(List.of(wiped));
-        Folders.empty(wiped.folder());
+        if (cluster.isHere(wiped)) {
+            Folders.empty(wiped.folder());
+        }
         cluster.heal();
         cluster.start(wiped);
         Pause.seconds(8);
@@ -122,20 +124,19 @@ final class Scripts {
     }
 
     static Aftermath stuckSubscribers(Stage stage) {
-        Sleepers sleepers = new Sleepers(stage.context());
-        sleepers.start();
-        sleepers.awaitMidway();
-        return new Aftermath(Limits.ONE_NODE, () -> stage.finish(sleepers));
+        Optional<Sleepers> sleepers = stage.begin(Sleepers::new);
+        sleepers.ifPresent(Sleepers::awaitMidway);
+        return new Aftermath(Limits.ONE_NODE, () -> sleepers.ifPresent(stage::finish));
     }
 
     static Aftermath hugeTransaction(Stage stage) {
         String source = stage.anyOf(View.SOURCES);
         stage.say("load and truncate %,d rows in %s".formatted(HUGE_ROWS, source));
-        BulkLoader loader = new BulkLoader(stage.context(), source, HUGE_ROWS, true);
-        loader.start();
-        loader.awaitMidway();
-        stage.finish(loader);
-        stage.context().verdict().check(Promise.ATOMIC, loader.wasSeenWhole(), () -> "the rows never appeared");
+        stage.begin(clients -> new BulkLoader(clients, source, HUGE_ROWS, true)).ifPresent(loader -> {
+            loader.awaitMidway();
+            stage.finish(loader);
+            stage.setting().verdict().check(Promise.ATOMIC, loader.wasSeenWhole(), () -> "the rows never appeared");
+        });
         return Aftermath.of(new Limits(List.of(source), List.of(source), false));
     }
 

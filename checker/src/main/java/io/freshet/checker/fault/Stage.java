@@ -2,34 +2,58 @@ package io.freshet.checker.fault;
 
 import io.freshet.checker.client.Context;
 import io.freshet.checker.client.Errand;
-import io.freshet.checker.cluster.LocalCluster;
+import io.freshet.checker.cluster.Cluster;
 import io.freshet.checker.cluster.Node;
 import io.freshet.checker.cluster.Status;
 import io.freshet.checker.judge.Promise;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import io.freshet.checker.judge.Verdict;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import java.util.SplittableRandom;
 
 /**
  * What a fault plays with.
  *
  * @param status the cluster just before the fault
- * @param scratch a folder for old copies of disks
- * @param hasLumen whether Lumen's tables and views exist
+ * @param clients null on a machine that only holds nodes
  */
-public record Stage(
-        LocalCluster cluster, Status status, Context context, SplittableRandom random, Path scratch, boolean hasLumen) {
+public record Stage(Setting setting, Status status, @Nullable Context clients, SplittableRandom random) {
     private static final Duration ERRAND_LIMIT = Duration.ofMinutes(3);
 
+    /**
+     * What is the same for all faults.
+     *
+     * @param scratch a folder for old copies of disks
+     * @param hasLumen whether Lumen's tables and views exist
+     * @param isByClock whether other machines play along, which can't see how far a client has got
+     */
+    public record Setting(Cluster cluster, Verdict verdict, Path scratch, boolean hasLumen, boolean isByClock) {}
+
+    Cluster cluster() {
+        return setting.cluster();
+    }
+
     void say(String event) {
-        context.verdict().announce("  " + event);
+        setting.verdict().announce("  " + event);
     }
 
     /** Announces a blow, just before it falls. */
     void strike(String what, List<Node> nodes) {
-        nodes.forEach(node -> context.gateways().strike(node.name()));
+        if (clients != null) {
+            nodes.forEach(node -> clients.gateways().strike(node.name()));
+        }
         say(what + " " + nodes.stream().map(Node::name).toList());
+    }
+
+    /** Starts an errand, if the clients are on this machine. */
+    <E extends Errand> Optional<E> begin(Function<Context, E> newErrand) {
+        Optional<E> errand = Optional.ofNullable(clients).map(newErrand);
+        errand.ifPresent(Errand::start);
+        return errand;
     }
 
     <T> T anyOf(List<T> choices) {
@@ -38,7 +62,7 @@ public record Stage(
 
     void finish(Errand errand) {
         errand.stop();
-        context.verdict()
+        setting.verdict()
                 .check(
                         Promise.RECOVERS,
                         errand.await(ERRAND_LIMIT),

@@ -29,9 +29,7 @@ public final class Ledger {
 
     /** A row of the source's log. A row is its three values. */
     public record Change(
-            Table table,
-            @Nullable List<Long> before,
-            @Nullable List<Long> after) {}
+            Table table, @Nullable List<Long> before, @Nullable List<Long> after) {}
 
     private final String source;
     private final Verdict verdict;

@@ -1,0 +1,172 @@
+package io.freshet.checker.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster as one machine can control it. Processes and folders on other machines are left alone, and so is the
+ * network unless this machine directs the run: every machine plays the same fault, and does its own part.
+ */
+public final class Cluster implements AutoCloseable {
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    private final Path command = Path.of(System.getProperty("freshet.root"), "freshet");
+    private final Path folder;
+    /** This machine's name in the cluster file, or null if the whole cluster is here. */
+    private final @Nullable String host;
+
+    private Cluster(Path folder, @Nullable String host) {
+        this.folder = folder;
+        this.host = host;
+    }
+
+    /** Starts a new cluster on this machine, with further options for {@code freshet up}. */
+    public static Cluster up(Path folder, List<String> options) throws IOException {
+        Cluster cluster = new Cluster(folder, null);
+        cluster.freshet(List.of("up", "--allow-faults"), options);
+        return cluster;
+    }
+
+    /** Starts the nodes that a cluster file puts on this host. */
+    public static Cluster join(Path folder, Path clusterFile, String host) throws IOException {
+        Files.copy(clusterFile, Files.createDirectories(folder).resolve("cluster.json"));
+        Cluster cluster = new Cluster(folder, host);
+        cluster.startAll();
+        return cluster;
+    }
+
+    /** Whether the run's clients are on this machine. Among several, that is the one without nodes. */
+    public boolean isDirectedHere() throws IOException {
+        return host == null || namesHere().isEmpty();
+    }
+
+    public boolean isHere(Node node) throws IOException {
+        return namesHere().contains(node.name());
+    }
+
+    public List<Gateway> gateways() throws IOException {
+        String password = file().path("settings").path("password").asText();
+        return file().path("nodes")
+                .valueStream()
+                .filter(node -> node.path("role").asText().equals("gateway"))
+                .map(node -> new Gateway(
+                        node.path("name").asText(),
+                        node.path("host").asText(),
+                        node.path("sql_port").asInt(),
+                        node.path("http_port").asInt(),
+                        password))
+                .toList();
+    }
+
+    public Status status() throws IOException {
+        return new Status(JSON.readTree(freshet(List.of("status", "--json"), List.of())));
+    }
+
+    /** Returns when the processes are gone. */
+    public void kill(List<Node> nodes) throws IOException {
+        signal("KILL", nodes);
+        while (nodes.stream().anyMatch(Node::runsHere)) {
+            Pause.millis(10);
+        }
+    }
+
+    public void pause(List<Node> nodes) throws IOException {
+        signal("STOP", nodes);
+    }
+
+    public void resume(List<Node> nodes) throws IOException {
+        signal("CONT", nodes);
+    }
+
+    public void start(Node node) throws IOException {
+        if (isHere(node)) {
+            freshet(List.of("start", node.name()), List.of());
+        }
+    }
+
+    /** Starts all nodes when none is running. */
+    public void startAll() throws IOException {
+        if (host == null) {
+            freshet(List.of("up", "--allow-faults"), List.of());
+            return;
+        }
+        namesHere().parallelStream().forEach(name -> {
+            try {
+                freshet(List.of("start", name), List.of());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
+    public void lag(Node replica, int seconds) throws IOException {
+        fault(List.of("lag", replica.name(), Integer.toString(seconds)));
+    }
+
+    public void isolate(List<Node> nodes) throws IOException {
+        fault(Stream.concat(Stream.of("isolate"), nodes.stream().map(Node::name)).toList());
+    }
+
+    public void heal() throws IOException {
+        fault(List.of("heal"));
+    }
+
+    /** Stops the nodes on this machine. */
+    @Override
+    public void close() throws IOException {
+        kill(status().nodes());
+    }
+
+    private JsonNode file() throws IOException {
+        return JSON.readTree(folder.resolve("cluster.json").toFile());
+    }
+
+    private List<String> namesHere() throws IOException {
+        return file().path("nodes")
+                .valueStream()
+                .filter(node -> host == null || node.path("host").asText().equals(host))
+                .map(node -> node.path("name").asText())
+                .toList();
+    }
+
+    private void fault(List<String> words) throws IOException {
+        if (isDirectedHere()) {
+            freshet(List.of("fault"), words);
+        }
+    }
+
+    private static void signal(String name, List<Node> nodes) throws IOException {
+        List<String> line = new ArrayList<>(List.of("sh", "-c", "kill -" + name + " \"$@\"", "sh"));
+        if (line.addAll(nodes.stream().filter(Node::runsHere).map(node -> Long.toString(node.pid())).toList())) {
+            run(line);
+        }
+    }
+
+    private String freshet(List<String> words, List<String> more) throws IOException {
+        List<String> line = new ArrayList<>(List.of(command.toString()));
+        line.addAll(words);
+        line.addAll(more);
+        line.addAll(List.of("--dir", folder.toString()));
+        return run(line);
+    }
+
+    private static String run(List<String> line) throws IOException {
+        Process process = new ProcessBuilder(line).start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        String errors = new String(process.getErrorStream().readAllBytes(), UTF_8);
+        if (process.onExit().join().exitValue() != 0) {
+            throw new IOException(String.join(" ", line) + " failed: " + errors.strip());
+        }
+        return output;
+    }
+}
