@@ -4,30 +4,28 @@ import io.freshet.bench.Load;
 import io.freshet.bench.verify.History;
 import io.freshet.checker.client.Gateways;
 import io.freshet.checker.client.LumenLoad;
-import io.freshet.checker.cluster.Gateway;
 import io.freshet.checker.cluster.Cluster;
+import io.freshet.checker.cluster.Node;
 import io.freshet.checker.cluster.Pause;
 import io.freshet.checker.fault.Faults;
+import io.freshet.checker.fault.Stage;
 import io.freshet.checker.judge.Promise;
 import io.freshet.checker.judge.Verdict;
+import io.freshet.checker.measure.Footprint;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.List;
 import java.time.Instant;
-import picocli.CommandLine.ArgGroup;
-import io.freshet.checker.fault.Stage;
-import io.freshet.checker.cluster.Node;
-import io.freshet.checker.measure.Footprint;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -58,7 +56,9 @@ public final class Checker implements Callable<Integer> {
     @Option(names = "--untimed", description = "Report times, but judge only answers. For a busy machine.")
     private boolean isUntimed;
 
-    @Option(names = "--dir", description = "A new folder for the cluster and the record. The default is a temporary one.")
+    @Option(
+            names = "--dir",
+            description = "A new folder for the cluster and the record. The default is a temporary one.")
     private @Nullable Path folder;
 
     @Option(names = "--up", paramLabel = "OPTION", description = "An option for freshet up, such as --up=--port=7000.")
@@ -188,20 +188,22 @@ public final class Checker implements Callable<Integer> {
                 .check(Promise.FRESH, audit.awaitCurrent(), () -> "the cluster can't keep up even without a fault");
     }
 
-    private @Nullable LumenLoad loadLumen(Gateways gateways, Path run, Verdict verdict) throws IOException, SQLException {
+    private @Nullable LumenLoad loadLumen(Gateways gateways, Path run, Verdict verdict)
+            throws IOException, SQLException {
         if (scale == 0) {
             return null;
         }
         History history = withoutHistory ? null : new History(run.resolve("lumen"));
         Load load = new Load(seed, scale, Load.usualRate(scale));
-        return new LumenLoad(gateways, load, history, verdict, spec.commandLine().getOut());
+        return new LumenLoad(
+                gateways, load, history, verdict, spec.commandLine().getOut());
     }
 
     private static int summarize(Verdict verdict) {
         Map<Promise, Long> violations = verdict.violations();
         verdict.checked()
-                .forEach((promise, count) -> verdict.announce(
-                        "%-14s %,12d checks %,8d broken".formatted(promise, count, violations.getOrDefault(promise, 0L))));
+                .forEach((promise, count) -> verdict.announce("%-14s %,12d checks %,8d broken"
+                        .formatted(promise, count, violations.getOrDefault(promise, 0L))));
         verdict.announce(violations.isEmpty() ? "PASSED" : "FAILED " + violations.keySet());
         return violations.isEmpty() ? 0 : 1;
     }

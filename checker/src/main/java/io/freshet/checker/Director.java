@@ -1,9 +1,6 @@
 package io.freshet.checker;
 
 import io.freshet.checker.client.Context;
-import io.freshet.checker.cluster.Gateway;
-import io.freshet.checker.cluster.Cluster;
-import io.freshet.checker.cluster.Node;
 import io.freshet.checker.cluster.Pause;
 import io.freshet.checker.cluster.Status;
 import io.freshet.checker.fault.Fault;
@@ -16,13 +13,7 @@ import io.freshet.checker.measure.Meter;
 import io.freshet.checker.measure.Wait;
 import io.freshet.checker.measure.Waits;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.ResultSet;
-import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 
@@ -53,8 +44,7 @@ final class Director implements Programme.Player {
         verdict.announce("FAULT " + name);
         meter.takeReasons();
         Waits waits = meter.open();
-        Fault.Aftermath aftermath =
-                Faults.named(name).play(new Stage(setting, status, context, random));
+        Fault.Aftermath aftermath = Faults.named(name).play(new Stage(setting, status, context, random));
         long endedAt = System.nanoTime();
         boolean isCurrent = verdict.check(Promise.RECOVERS, audit.awaitCurrent(), () -> "clients are still waiting");
         Duration recovery = Duration.ofNanos(System.nanoTime() - endedAt);
@@ -73,16 +63,17 @@ final class Director implements Programme.Player {
         }
         verdict.announce("  " + Footprint.of(inspector.cluster().status().nodes()));
         Map<Promise, Long> broken = verdict.takeRecent();
-        verdict.announce("RESULT %s freshness_ms=%d unaffected_ms=%d resumed_ms=%d write_ms=%d recover_ms=%d whole_ms=%d %s"
-                .formatted(
-                        name,
-                        waits.worst(Wait.Kind.FRESHNESS).toMillis(),
-                        aftermath.limits().worstFreshness(waits).toMillis(),
-                        waits.worst(Wait.Kind.RESUMED).toMillis(),
-                        waits.worst(Wait.Kind.WRITE).toMillis(),
-                        recovery.toMillis(),
-                        repair.toMillis(),
-                        broken.isEmpty() ? "ok" : "BROKEN " + broken));
+        verdict.announce(
+                "RESULT %s freshness_ms=%d unaffected_ms=%d resumed_ms=%d write_ms=%d recover_ms=%d whole_ms=%d %s"
+                        .formatted(
+                                name,
+                                waits.worst(Wait.Kind.FRESHNESS).toMillis(),
+                                aftermath.limits().worstFreshness(waits).toMillis(),
+                                waits.worst(Wait.Kind.RESUMED).toMillis(),
+                                waits.worst(Wait.Kind.WRITE).toMillis(),
+                                recovery.toMillis(),
+                                repair.toMillis(),
+                                broken.isEmpty() ? "ok" : "BROKEN " + broken));
         return isCurrent && isWhole;
     }
 }

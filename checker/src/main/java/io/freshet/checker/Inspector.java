@@ -33,12 +33,15 @@ record Inspector(Cluster cluster, Verdict verdict) {
     Optional<String> missing(Status status) throws IOException {
         for (Node node : status.nodes()) {
             if (cluster.isHere(node)
-                    && !verdict.check(Promise.STAYS_UP, node.runsHere(), () -> node.name() + " has stopped by itself")) {
+                    && !verdict.check(
+                            Promise.STAYS_UP, node.runsHere(), () -> node.name() + " has stopped by itself")) {
                 cluster.start(node);
             }
         }
         List<Node> unready = status.nodes(node -> !node.ready());
-        return unready.isEmpty() ? unsettledView() : Optional.of(unready.getFirst().name() + " is not ready");
+        return unready.isEmpty()
+                ? unsettledView()
+                : Optional.of(unready.getFirst().name() + " is not ready");
     }
 
     private Optional<String> unsettledView() throws IOException {

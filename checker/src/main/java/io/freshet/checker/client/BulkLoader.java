@@ -94,7 +94,12 @@ public final class BulkLoader extends Errand {
     private static byte[] lines(int first, int last) {
         StringBuilder lines = new StringBuilder();
         for (int id = first; id <= last; id++) {
-            lines.append(id).append('\t').append(id % 1000).append("\tparcel ").append(id).append('\n');
+            lines.append(id)
+                    .append('\t')
+                    .append(id % 1000)
+                    .append("\tparcel ")
+                    .append(id)
+                    .append('\n');
         }
         return lines.toString().getBytes(UTF_8);
     }
@@ -114,7 +119,8 @@ public final class BulkLoader extends Errand {
         long position = reported(client.connection(), "freshet.frontier").at(source);
         Rows before = seen.putIfAbsent(position, totals);
         if (before != null && !before.equals(totals)) {
-            context.verdict().broken(Promise.ATOMIC, "%s at %d had %s, then %s".formatted(view, position, before, totals));
+            context.verdict()
+                    .broken(Promise.ATOMIC, "%s at %d had %s, then %s".formatted(view, position, before, totals));
         }
         return position;
     }

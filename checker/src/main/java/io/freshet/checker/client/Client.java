@@ -11,6 +11,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 
@@ -29,7 +30,7 @@ public abstract class Client {
     private final Duration silence;
     private final Thread thread;
     private @Nullable Connection connection;
-    private volatile int turn;
+    private final AtomicInteger turn;
     private long arrivedAt;
     private volatile boolean leftStruckGateway;
     private volatile boolean stopping;
@@ -38,7 +39,7 @@ public abstract class Client {
         this.context = context;
         this.name = name;
         this.home = home;
-        this.turn = home;
+        this.turn = new AtomicInteger(home);
         this.silence = silence;
         this.thread = Thread.ofPlatform().name(name).daemon().unstarted(this::run);
     }
@@ -69,7 +70,7 @@ public abstract class Client {
     }
 
     final Gateway gateway() {
-        return context.gateways().pick(turn);
+        return context.gateways().pick(turn.get());
     }
 
     /** This client and its present gateway. */
@@ -96,7 +97,7 @@ public abstract class Client {
     final void moveOn() {
         leftStruckGateway = isDisplaced();
         disconnect();
-        turn++;
+        turn.incrementAndGet();
         arrivedAt = System.nanoTime();
     }
 

@@ -34,9 +34,10 @@ public final class Crowd {
             }
             followers.add(new LogFollower(context, source, followers.size()));
         }
+        List<Subscriber.Route> routes = List.of(Subscriber.Route.values());
         for (View view : View.STANDING) {
             int first = View.STANDING.indexOf(view);
-            Subscriber.Route roaming = Subscriber.Route.values()[first % Subscriber.Route.values().length];
+            Subscriber.Route roaming = routes.get(first % routes.size());
             subscribers.add(new Subscriber(context, view, Subscriber.Route.COPY, Subscriber.Style.PROBE, first));
             subscribers.add(new Subscriber(context, view, Subscriber.Route.HTTP, Subscriber.Style.PROBE, first + 1));
             subscribers.add(new Subscriber(context, view, roaming, Subscriber.Style.ROAMER, first));

@@ -43,7 +43,8 @@ final class EventFeed implements Feed {
             JsonNode data = Http.JSON.readTree(event.getOrDefault("data", ""));
             switch (event.getOrDefault("event", "")) {
                 case "lag" ->
-                    meter.toldWhy(Meter.Route.HTTP_EVENT, data.path("waiting_for").asText());
+                    meter.toldWhy(
+                            Meter.Route.HTTP_EVENT, data.path("waiting_for").asText());
                 case "error" -> throw Http.error(data);
                 default -> {
                     if (event.containsKey("data")) {

@@ -75,7 +75,11 @@ public final class LumenLoad implements AutoCloseable {
             if (history != null) {
                 lumen.dispatchers().sampleSubscribers(random, Duration.ZERO);
                 Pause.seconds(1);
-                lumen.dispatchers().sampleWholeViews(new Progress(out, "Reading %,d views whole", lumen.preparation().views()));
+                lumen.dispatchers()
+                        .sampleWholeViews(new Progress(
+                                out,
+                                "Reading %,d views whole",
+                                lumen.preparation().views()));
             }
             lumen.writers().finish();
         } catch (BenchException e) {

@@ -66,7 +66,8 @@ final class Reader extends Client {
     /** Reads a view, or one branch of it, on a client's connection. */
     static Sighting read(Client client, View view, @Nullable Integer branch) throws SQLException {
         Connection connection = client.connection();
-        Rows rows = query(connection, "SELECT * FROM " + view.name() + (branch == null ? "" : " WHERE branch = " + branch));
+        Rows rows =
+                query(connection, "SELECT * FROM " + view.name() + (branch == null ? "" : " WHERE branch = " + branch));
         return new Sighting(client.label(), view, branch, reported(connection, "freshet.frontier"), rows);
     }
 
@@ -114,7 +115,8 @@ final class Reader extends Client {
         }
         View table = View.table(views.getFirst().sources().getLast());
         Rows rows = query(connection(), table.query());
-        judge.saw(new Sighting(label(), table, null, moment.restrict(table.sources()), rows), Promise.ONE_MOMENT, least);
+        judge.saw(
+                new Sighting(label(), table, null, moment.restrict(table.sources()), rows), Promise.ONE_MOMENT, least);
         execute("COMMIT");
     }
 
@@ -142,7 +144,8 @@ final class Reader extends Client {
 
     private void noteEntry(View view, @Nullable String frontier, long lagMillis, @Nullable String waitingFor) {
         if (frontier != null && !frontier.isEmpty()) {
-            judge.saw(new Sighting(label(), view, null, Frontier.parse(frontier), null), Promise.CATALOG, Frontier.EMPTY);
+            judge.saw(
+                    new Sighting(label(), view, null, Frontier.parse(frontier), null), Promise.CATALOG, Frontier.EMPTY);
         }
         if (lagMillis > STALLED_MILLIS && waitingFor != null) {
             context.meter().toldWhy(Meter.Route.CATALOG, waitingFor);

@@ -184,7 +184,8 @@ final class Writer extends Client implements Meter.Waiter {
     }
 
     private OptionalLong select(String column, String table, long key) throws SQLException {
-        try (PreparedStatement sql = connection().prepareStatement("SELECT " + column + " FROM " + table + " WHERE id = ?")) {
+        try (PreparedStatement sql =
+                connection().prepareStatement("SELECT " + column + " FROM " + table + " WHERE id = ?")) {
             sql.setLong(1, key);
             try (ResultSet row = sql.executeQuery()) {
                 return row.next() ? OptionalLong.of(row.getLong(1)) : OptionalLong.empty();

@@ -114,7 +114,8 @@ public final class Cluster implements AutoCloseable {
     }
 
     public void isolate(List<Node> nodes) throws IOException {
-        fault(Stream.concat(Stream.of("isolate"), nodes.stream().map(Node::name)).toList());
+        fault(Stream.concat(Stream.of("isolate"), nodes.stream().map(Node::name))
+                .toList());
     }
 
     public void heal() throws IOException {
@@ -147,7 +148,10 @@ public final class Cluster implements AutoCloseable {
 
     private static void signal(String name, List<Node> nodes) throws IOException {
         List<String> line = new ArrayList<>(List.of("sh", "-c", "kill -" + name + " \"$@\"", "sh"));
-        if (line.addAll(nodes.stream().filter(Node::runsHere).map(node -> Long.toString(node.pid())).toList())) {
+        if (line.addAll(nodes.stream()
+                .filter(Node::runsHere)
+                .map(node -> Long.toString(node.pid()))
+                .toList())) {
             run(line);
         }
     }

@@ -24,7 +24,10 @@ public record Node(
 
     /** Whether its process is on this machine. A dead one stays listed until it is collected, but has no command. */
     public boolean runsHere() {
-        return pid > 0 && ProcessHandle.of(pid).flatMap(process -> process.info().command()).isPresent();
+        return pid > 0
+                && ProcessHandle.of(pid)
+                        .flatMap(process -> process.info().command())
+                        .isPresent();
     }
 
     /** What the names of one replicated group's voters have in common. */

@@ -1,7 +1,7 @@
 package io.freshet.checker.fault;
 
-import io.freshet.checker.cluster.Folders;
 import io.freshet.checker.cluster.Cluster;
+import io.freshet.checker.cluster.Folders;
 import io.freshet.checker.cluster.Node;
 import io.freshet.checker.cluster.Pause;
 import java.io.IOException;

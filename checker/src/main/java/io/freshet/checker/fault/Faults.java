@@ -31,7 +31,8 @@ public final class Faults {
     /** The names that match a pattern, in which {@code *} stands for one word. */
     public static List<String> matching(String pattern) {
         Pattern regex = Pattern.compile(Pattern.quote(pattern).replace("*", "\\E[a-z-]*\\Q"));
-        List<String> names = ALL.keySet().stream().filter(regex.asMatchPredicate()).toList();
+        List<String> names =
+                ALL.keySet().stream().filter(regex.asMatchPredicate()).toList();
         if (names.isEmpty()) {
             throw new IllegalArgumentException("no fault is named " + pattern + "; see --list");
         }
@@ -80,7 +81,7 @@ public final class Faults {
             for (Target target : Target.values()) {
                 if (target.hasFiles() || !(blow.damagesFiles() || during == During.CHECKPOINT)) {
                     NodeFault fault = new NodeFault(blow, target, during);
- all.put(nameOf(blow) + ":" + nameOf(target) + suffix, new Entry(fault, fault.seconds()));
+                    all.put(nameOf(blow) + ":" + nameOf(target) + suffix, new Entry(fault, fault.seconds()));
                 }
             }
         }

@@ -1,6 +1,7 @@
 package io.freshet.checker.fault;
 
 import io.freshet.checker.client.BulkLoader;
+import io.freshet.checker.client.Context;
 import io.freshet.checker.client.Errand;
 import io.freshet.checker.client.Scaffolder;
 import io.freshet.checker.cluster.Folders;
@@ -12,7 +13,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import io.freshet.checker.client.Context;
 
 /** A blow to one node, perhaps in the middle of something. */
 record NodeFault(Blow blow, Target target, During during) implements Fault {
@@ -113,7 +113,8 @@ record NodeFault(Blow blow, Target target, During during) implements Fault {
 
     private static long checkpointWrittenAt(Node node) {
         return Folders.files(node.folder()).stream()
-                .filter(file -> node.folder().relativize(file.toPath()).toString().contains("checkpoint"))
+                .filter(file ->
+                        node.folder().relativize(file.toPath()).toString().contains("checkpoint"))
                 .mapToLong(File::lastModified)
                 .max()
                 .orElse(0);

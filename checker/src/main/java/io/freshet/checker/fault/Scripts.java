@@ -2,8 +2,8 @@ package io.freshet.checker.fault;
 
 import io.freshet.checker.client.BulkLoader;
 import io.freshet.checker.client.Sleepers;
-import io.freshet.checker.cluster.Folders;
 import io.freshet.checker.cluster.Cluster;
+import io.freshet.checker.cluster.Folders;
 import io.freshet.checker.cluster.Node;
 import io.freshet.checker.cluster.Pause;
 import io.freshet.checker.fault.Fault.Aftermath;
@@ -104,7 +104,8 @@ final class Scripts {
         Cluster cluster = stage.cluster();
         Node leader = leaders.pick(stage);
         List<Node> followers = stage.status()
-                .nodes(node -> node.role().equals(leader.role()) && node.group().equals(leader.group()) && !node.leader());
+                .nodes(node ->
+                        node.role().equals(leader.role()) && node.group().equals(leader.group()) && !node.leader());
         List<Node> away = List.of(followers.getFirst());
         Node wiped = followers.getLast();
         stage.strike("isolate", away);

@@ -6,14 +6,14 @@ import io.freshet.checker.cluster.Cluster;
 import io.freshet.checker.cluster.Node;
 import io.freshet.checker.cluster.Status;
 import io.freshet.checker.judge.Promise;
+import io.freshet.checker.judge.Verdict;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import io.freshet.checker.judge.Verdict;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import java.util.SplittableRandom;
 
 /**
  * What a fault plays with.
@@ -21,7 +21,8 @@ import java.util.SplittableRandom;
  * @param status the cluster just before the fault
  * @param clients null on a machine that only holds nodes
  */
-public record Stage(Setting setting, Status status, @Nullable Context clients, SplittableRandom random) {
+public record Stage(
+        Setting setting, Status status, @Nullable Context clients, SplittableRandom random) {
     private static final Duration ERRAND_LIMIT = Duration.ofMinutes(3);
 
     /**

@@ -32,10 +32,16 @@ enum Target {
     Node pick(Stage stage) {
         List<Node> all = stage.status().nodes(node -> node.role().equals(role) && node.leader() == isLeader);
         if (this == WORKER) {
-            List<String> holder = stage.status().workersOf(stage.anyOf(View.STANDING).name()).stream()
+            List<String> holder = stage
+                    .status()
+                    .workersOf(stage.anyOf(View.STANDING).name())
+                    .stream()
                     .limit(1)
                     .toList();
-            return all.stream().filter(node -> holder.contains(node.name())).findAny().orElse(all.getFirst());
+            return all.stream()
+                    .filter(node -> holder.contains(node.name()))
+                    .findAny()
+                    .orElse(all.getFirst());
         }
         return stage.anyOf(all);
     }

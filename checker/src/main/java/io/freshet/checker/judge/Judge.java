@@ -57,8 +57,8 @@ public final class Judge implements AutoCloseable {
         Frontier frontier = sighting.frontier();
         verdict.note(sighting + " " + Objects.hashCode(sighting.rows()));
         verdict.check(promise, frontier.covers(least), () -> sighting + ", which is behind " + least);
-        boolean namesItsSources =
-                List.copyOf(frontier.positions().keySet()).equals(sighting.view().sources());
+        boolean namesItsSources = List.copyOf(frontier.positions().keySet())
+                .equals(sighting.view().sources());
         if (verdict.check(Promise.EXACT, namesItsSources, () -> sighting + ", which names the wrong sources")) {
             published.merge(sighting.view().name(), frontier, Frontier::join);
             arrived.add(sighting);
@@ -110,7 +110,8 @@ public final class Judge implements AutoCloseable {
         for (Sighting sighting : sightings) {
             Rows seen = sighting.rows();
             if (seen != null) {
-                Rows right = recomputed.getOrDefault(sighting.frontier(), Rows.NONE).inBranch(sighting.branch());
+                Rows right =
+                        recomputed.getOrDefault(sighting.frontier(), Rows.NONE).inBranch(sighting.branch());
                 verdict.check(
                         Promise.EXACT,
                         seen.equals(right),

@@ -29,7 +29,9 @@ public final class Ledger {
 
     /** A row of the source's log. A row is its three values. */
     public record Change(
-            Table table, @Nullable List<Long> before, @Nullable List<Long> after) {}
+            Table table,
+            @Nullable List<Long> before,
+            @Nullable List<Long> after) {}
 
     private final String source;
     private final Verdict verdict;
@@ -94,7 +96,7 @@ public final class Ledger {
 
     /** Says that every transaction up to a position has been passed to {@link #logged}. */
     public void readUpTo(long position) {
-        for (Attempt attempt : unlogged.values()) {
+        for (Attempt attempt : List.copyOf(unlogged.values())) {
             if (attempt.outcome().getNow(null) instanceof Acknowledged(long given) && given <= position) {
                 verdict.broken(Promise.SAVED_ONCE, "the log of " + source + " lacks " + attempt);
                 unlogged.remove(attempt.ticket());

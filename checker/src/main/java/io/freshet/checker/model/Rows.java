@@ -66,7 +66,8 @@ public record Rows(Map<String, Long> counts) {
         return counts.size() + " rows "
                 + counts.entrySet().stream()
                         .limit(12)
-                        .map(row -> "%+d (%s)".formatted(row.getValue(), row.getKey().replace('\t', ' ')))
+                        .map(row -> "%+d (%s)"
+                                .formatted(row.getValue(), row.getKey().replace('\t', ' ')))
                         .toList();
     }
 }

@@ -21,7 +21,9 @@ public enum Table {
     }
 
     public static Optional<Table> named(String name) {
-        return Arrays.stream(values()).filter(table -> table.sqlName.equals(name)).findAny();
+        return Arrays.stream(values())
+                .filter(table -> table.sqlName.equals(name))
+                .findAny();
     }
 
     public String in(String source) {

@@ -35,8 +35,8 @@ public record View(String name, String query, List<String> sources) {
             JOIN audit_in_shipments s ON s.branch = c.branch""", SOURCES);
 
     /** The views that exist throughout a run, each after those that it reads. */
-    public static final List<View> STANDING = List.of(
-            branches("carriers"), branches("orders"), branches("shipments"), PAIRS, UNMATCHED, RICHEST, TOTALS);
+    public static final List<View> STANDING =
+            List.of(branches("carriers"), branches("orders"), branches("shipments"), PAIRS, UNMATCHED, RICHEST, TOTALS);
 
     /** Changes so many rows that it soon fills the socket of a subscriber that doesn't read. */
     public static final View GRID = new View("audit_grid", """
