@@ -47,11 +47,17 @@ final class Audit implements AutoCloseable {
     private volatile Duration lumenBehind = Duration.ZERO;
 
     /** Starts every client. */
-    Audit(Gateways gateways, @Nullable LumenLoad lumen, Verdict verdict, SplittableRandom random, Path folder)
+    Audit(
+            Gateways gateways,
+            Frontier start,
+            @Nullable LumenLoad lumen,
+            Verdict verdict,
+            SplittableRandom random,
+            Path folder)
             throws SQLException, IOException {
-        Judge judge = new Judge(Crowd.prepare(gateways.all().getFirst()), verdict);
+        Judge judge = new Judge(start, verdict);
         this.context = new Context(gateways, judge, verdict, new Meter());
-        this.crowd = new Crowd(context, random);
+        this.crowd = new Crowd(context, lumen, random);
         this.lumen = lumen;
         this.timeline = new PrintWriter(Files.newBufferedWriter(folder.resolve("timeline.tsv")), true);
         timeline.println("time\tfreshness_ms\tresumed_ms\twrite_ms\tlumen_commits_per_s");

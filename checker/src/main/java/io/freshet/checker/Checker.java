@@ -2,6 +2,7 @@ package io.freshet.checker;
 
 import io.freshet.bench.Load;
 import io.freshet.bench.verify.History;
+import io.freshet.checker.client.Crowd;
 import io.freshet.checker.client.Gateways;
 import io.freshet.checker.client.LumenLoad;
 import io.freshet.checker.cluster.Cluster;
@@ -12,6 +13,7 @@ import io.freshet.checker.fault.Stage;
 import io.freshet.checker.judge.Promise;
 import io.freshet.checker.judge.Verdict;
 import io.freshet.checker.measure.Footprint;
+import io.freshet.checker.model.Frontier;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -145,8 +147,10 @@ public final class Checker implements Callable<Integer> {
         Inspector inspector = new Inspector(setting.cluster(), verdict);
         Gateways gateways = new Gateways(setting.cluster().gateways());
         inspector.awaitWhole();
+        Frontier start = Crowd.prepare(gateways.all().getFirst());
         try (LumenLoad lumen = loadLumen(gateways, setting.scratch(), verdict);
-                Audit audit = new Audit(gateways, lumen, verdict, new SplittableRandom(seed), setting.scratch())) {
+                Audit audit =
+                        new Audit(gateways, start, lumen, verdict, new SplittableRandom(seed), setting.scratch())) {
             if (inspector.awaitWhole() && warmUp(audit)) {
                 verdict.announce("warm");
                 play(programme, inspector, new Director(inspector, audit, setting, !isUntimed));

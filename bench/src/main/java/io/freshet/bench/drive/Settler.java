@@ -16,12 +16,14 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.StringJoiner;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -59,6 +61,8 @@ final class Settler implements AutoCloseable {
     /** For each source, a position up to which every commit is acknowledged. */
     private final Map<Source, Long> accountedFor = new HashMap<>();
 
+    private final Map<Source, Set<Long>> foreign = new ConcurrentHashMap<>();
+
     private final Thread thread;
     private int gateway;
 
@@ -75,6 +79,11 @@ final class Settler implements AutoCloseable {
     void settle(Doubt doubt) {
         count.incrementAndGet();
         cases.add(new Case(doubt, Clock.now()));
+    }
+
+    /** Says that a position is another client's, so that it needn't be looked up. */
+    void ignore(Source source, long position) {
+        foreignOf(source).add(position);
     }
 
     long count() {
@@ -133,12 +142,18 @@ final class Settler implements AutoCloseable {
     private List<Long> gaps(Source source, Acks acks, long highest) {
         List<Long> gaps = new ArrayList<>();
         for (long position = accountedFor.getOrDefault(source, acks.loaded()) + 1; position <= highest; position++) {
-            if (acks.timeOf(position) == Clock.NEVER) {
+            if (acks.timeOf(position) == Clock.NEVER && !foreignOf(source).contains(position)) {
                 gaps.add(position);
             }
         }
-        accountedFor.put(source, gaps.isEmpty() ? highest : gaps.getFirst() - 1);
+        long accounted = gaps.isEmpty() ? highest : gaps.getFirst() - 1;
+        accountedFor.put(source, accounted);
+        foreignOf(source).removeIf(position -> position <= accounted);
         return gaps;
+    }
+
+    private Set<Long> foreignOf(Source source) {
+        return foreign.computeIfAbsent(source, _ -> ConcurrentHashMap.newKeySet());
     }
 
     /** The changes at these positions, each as {@link #describe} writes it, with its position. */
@@ -167,7 +182,13 @@ final class Settler implements AutoCloseable {
 
     private static String describe(ResultSet change) throws SQLException {
         String name = change.getString("table_name");
-        Table table = Table.valueOf(name.substring(name.indexOf('.') + 1).toUpperCase(Locale.ROOT));
+        Table table = Arrays.stream(Table.values())
+                .filter(each -> each.sqlName().equals(name))
+                .findAny()
+                .orElse(null);
+        if (table == null) {
+            return "another client's commit at " + change.getLong("position");
+        }
         boolean isDelete = change.getString("new_row") == null;
         try {
             JsonNode values = JSON.readTree(change.getString(isDelete ? "old_row" : "new_row"));

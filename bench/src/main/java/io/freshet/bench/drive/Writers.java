@@ -112,6 +112,11 @@ public final class Writers implements AutoCloseable {
                         () -> unfinished + " commits have no outcome (" + lastTrouble + ")");
     }
 
+    /** Says that another client has committed at a position. Without this, doubts take longer to settle. */
+    public void ignore(Source source, long position) {
+        settler.ignore(source, position);
+    }
+
     /** How often a commit was sent again. */
     public long retries() {
         return retries.sum();

@@ -16,13 +16,15 @@ import org.postgresql.copy.CopyIn;
 
 /** Loads a new table in one transaction and truncates it in another, while a view of its totals is watched. */
 public final class BulkLoader extends Errand {
+    static final String PREFIX = "bulk";
+
     private static final int ROWS_PER_MESSAGE = 10_000;
     private static final Rows EMPTY = new Rows(Map.of("0\t0", 1L));
 
     private final String source;
     private final int rows;
     private final boolean isMidwayAtCommit;
-    private final String view = uniqueName("bulk");
+    private final String view = uniqueName(PREFIX);
     private final String table;
     private final Rows full;
     /** What the view showed, by the source's position. */

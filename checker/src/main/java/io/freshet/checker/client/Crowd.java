@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The clients that run from the start of a check to its end. */
 public final class Crowd {
@@ -25,14 +26,14 @@ public final class Crowd {
     private final List<Client> readers = new ArrayList<>();
     private final List<Client> followers = new ArrayList<>();
 
-    public Crowd(Context context, SplittableRandom random) {
+    public Crowd(Context context, @Nullable LumenLoad lumen, SplittableRandom random) {
         writers.add(new Writer(context, 0, Writer.Style.RELAY, View.SOURCES, random.split()));
         for (String source : View.SOURCES) {
             for (int id = 1; id <= PATIENT_WRITERS + 1; id++) {
                 Writer.Style style = id <= PATIENT_WRITERS ? Writer.Style.PATIENT : Writer.Style.IMPATIENT;
                 writers.add(new Writer(context, id, style, List.of(source), random.split()));
             }
-            followers.add(new LogFollower(context, source, followers.size()));
+            followers.add(new LogFollower(context, source, followers.size(), lumen));
         }
         List<Subscriber.Route> routes = List.of(Subscriber.Route.values());
         for (View view : View.STANDING) {

@@ -25,10 +25,12 @@ final class LogFollower extends Client {
 
     private final String source;
     private final Ledger ledger;
+    private final @Nullable LumenLoad lumen;
 
-    LogFollower(Context context, String source, int home) {
+    LogFollower(Context context, String source, int home, @Nullable LumenLoad lumen) {
         super(context, "log-" + source, home, Duration.ofSeconds(20));
         this.source = source;
+        this.lumen = lumen;
         this.ledger = context.judge().ledger(source);
     }
 
@@ -66,6 +68,7 @@ final class LogFollower extends Client {
                 finish(current, changes);
                 checkNext(current, position);
                 current = position;
+                tellLumen(position, fields[1]);
             }
             Optional<Table> table = Table.named(fields[1]);
             if (table.isPresent()) {
@@ -75,6 +78,12 @@ final class LogFollower extends Client {
         finish(current, changes);
         checkNext(current, upTo + 1);
         ledger.readUpTo(upTo);
+    }
+
+    private void tellLumen(long position, String table) {
+        if (lumen != null && (Table.named(table).isPresent() || table.startsWith(BulkLoader.PREFIX))) {
+            lumen.ignore(source, position);
+        }
     }
 
     private void finish(long position, List<Ledger.Change> changes) {

@@ -2,6 +2,7 @@ package io.freshet.checker.client;
 
 import io.freshet.bench.Load;
 import io.freshet.bench.Lumen;
+import io.freshet.bench.data.Source;
 import io.freshet.bench.drive.BenchException;
 import io.freshet.bench.drive.Parallel;
 import io.freshet.bench.drive.Progress;
@@ -20,6 +21,7 @@ import java.io.PrintWriter;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -52,6 +54,11 @@ public final class LumenLoad implements AutoCloseable {
 
     public void start() {
         lumen.start(random, Duration.ofSeconds(1), out);
+    }
+
+    /** Says that a position is one of the checker's own commits. */
+    public void ignore(String source, long position) {
+        lumen.writers().ignore(Source.valueOf(source.toUpperCase(Locale.ROOT)), position);
     }
 
     /** Reports the dispatchers' waits and findings since the last call, and returns the rate of commits. */
