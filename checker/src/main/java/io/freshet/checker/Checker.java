@@ -1,6 +1,7 @@
 package io.freshet.checker;
 
 import io.freshet.bench.Load;
+import io.freshet.bench.data.Workload;
 import io.freshet.bench.verify.History;
 import io.freshet.checker.client.Crowd;
 import io.freshet.checker.client.Gateways;
@@ -198,7 +199,7 @@ public final class Checker implements Callable<Integer> {
             return null;
         }
         History history = withoutHistory ? null : new History(run.resolve("lumen"));
-        Load load = new Load(seed, scale, Load.usualRate(scale));
+        Load load = new Load(Workload.LUMEN, seed, scale, Load.usualRate(Workload.LUMEN, scale));
         return new LumenLoad(
                 gateways, load, history, verdict, spec.commandLine().getOut());
     }

@@ -3,6 +3,7 @@ package io.freshet.checker.client;
 import io.freshet.bench.Load;
 import io.freshet.bench.Lumen;
 import io.freshet.bench.data.Source;
+import io.freshet.bench.data.Workload;
 import io.freshet.bench.drive.BenchException;
 import io.freshet.bench.drive.Parallel;
 import io.freshet.bench.drive.Progress;
@@ -101,7 +102,7 @@ public final class LumenLoad implements AutoCloseable {
         if (history == null || hasFailed) {
             return;
         }
-        try (Oracle oracle = new Oracle(history)) {
+        try (Oracle oracle = new Oracle(Workload.LUMEN, history)) {
             List<Optional<String>> differences = Parallel.map(
                     lumen.run().findings().samples(), Parallel.clientThreads(), (_, sample) -> oracle.judge(sample));
             differences.forEach(each -> verdict.check(Promise.LUMEN, each.isEmpty(), each::orElseThrow));
