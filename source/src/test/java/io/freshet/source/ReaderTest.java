@@ -220,6 +220,17 @@ class ReaderTest {
     }
 
     @Test
+    void aJumpOfTheClockAgesNothing() {
+        load(1);
+        sim.runFor(Duration.ofSeconds(2));
+        source.commit(CREDIT);
+        sim.runFor(Duration.ofSeconds(1));
+        REPLICAS.forEach(replica -> sim.node(replica).jumpClock(Duration.ofDays(1)));
+        sim.runFor(Duration.ofSeconds(10));
+        assertThat(snapshot(1).rows).hasSize(1);
+    }
+
+    @Test
     void aWipedReplicaGetsThePastFromItsPeerOrElseThePresentFromThePrimary() {
         load(20_000);
         sim.runFor(Duration.ofSeconds(1));

@@ -125,11 +125,17 @@ class StatementsTest {
     @Test
     void limitsRefuseClearlyAndDeletingStillWorks() {
         SimulatedSource small =
-                new SimulatedSource(1, SCHEMA, "source.transaction_bytes", 100_000, "source.data_bytes", 150_000);
+                new SimulatedSource(1, SCHEMA, "source.transaction_bytes", 100_000, "source.data_bytes", 200_000);
         Function<Operation, String> outcome =
                 load -> state(small.sim.await(done -> small.writer.begin().commit(List.of(load), done)));
         LongFunction<long[]> row = id -> new long[] {id, id, id};
         assertThat(outcome.apply(small.sql.load("accounts", 1, 20_000, row))).isEqualTo("54000");
+        Transaction open = small.writer.begin();
+        Operation held = small.sql.load("accounts", 10_001, 18_000, row);
+        assertThat(state(small.sim.await(done -> open.execute(List.of(held), done))))
+                .isEqualTo("ok");
+        assertThat(outcome.apply(small.sql.load("accounts", 1, 8000, row))).isEqualTo("53200");
+        open.abandon();
         assertThat(outcome.apply(small.sql.load("accounts", 1, 8000, row))).isEqualTo("ok");
         assertThat(outcome.apply(small.sql.load("accounts", 8001, 16_000, row))).isEqualTo("53200");
         assertThat(count(small.commit("DELETE FROM s.accounts"))).isEqualTo(8000);

@@ -81,7 +81,7 @@ final class Checkpoints {
 
     private void startEmpty(BiConsumer<Database, List<ReplicaLog.Mark>> done) {
         Database empty = Replica.emptyDatabase(env);
-        done.accept(empty, List.of(new ReplicaLog.Mark(0, empty.point().head(), env.wallMicros())));
+        done.accept(empty, List.of(new ReplicaLog.Mark(0, empty.point().head(), log.nowMicros())));
     }
 
     private final class Reader {

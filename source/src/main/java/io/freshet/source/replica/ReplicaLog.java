@@ -10,6 +10,7 @@ import io.freshet.source.log.LogPoint;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +35,7 @@ final class ReplicaLog {
     private final Env env;
     private final SegmentLog segments;
     private final EntryWindow window;
+    private final long clockOffsetMicros;
     /** In order, and never empty. The first is where the kept log starts. */
     private final List<Mark> marks = new ArrayList<>();
 
@@ -44,6 +46,7 @@ final class ReplicaLog {
         this.env = env;
         this.segments = SegmentLog.open(env, "log", SEGMENT_BYTES);
         this.window = new EntryWindow(env);
+        this.clockOffsetMicros = env.wallMicros() - TimeUnit.NANOSECONDS.toMicros(env.nanoTime());
     }
 
     /** Reads back what follows a checkpoint, as far as it is intact, and cuts off the rest. */
@@ -58,13 +61,18 @@ final class ReplicaLog {
         recoverNextPage(replay, done);
     }
 
+    /** The wall clock as it ran at the start. If it followed a jump, the whole log would suddenly be too old. */
+    long nowMicros() {
+        return clockOffsetMicros + TimeUnit.NANOSECONDS.toMicros(env.nanoTime());
+    }
+
     /** The point after the last entry received. */
     LogPoint received() {
         return window.last();
     }
 
     void append(CommittedEntry entry) {
-        Stored stored = new Stored(VERSION, env.wallMicros(), entry);
+        Stored stored = new Stored(VERSION, nowMicros(), entry);
         remember(stored);
         segments.append(entry.point().sequence(), RECORDS.encode(stored));
     }
@@ -74,7 +82,7 @@ final class ReplicaLog {
         segments.reset(point.sequence());
         window.reset(point);
         marks.clear();
-        marks.add(new Mark(point.sequence(), point.head(), env.wallMicros()));
+        marks.add(new Mark(point.sequence(), point.head(), nowMicros()));
     }
 
     void truncateAfter(LogPoint point) {

@@ -30,7 +30,7 @@ final class Retention {
         long size = log.bytesOnDisk();
         boolean tooBig = size > maxBytes || (size > MIN_LOG_BYTES && env.disk().freeBytes() < MIN_FREE_BYTES);
         int forced = tooBig ? Math.ceilDiv(marks.size(), TRIM_DIVISOR) : 0;
-        long cutoff = env.wallMicros() - keptMicros;
+        long cutoff = log.nowMicros() - keptMicros;
         int first = 0;
         while (first + 1 < marks.size()
                 && marks.get(first + 1).sequence() <= replayed

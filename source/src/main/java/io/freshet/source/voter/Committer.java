@@ -1,7 +1,6 @@
 package io.freshet.source.voter;
 
 import io.freshet.core.SqlError;
-import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Slice;
 import io.freshet.runtime.Env;
@@ -15,24 +14,18 @@ import io.freshet.source.log.LogEntry;
 import io.freshet.source.state.Table;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Ends jobs: commits those that are small enough for one entry, and answers each as soon as it may be answered. */
 final class Committer {
-    private static final long CAPACITY_CHECK_NANOS = Duration.ofMillis(100).toNanos();
-
-    private final Env env;
     private final ExecutionContext context;
     private final Proposer proposer;
     private final Acknowledgements acknowledgements;
     private final KeptWorkspaces kept;
-    private final long maxDataBytes;
+    private final Capacity capacity;
     private final RowBuilder changes = new RowBuilder();
     private final LongSet definedTables = new LongOpenHashSet();
-    private long dataBytes;
-    private long measuredNanos;
 
     /** Whoever may have to be committed before a change can be. */
     @FunctionalInterface
@@ -48,19 +41,16 @@ final class Committer {
             Proposer proposer,
             Acknowledgements acknowledgements,
             KeptWorkspaces kept) {
-        this.env = env;
         this.context = context;
         this.proposer = proposer;
         this.acknowledgements = acknowledgements;
         this.kept = kept;
-        this.maxDataBytes =
-                env.config().setting("source.data_bytes", Runtime.getRuntime().maxMemory() / 2);
-        this.measuredNanos = env.nanoTime() - CAPACITY_CHECK_NANOS;
+        this.capacity = new Capacity(env, context.database(), kept);
     }
 
-    /** Answers a job that failed, or that asks to commit what the source has no room for. Returns false otherwise. */
+    /** Answers a job that failed, or that has written what the source has no room for. Returns false otherwise. */
     boolean refuse(Submission submission, Job job) {
-        SqlError error = job.error() == null && submission.commits() ? lackOfRoom(job.workspace()) : job.error();
+        SqlError error = job.error() == null ? capacity.refusalOf(job.workspace()) : job.error();
         if (error != null) {
             proposer.whenAcknowledged(() -> submission.fail(job.effects(), error));
         }
@@ -119,21 +109,5 @@ final class Committer {
         table.write(key, oldRow, newRow);
         context.recentWrites().record(table, key, oldRow, newRow, proposer.head() + 1);
         kept.onChange(tableId, key, oldRow, newRow);
-    }
-
-    private @Nullable SqlError lackOfRoom(Workspace workspace) {
-        if (workspace.addedRows() <= 0) {
-            return null;
-        }
-        if (!workspace.isSmall() || env.nanoTime() - measuredNanos >= CAPACITY_CHECK_NANOS) {
-            measuredNanos = env.nanoTime();
-            dataBytes = context.database().byteSize();
-        }
-        return dataBytes + workspace.byteSize() <= maxDataBytes
-                ? null
-                : new SqlError(
-                        SqlState.OUT_OF_MEMORY,
-                        "the source has no room for more rows",
-                        "Its tables may take " + (maxDataBytes >> 20) + " MB (source.data_bytes).");
     }
 }

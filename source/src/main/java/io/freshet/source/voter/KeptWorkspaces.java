@@ -24,6 +24,10 @@ final class KeptWorkspaces {
         valid.put(transaction, workspace);
     }
 
+    long byteSize() {
+        return valid.values().stream().mapToLong(Workspace::byteSize).sum();
+    }
+
     /** Hands back the workspace, if it is still valid. */
     @Nullable
     Workspace take(Submission.TransactionId transaction) {

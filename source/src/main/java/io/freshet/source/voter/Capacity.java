@@ -1,0 +1,53 @@
+package io.freshet.source.voter;
+
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlState;
+import io.freshet.runtime.Env;
+import io.freshet.source.execute.Workspace;
+import io.freshet.source.state.Database;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** Refuses writes before they exhaust a voter's memory. Deleting is always allowed, so a full source can be mended. */
+final class Capacity {
+    private static final long MEASURE_NANOS = Duration.ofMillis(100).toNanos();
+
+    private final Env env;
+    private final Database database;
+    private final KeptWorkspaces kept;
+    private final long maxBytes;
+    private long tableBytes;
+    private long measuredNanos;
+
+    Capacity(Env env, Database database, KeptWorkspaces kept) {
+        this.env = env;
+        this.database = database;
+        this.kept = kept;
+        // Pages take about half as much again as their rows.
+        this.maxBytes =
+                env.config().setting("source.data_bytes", Runtime.getRuntime().maxMemory() / 2);
+        this.measuredNanos = env.nanoTime() - MEASURE_NANOS;
+    }
+
+    /** Why the transaction can't go on, or null if there is room for it. */
+    @Nullable
+    SqlError refusalOf(Workspace workspace) {
+        boolean small = workspace.isSmall();
+        long addedRows = workspace.addedRows();
+        if (addedRows < 0 || (small && addedRows == 0)) {
+            return null;
+        }
+        if (!small || env.nanoTime() - measuredNanos >= MEASURE_NANOS) {
+            measuredNanos = env.nanoTime();
+            tableBytes = database.byteSize();
+        }
+        // While a big transaction commits, the primary has it both in its workspace and staged.
+        long needed = small ? workspace.byteSize() : 2 * workspace.byteSize() + kept.byteSize();
+        return tableBytes + needed <= maxBytes
+                ? null
+                : new SqlError(
+                        SqlState.OUT_OF_MEMORY,
+                        "the source has no room for this transaction",
+                        "Its tables and open transactions may take " + (maxBytes >> 20) + " MB (source.data_bytes).");
+    }
+}
