@@ -49,8 +49,20 @@ Three traps shaped it:
 - **`NOT IN`.** The textbook anti join on `x = y OR x IS NULL OR y IS NULL` has no key. We write `ANY` as three
   existence tests under three-valued logic, and a filter drops the ones that it can't need.
 
-## A wrong guess
+## What the comparisons with PostgreSQL found
 
-We expected that nobody would need two subqueries that are written alike to count as the same expression. The random
-comparison with PostgreSQL hit it within 1,000 seeds, in `string_agg(DISTINCT (SELECT ...) ORDER BY (SELECT ...))`, and
-`GROUP BY (SELECT ...)` needs the same.
+- **Subqueries that are written alike** must count as the same expression. We had guessed that nobody would need it. The
+  random comparison hit it within 1,000 seeds, in `string_agg(DISTINCT (SELECT ...) ORDER BY (SELECT ...))`.
+- **A literal NULL hides errors.** PostgreSQL folds `x / 0 = NULL` to NULL before it runs anything. We evaluated the
+  division, which failed 12 of the first 303,287 sqllogictest queries. We now fold strict operations too.
+- **CASE must stay lazy around a subquery.** `CASE WHEN a <> 0 THEN (SELECT ... WHERE id / a > 1) END` failed, because
+  the subquery was joined in for every row. When a subquery can fail on outer values, it is now computed only for the
+  values of rows that reach it.
+- **A limit on the plan's depth is not a limit on the dataflow's.** Eleven nested `WITH` queries, each joining the last
+  to itself, make a shallow plan. The compiler flattens it to a chain of 2,047 joins, which overflowed the stack of
+  every worker that took the view. `CREATE` now measures the chain.
+
+The random comparison agreed almost from its first run, which made us doubt it. So we broke the binder in five ways: no
+zero for an empty `count`, no NULL test in `NOT IN`, `=` for `IS NOT DISTINCT FROM`, `place = 2` treated as
+`place <= 2`, and no text form in the key. The first four were caught at seeds 156, 39, 29 and 37. The generator never
+shows the spelling of such a value, so the fifth is left to `queries.sql`, which caught it.

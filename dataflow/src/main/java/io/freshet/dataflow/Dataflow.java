@@ -60,7 +60,7 @@ public final class Dataflow {
 
     /** Throws the {@link io.freshet.core.SqlException} that compiling any group with this view would. */
     public static void check(ViewDef view) {
-        new Lowering(new Graph()).lower(view.plan());
+        Lowering.alone(new Graph(), view.plan());
     }
 
     /** The tables to feed, in the cheapest order for a first fill. */

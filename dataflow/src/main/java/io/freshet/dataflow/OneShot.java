@@ -31,7 +31,7 @@ public final class OneShot {
      */
     public static RowBatch evaluate(Plan plan, Function<Plan, Iterable<RowBatch>> inputs, Limits limits) {
         Graph graph = new Graph();
-        Program program = Optimizer.optimize(graph, List.of(new Lowering(graph).lower(plan)), 1, Map.of(), Set.of());
+        Program program = Optimizer.optimize(graph, List.of(Lowering.alone(graph, plan)), 1, Map.of(), Set.of());
         RunningRange range = new RunningRange(program, List.of(0L), KeyRange.ALL, limits);
         for (Program.Step source : program.sources()) {
             Node node = source.node();

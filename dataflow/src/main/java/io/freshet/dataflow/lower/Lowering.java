@@ -1,5 +1,6 @@
 package io.freshet.dataflow.lower;
 
+import io.freshet.core.SqlState;
 import io.freshet.core.SqlException;
 import io.freshet.core.row.Vector;
 import io.freshet.dataflow.graph.Audience;
@@ -23,6 +24,8 @@ import java.util.Map;
 
 /** Lowers plans into one graph. A scan of a view that was lowered before reads that view's node; any other is fed. */
 public final class Lowering {
+    private static final int MAX_CHAIN = 600;
+
     private final Graph graph;
     private final Filters filters;
     private final Joins joins;
@@ -45,6 +48,23 @@ public final class Lowering {
         Node result = lower(plan);
         views.put(id, result);
         return result;
+    }
+
+    /**
+     * Lowers a plan on its own. A change passes along a chain of operators as nested calls, so a plan with a chain that
+     * could overflow the stack is refused. Between stacked views the chain is broken anyway.
+     */
+    public static Node alone(Graph graph, Plan plan) {
+        Node root = new Lowering(graph).lower(plan);
+        Map<Node, Integer> lengths = new HashMap<>();
+        for (Node node : Graph.reachable(List.of(root))) {
+            int length = 1 + node.inputs().stream().mapToInt(input -> lengths.getOrDefault(input, 0)).max().orElse(0);
+            if (length > MAX_CHAIN) {
+                throw new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "query needs a chain of more than " + MAX_CHAIN + " operators");
+            }
+            lengths.put(node, length);
+        }
+        return root;
     }
 
     /** The plan's node. It throws a {@link SqlException} if the plan can't be computed incrementally. */

@@ -7,7 +7,7 @@ import java.util.StringJoiner;
 /**
  * Tables, one group of views over them, and a history of transactions. The first transaction is the views' first fill.
  *
- * @param tuning seeds what should affect only cost: the row counts told to the planner, and where passes end
+ * @param tuning seeds the row counts told to the planner, where passes end, and how time passes
  */
 record Case(List<String> tables, List<View> views, List<List<String>> transactions, int ranges, long tuning) {
     /** Some variants of one query. Views that read it name the variant of their own number. */

@@ -1,5 +1,12 @@
 package io.freshet.e2e.differential;
 
+import io.freshet.expr.eval.Bindings;
+import io.freshet.expr.eval.Evaluator;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
+import io.freshet.expr.SqlType;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import io.freshet.core.SqlException;
 import io.freshet.core.row.RowBatch;
 import io.freshet.dataflow.Dataflow;
@@ -32,6 +39,7 @@ final class Engine {
     private final List<RangeDataflow> ranges;
     private final Map<Long, Bag> rows = new HashMap<>();
     private final Map<Long, Bag> errors = new HashMap<>();
+private Bindings bindings = Bindings.NONE;
 
     Engine(List<ViewDef> views, Catalog catalog, int rangeCount, Map<Long, Long> tableRows) {
         dataflow = Dataflow.compile(views, catalog.views(), rangeCount, tableRows);
@@ -43,6 +51,12 @@ final class Engine {
             errors.put(view.id(), new Bag());
         }
     }
+
+    void setTime(Instant time) {
+long micros = ChronoUnit.MICROS.between(Instant.EPOCH, time);
+bindings = new Bindings(List.of(), micros);
+ranges.forEach(range -> range.setTime(micros));
+}
 
     void feed(List<Change> changes) {
         List<TableInput> inputs = dataflow.inputs();
@@ -107,7 +121,9 @@ final class Engine {
                     scan instanceof Plan.ViewScan other
                             ? rows.get(other.viewId()).toBatch()
                             : tables.apply(((Plan.TableScan) scan).table()));
-            result.add(OneShot.evaluate(view.plan(), inputs, Limits.NONE));
+            Expr now = new Expr.Literal(Evaluator.compile(new Expr.Now()).value(bindings), SqlType.TIMESTAMPTZ);
+Plan plan = view.plan().mapExpressions(expr -> Exprs.transform(expr, node -> node instanceof Expr.Now ? now : node));
+result.add(OneShot.evaluate(plan, inputs, Limits.NONE));
             return answer(result, view, types);
         } catch (SqlException failure) {
             return new Answer(List.of(), Set.of(failure.state().code()));

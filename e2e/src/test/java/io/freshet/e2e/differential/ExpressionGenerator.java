@@ -67,6 +67,9 @@ final class ExpressionGenerator {
     }
 
     private Fragment leaf(Type type, Scope scope) {
+if ((type == Type.TIMESTAMP || type == Type.DATE) && dice.percent(30)) {
+return Fragment.of(type == Type.DATE ? "now()::date" : dice.oneOf("now()", "(now() - interval '1 day')"));
+}
         List<Value> pool = !scope.outer().isEmpty() && dice.percent(15) ? scope.outer() : scope.own();
         List<Value> usable = pool.stream().filter(value -> value.type() == type).toList();
         if (!usable.isEmpty() && dice.percent(90)) {
@@ -129,7 +132,8 @@ final class ExpressionGenerator {
                         "({} " + dice.oneOf("IN", "NOT IN") + " ({}, {}))", left, constant(type), leaf(type, scope));
             case 2 -> form(Type.BOOLEAN, scope, depth - 1);
             case 3 -> Fragment.of("({} BETWEEN {} AND {})", left, constant(type), leaf(type, scope));
-            case 4, 5 -> Fragment.of("({} " + comparison() + " {})", left, value(type, scope, depth));
+            case 6 -> Fragment.of("({} " + comparison() + " {})", leaf(type, scope.with(List.of())), left);
+case 4, 5 -> Fragment.of("({} " + comparison() + " {})", left, value(type, scope, depth));
             default -> Fragment.of("({} " + comparison() + " {})", left, constant(type));
         };
     }

@@ -22,7 +22,10 @@ import org.jspecify.annotations.Nullable;
 /** What all the binders of one statement share. */
 final class Context {
     /** Forms such as BETWEEN repeat an operand, so nesting them could grow an expression without bound. */
-    private static final long MAX_REPEATED_NODES = 2_000_000;
+    private static final long MAX_REPEATED_NODES = 300_000;
+
+/** An operand this small may be repeated freely, as in a long IN list. */
+private static final int SMALL_OPERAND_NODES = 32;
 
     final Environment environment;
     final Resolver resolver;
@@ -68,13 +71,18 @@ final class Context {
 
     /** Accounts for an operand that is about to be written out several times. */
     Expr repeated(Expr operand, int times) {
-        if (!operand.children().isEmpty()) {
-            Exprs.forEach(operand, _ -> repeatedNodes += times);
+        long size = size(operand);
+if (size > SMALL_OPERAND_NODES) {
+            repeatedNodes += size * times;
             if (repeatedNodes > MAX_REPEATED_NODES) {
                 throw new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "expression is too complex");
             }
         }
         return operand;
+    }
+
+    private static long size(Expr expression) {
+        return 1 + expression.children().stream().mapToLong(Context::size).sum();
     }
 
     /** A value that will be grouped or sorted by. */
