@@ -1,7 +1,7 @@
 package io.freshet.dataflow.lower;
 
-import io.freshet.core.SqlState;
 import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
 import io.freshet.core.row.Vector;
 import io.freshet.dataflow.graph.Audience;
 import io.freshet.dataflow.graph.Condition;
@@ -58,9 +58,14 @@ public final class Lowering {
         Node root = new Lowering(graph).lower(plan);
         Map<Node, Integer> lengths = new HashMap<>();
         for (Node node : Graph.reachable(List.of(root))) {
-            int length = 1 + node.inputs().stream().mapToInt(input -> lengths.getOrDefault(input, 0)).max().orElse(0);
+            int length = 1
+                    + node.inputs().stream()
+                            .mapToInt(input -> lengths.getOrDefault(input, 0))
+                            .max()
+                            .orElse(0);
             if (length > MAX_CHAIN) {
-                throw new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "query needs a chain of more than " + MAX_CHAIN + " operators");
+                throw new SqlException(
+                        SqlState.STATEMENT_TOO_COMPLEX, "query needs a chain of more than " + MAX_CHAIN + " operators");
             }
             lengths.put(node, length);
         }

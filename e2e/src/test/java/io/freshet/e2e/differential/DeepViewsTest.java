@@ -1,14 +1,15 @@
 package io.freshet.e2e.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
 import io.freshet.dataflow.Dataflow;
+import io.freshet.plan.TableDef;
+import io.freshet.plan.ViewDef;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import io.freshet.core.SqlException;
-import io.freshet.core.SqlState;
-import io.freshet.plan.TableDef;
-import io.freshet.plan.ViewDef;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

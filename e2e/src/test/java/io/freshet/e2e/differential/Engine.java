@@ -1,12 +1,5 @@
 package io.freshet.e2e.differential;
 
-import io.freshet.expr.eval.Bindings;
-import io.freshet.expr.eval.Evaluator;
-import io.freshet.expr.Expr;
-import io.freshet.expr.Exprs;
-import io.freshet.expr.SqlType;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import io.freshet.core.SqlException;
 import io.freshet.core.row.RowBatch;
 import io.freshet.dataflow.Dataflow;
@@ -16,12 +9,19 @@ import io.freshet.dataflow.RangeDataflow;
 import io.freshet.dataflow.TableInput;
 import io.freshet.dataflow.ViewDelta;
 import io.freshet.expr.Datum;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.eval.Bindings;
+import io.freshet.expr.eval.Evaluator;
 import io.freshet.expr.value.ValueType;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.Plan;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.sql.rel.Lists;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +39,7 @@ final class Engine {
     private final List<RangeDataflow> ranges;
     private final Map<Long, Bag> rows = new HashMap<>();
     private final Map<Long, Bag> errors = new HashMap<>();
-private Bindings bindings = Bindings.NONE;
+    private Bindings bindings = Bindings.NONE;
 
     Engine(List<ViewDef> views, Catalog catalog, int rangeCount, Map<Long, Long> tableRows) {
         dataflow = Dataflow.compile(views, catalog.views(), rangeCount, tableRows);
@@ -53,10 +53,10 @@ private Bindings bindings = Bindings.NONE;
     }
 
     void setTime(Instant time) {
-long micros = ChronoUnit.MICROS.between(Instant.EPOCH, time);
-bindings = new Bindings(List.of(), micros);
-ranges.forEach(range -> range.setTime(micros));
-}
+        long micros = ChronoUnit.MICROS.between(Instant.EPOCH, time);
+        bindings = new Bindings(List.of(), micros);
+        ranges.forEach(range -> range.setTime(micros));
+    }
 
     void feed(List<Change> changes) {
         List<TableInput> inputs = dataflow.inputs();
@@ -122,8 +122,9 @@ ranges.forEach(range -> range.setTime(micros));
                             ? rows.get(other.viewId()).toBatch()
                             : tables.apply(((Plan.TableScan) scan).table()));
             Expr now = new Expr.Literal(Evaluator.compile(new Expr.Now()).value(bindings), SqlType.TIMESTAMPTZ);
-Plan plan = view.plan().mapExpressions(expr -> Exprs.transform(expr, node -> node instanceof Expr.Now ? now : node));
-result.add(OneShot.evaluate(plan, inputs, Limits.NONE));
+            Plan plan = view.plan()
+                    .mapExpressions(expr -> Exprs.transform(expr, node -> node instanceof Expr.Now ? now : node));
+            result.add(OneShot.evaluate(plan, inputs, Limits.NONE));
             return answer(result, view, types);
         } catch (SqlException failure) {
             return new Answer(List.of(), Set.of(failure.state().code()));

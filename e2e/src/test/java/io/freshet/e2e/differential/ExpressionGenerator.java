@@ -67,9 +67,9 @@ final class ExpressionGenerator {
     }
 
     private Fragment leaf(Type type, Scope scope) {
-if ((type == Type.TIMESTAMP || type == Type.DATE) && dice.percent(30)) {
-return Fragment.of(type == Type.DATE ? "now()::date" : dice.oneOf("now()", "(now() - interval '1 day')"));
-}
+        if ((type == Type.TIMESTAMP || type == Type.DATE) && dice.percent(30)) {
+            return Fragment.of(type == Type.DATE ? "now()::date" : dice.oneOf("now()", "(now() - interval '1 day')"));
+        }
         List<Value> pool = !scope.outer().isEmpty() && dice.percent(15) ? scope.outer() : scope.own();
         List<Value> usable = pool.stream().filter(value -> value.type() == type).toList();
         if (!usable.isEmpty() && dice.percent(90)) {
@@ -133,7 +133,7 @@ return Fragment.of(type == Type.DATE ? "now()::date" : dice.oneOf("now()", "(now
             case 2 -> form(Type.BOOLEAN, scope, depth - 1);
             case 3 -> Fragment.of("({} BETWEEN {} AND {})", left, constant(type), leaf(type, scope));
             case 6 -> Fragment.of("({} " + comparison() + " {})", leaf(type, scope.with(List.of())), left);
-case 4, 5 -> Fragment.of("({} " + comparison() + " {})", left, value(type, scope, depth));
+            case 4, 5 -> Fragment.of("({} " + comparison() + " {})", left, value(type, scope, depth));
             default -> Fragment.of("({} " + comparison() + " {})", left, constant(type));
         };
     }

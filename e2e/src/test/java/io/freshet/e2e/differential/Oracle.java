@@ -1,6 +1,5 @@
 package io.freshet.e2e.differential;
 
-import java.time.Instant;
 import io.freshet.sql.rel.Lists;
 import io.freshet.testkit.PostgresServer;
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -20,16 +20,19 @@ final class Oracle implements AutoCloseable {
 
     Oracle() throws SQLException {
         connection = PostgresServer.shared().newDatabase();
-        execute("SET search_path = s, pg_catalog; SET jit = off; SET statement_timeout = '5s'; SET client_min_messages = error");
+        execute(
+                "SET search_path = s, pg_catalog; SET jit = off; SET statement_timeout = '5s'; SET client_min_messages = error");
     }
 
     void reset() throws SQLException {
         execute("DROP SCHEMA IF EXISTS s CASCADE; CREATE SCHEMA s");
-execute("CREATE FUNCTION s.now() RETURNS timestamptz STABLE RETURN current_setting('test.now')::timestamptz");
+        execute("CREATE FUNCTION s.now() RETURNS timestamptz STABLE RETURN current_setting('test.now')::timestamptz");
     }
 
-/** Sets what {@code now()} gives, which here is a function that hides PostgreSQL's own. */
-void setTime(Instant time) throws SQLException { execute("SET test.now = '" + time + "'"); }
+    /** Sets what {@code now()} gives, which here is a function that hides PostgreSQL's own. */
+    void setTime(Instant time) throws SQLException {
+        execute("SET test.now = '" + time + "'");
+    }
 
     void execute(String sql) throws SQLException {
         try (Statement statement = connection.createStatement()) {

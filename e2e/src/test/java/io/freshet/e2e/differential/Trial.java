@@ -1,8 +1,5 @@
 package io.freshet.e2e.differential;
 
-import java.util.stream.IntStream;
-import java.time.Instant;
-import java.time.Duration;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.plan.Catalog;
@@ -10,11 +7,14 @@ import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.sql.rel.Lists;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Runs one case on both sides, and compares every view after every transaction. */
@@ -22,8 +22,10 @@ final class Trial {
     private record Watched(ViewDef view, List<Type> types) {}
 
     /** Time passes through the dates that rows have, and often lands exactly on one. */
-private static final Instant START = Instant.parse("2024-02-28T00:00:00Z");
-private static final List<Duration> TICKS = IntStream.of(0, 0, 6, 12, 12, 24).mapToObj(Duration::ofHours).toList();
+    private static final Instant START = Instant.parse("2024-02-28T00:00:00Z");
+
+    private static final List<Duration> TICKS =
+            IntStream.of(0, 0, 6, 12, 12, 24).mapToObj(Duration::ofHours).toList();
 
     private final Case subject;
     private final Oracle oracle;
@@ -92,11 +94,11 @@ private static final List<Duration> TICKS = IntStream.of(0, 0, 6, 12, 12, 24).ma
                 .forEach(table -> hints.put(table.id(), tuning.pick(List.of(10L, 5_000L, 200_000L, 5_000_000L))));
         Engine engine = new Engine(List.copyOf(catalog.views()), catalog, subject.ranges(), hints);
         Instant time = START;
-boolean manyPasses = tuning.percent(50);
+        boolean manyPasses = tuning.percent(50);
         for (int step = 0; step < subject.transactions().size(); step++) {
-time = time.plus(tuning.pick(TICKS));
-oracle.setTime(time);
-engine.setTime(time);
+            time = time.plus(tuning.pick(TICKS));
+            oracle.setTime(time);
+            engine.setTime(time);
             for (String write : subject.transactions().get(step)) {
                 oracle.write(write);
                 engine.feed(capture(write));

@@ -3,7 +3,6 @@ package io.freshet.sql.bind;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
-import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.resolve.Resolver;
 import io.freshet.plan.Catalog;
@@ -24,8 +23,8 @@ final class Context {
     /** Forms such as BETWEEN repeat an operand, so nesting them could grow an expression without bound. */
     private static final long MAX_REPEATED_NODES = 300_000;
 
-/** An operand this small may be repeated freely, as in a long IN list. */
-private static final int SMALL_OPERAND_NODES = 32;
+    /** An operand this small may be repeated freely, as in a long IN list. */
+    private static final int SMALL_OPERAND_NODES = 32;
 
     final Environment environment;
     final Resolver resolver;
@@ -72,7 +71,7 @@ private static final int SMALL_OPERAND_NODES = 32;
     /** Accounts for an operand that is about to be written out several times. */
     Expr repeated(Expr operand, int times) {
         long size = size(operand);
-if (size > SMALL_OPERAND_NODES) {
+        if (size > SMALL_OPERAND_NODES) {
             repeatedNodes += size * times;
             if (repeatedNodes > MAX_REPEATED_NODES) {
                 throw new SqlException(SqlState.STATEMENT_TOO_COMPLEX, "expression is too complex");
