@@ -29,7 +29,8 @@ final class JvmOptions {
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow"));
         boolean isLight = machine.isSmall() || heapMb < MIN_HEAP_FOR_G1_MB || node.role() == Role.CONTROLLER;
-        options.addAll(isLight ? light() : heavy(node.role(), heapMb));
+        options.addAll(
+                isLight ? light() : node.role() == Role.GATEWAY ? pauseless(heapMb) : heavy(node.role(), heapMb));
         if (machine.isSmall() || node.role() == Role.CONTROLLER) {
             options.add("-XX:TieredStopAtLevel=1");
         }
@@ -74,6 +75,16 @@ final class JvmOptions {
 
     private static List<String> light() {
         return List.of("-XX:+UseSerialGC", "-Xms48m", "-Xmn24m", "-XX:CICompilerCount=2");
+    }
+
+    /** Every commit and read crosses a gateway, so each of its pauses is in their tails. */
+    private static List<String> pauseless(long heapMb) {
+        return List.of(
+                "-XX:+UseZGC",
+                "-Xms256m",
+                "-XX:SoftMaxHeapSize=" + heapMb / 3 + "m",
+                "-XX:ConcGCThreads=2",
+                "-XX:CICompilerCount=3");
     }
 
     private static List<String> heavy(Role role, long heapMb) {
