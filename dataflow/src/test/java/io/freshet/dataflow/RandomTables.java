@@ -12,7 +12,7 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Three small tables under random change, with few different values so that duplicates, ties and NULLs are common. */
+/** Three tables under random change, with few different values so that duplicates, ties and NULLs are common. */
 final class RandomTables {
     static final String DEFINITIONS = List.of("a", "b", "c").stream()
             .map(name -> "CREATE TABLE s." + name + " (id integer PRIMARY KEY, k integer, v integer, t text, n numeric,"
@@ -20,7 +20,7 @@ final class RandomTables {
             .collect(Collectors.joining());
 
     private static final String NULL = "null";
-    private static final int MAX_ID = 14;
+
     private static final List<List<String>> CHOICES = List.of(
             List.of("0", "1", "1", "2", "3", "4", NULL),
             List.of("-2", "0", "1", "2", "3", "5", "5", "8", NULL),
@@ -36,10 +36,12 @@ final class RandomTables {
     record Changes(TableDef table, RowBatch rows, String sql) {}
 
     private final List<TableDef> tables;
+    private final int maxRows;
     private final Random random;
     private final Map<TableDef, Map<Integer, List<String>>> contents = new HashMap<>();
 
-    RandomTables(List<TableDef> tables, Random random) {
+    RandomTables(List<TableDef> tables, int maxRows, Random random) {
+        this.maxRows = maxRows;
         this.tables = tables;
         this.random = random;
     }
@@ -50,9 +52,9 @@ final class RandomTables {
         RowBatch.Builder batch = RowBatch.builder();
         StringBuilder sql = new StringBuilder();
         boolean truncate = random.nextInt(25) == 0;
-        int count = truncate ? MAX_ID : 1 + random.nextInt(10);
+        int count = truncate ? maxRows : 1 + random.nextInt(maxRows * 3 / 4);
         for (int i = 0; i < count; i++) {
-            int id = truncate ? i : random.nextInt(MAX_ID);
+            int id = truncate ? i : random.nextInt(maxRows);
             List<String> before = rows.remove(id);
             if (before != null) {
                 batch.add(-1, encode(table, before));

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -41,6 +42,15 @@ class ViewFilesTest {
     @ParameterizedTest
     @ValueSource(strings = {"joins", "aggregates", "top", "families", "errors", "windows", "recursion", "time"})
     void everyBuildAgreesWithPostgres(String file) throws IOException, SQLException {
+        compare(file, 14, STEPS);
+    }
+
+    @Test
+    void everyBuildAgreesWhenChangesFillSeveralChunks() throws IOException, SQLException {
+        compare("large", 5000, STEPS / 10);
+    }
+
+    private void compare(String file, int maxRows, int steps) throws IOException, SQLException {
         try (Oracle oracle = new Oracle()) {
             oracle.execute("CREATE SCHEMA s; CREATE TABLE clock AS SELECT timestamptz 'epoch' AS now;");
             oracle.execute(RandomTables.DEFINITIONS);
@@ -48,8 +58,8 @@ class ViewFilesTest {
             Build plain = build(views, 1, Set.of());
             List<Build> builds = builds();
             builds.add(plain);
-            RandomTables tables = new RandomTables(schema.tables(), random);
-            for (int step = 0; step < STEPS; step++) {
+            RandomTables tables = new RandomTables(schema.tables(), maxRows, random);
+            for (int step = 0; step < steps; step++) {
                 step(step == 0 ? 0 : 1 + random.nextInt(4), tables, builds, oracle);
                 check(plain.contents, builds, oracle, "in step " + step + " of seed " + SEED);
             }
