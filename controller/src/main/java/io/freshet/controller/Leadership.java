@@ -175,6 +175,7 @@ final class Leadership {
         List<Group> groups = groups();
         dispatcher.dispatch(groups, state.catalog(), state.moments().lastSeq());
         watchers.describe(groups);
+        finder.observeLoad(groups.stream().anyMatch(Group::isOverloaded));
         if (placing) {
             return;
         }

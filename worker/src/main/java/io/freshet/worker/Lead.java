@@ -90,11 +90,16 @@ final class Lead {
 
     Phase phase() {
         if (phase == Phase.CATCHING_UP
-                && backlog.size() + mostOwed() <= LEVEL
+                && pending() <= LEVEL
                 && publisher.status().caughtUp()) {
             phase = Phase.READY;
         }
         return phase;
+    }
+
+    /** How many of the scheduled steps some range has yet to deliver. */
+    int pending() {
+        return backlog.size() + mostOwed();
     }
 
     boolean holdsLeases() {

@@ -30,7 +30,7 @@ final class RangeTask implements Refresh.Ending {
     RangeTask(Env worker, Work.Build build, int index) {
         this.run = build.run();
         this.range = new KeyRange(index, run.workers().size());
-        this.report = new RangeReport(run.id(), Phase.FILLING, false, null, null);
+        this.report = RangeReport.of(run.id(), Phase.FILLING, null);
         this.loop = worker.fork("group-" + run.group() + "-range-" + index);
         loop.execute(() -> start(build.definitions()));
     }
@@ -115,7 +115,7 @@ final class RangeTask implements Refresh.Ending {
 
     private void end(Phase phase, String waitingFor) {
         closeRefresh();
-        report = new RangeReport(run.id(), phase, false, waitingFor, null);
+        report = RangeReport.of(run.id(), phase, waitingFor);
     }
 
     private void closeRefresh() {

@@ -60,6 +60,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
     private final Exchange exchange;
     private final @Nullable Lead lead;
     private final StepTimes times;
+    private final Strain strain = new Strain();
     private State state = State.READING;
     private Moment step;
     private boolean idle;
@@ -100,10 +101,16 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
         String waitingFor = gate.waitingFor();
         String peer = state == State.EXCHANGING || !exchange.isConnected() ? exchange.overduePeer() : null;
         if (lead == null) {
-            return new RangeReport(run.id(), computed == 0 ? Phase.FILLING : Phase.READY, false, waitingFor, peer);
+            return new RangeReport(
+                    run.id(), computed == 0 ? Phase.FILLING : Phase.READY, false, false, waitingFor, peer);
         }
         return new RangeReport(
-                run.id(), lead.phase(), lead.holdsLeases(), waitingFor == null ? lead.waitingFor() : waitingFor, peer);
+                run.id(),
+                lead.phase(),
+                lead.holdsLeases(),
+                strain.isOverloaded(lead.pending()),
+                waitingFor == null ? lead.waitingFor() : waitingFor,
+                peer);
     }
 
     @Nullable
@@ -206,6 +213,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
     private boolean read() {
         Gate.Portion portion = gate.poll();
         if (portion == null) {
+            strain.waitedForInput();
             return false;
         }
         step = portion.moment();
@@ -263,6 +271,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
         if (piece.last()) {
             times.computed();
             times.endStep(computed > 0 && !idle);
+            strain.stepFinished();
             computed = step.seq();
             state = State.READING;
         }

@@ -55,6 +55,7 @@ public final class MomentFinder {
 
     private final List<Request> requests = new ArrayList<>();
     private final Map<String, Long> loggedAt = new HashMap<>();
+    private final Pacing pacing = new Pacing();
     private final Timer ticker;
     private final LongConsumer delays;
     private Frontier heads = Frontier.EMPTY;
@@ -127,12 +128,20 @@ public final class MomentFinder {
         return tickMicros.getAsLong() - loggedAt.getOrDefault(source, 0L);
     }
 
+    /** Tells the finder, every now and then, whether some run is failing to keep up with the moments. */
+    public void observeLoad(boolean overloaded) {
+        pacing.observe(overloaded, tickMicros.getAsLong());
+    }
+
     public void close() {
         closed = true;
         ticker.cancel();
     }
 
     private void tick() {
+        if (!pacing.isDue()) {
+            return;
+        }
         long now = tickMicros.getAsLong();
         boolean idle = now - movedAtMicros > IDLE_INTERVAL_MICROS
                 && requests.isEmpty()

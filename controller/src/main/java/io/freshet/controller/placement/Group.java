@@ -58,6 +58,10 @@ public record Group(long id, List<Long> views, List<Member> members, boolean sup
         return any(health -> health.isSound() && health.leased());
     }
 
+    public boolean isOverloaded() {
+        return any(health -> health.isSound() && health.overloaded());
+    }
+
     /** Whether every run is built, and one of them publishes. */
     public boolean isSettled() {
         return !superseded && isPublishing() && !any(health -> !health.isReady());

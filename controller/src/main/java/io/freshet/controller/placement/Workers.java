@@ -77,6 +77,7 @@ public final class Workers {
     public RunHealth health(Run run) {
         Phase phase = Phase.FILLING;
         boolean leased = false;
+        boolean overloaded = false;
         boolean failed = false;
         String silent = null;
         String waitingFor = null;
@@ -90,7 +91,7 @@ public final class Workers {
             RangeReport report = report(worker, run);
             if (report != null) {
                 if (report.phase() == Phase.BROKEN) {
-                    return new RunHealth(Phase.BROKEN, false, null, report.waitingFor());
+                    return new RunHealth(Phase.BROKEN, false, false, null, report.waitingFor());
                 }
                 failed |= report.phase() == Phase.FAILED;
                 waitingFor = waitingFor == null ? report.waitingFor() : waitingFor;
@@ -98,13 +99,14 @@ public final class Workers {
                 if (id.equals(run.workers().getFirst())) {
                     phase = report.phase();
                     leased = report.leased();
+                    overloaded = report.overloaded();
                 }
             }
         }
         if (waitingFor == null && peer != null) {
             waitingFor = "rows from " + peer;
         }
-        return new RunHealth(failed ? Phase.FAILED : phase, leased && !failed, silent, waitingFor);
+        return new RunHealth(failed ? Phase.FAILED : phase, leased && !failed, overloaded, silent, waitingFor);
     }
 
     private static @Nullable RangeReport report(@Nullable Worker worker, Run run) {

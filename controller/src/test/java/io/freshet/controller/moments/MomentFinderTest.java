@@ -117,6 +117,23 @@ class MomentFinderTest {
     }
 
     @Test
+    void momentsThinOutWhileARunIsOverloadedAndThenComeBack() {
+        start(5);
+        assertThat(stepsInASecondAfterLoad(true)).isBetween(5, 8);
+        assertThat(stepsInASecondAfterLoad(false)).isBetween(38, 41);
+    }
+
+    private int stepsInASecondAfterLoad(boolean overloaded) {
+        for (int report = 0; report < 200; report++) {
+            finder.observeLoad(overloaded);
+            simulation.runFor(Duration.ofMillis(100));
+        }
+        int before = stepsOf("a");
+        simulation.runFor(Duration.ofSeconds(1));
+        return stepsOf("a") - before;
+    }
+
+    @Test
     void oneWildClockDoesNotMoveTime() {
         start(4);
         simulation.runFor(Duration.ofSeconds(1));

@@ -69,10 +69,10 @@ class PlannerTest {
         return placement.runs().stream()
                 .map(run -> {
                     if (run.views().contains(brokenView)) {
-                        return new RangeReport(run.id(), Phase.BROKEN, false, "memory", null);
+                        return RangeReport.of(run.id(), Phase.BROKEN, "memory");
                     }
                     boolean filled = ages.get(run.id()) > FILL_TICKS;
-                    return new RangeReport(run.id(), filled ? Phase.READY : Phase.FILLING, filled, null, null);
+                    return new RangeReport(run.id(), filled ? Phase.READY : Phase.FILLING, filled, false, null, null);
                 })
                 .toList();
     }
