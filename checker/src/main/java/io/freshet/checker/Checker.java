@@ -170,7 +170,7 @@ public final class Checker implements Callable<Integer> {
     private void host(Programme programme, Stage.Setting setting) throws IOException {
         Inspector inspector = new Inspector(setting.cluster(), setting.verdict());
         play(programme, inspector, (name, status, random) -> {
-            setting.verdict().announce("FAULT " + name + " " + Footprint.of(status.nodes(Node::runsHere)));
+            setting.verdict().announce("FAULT " + name + ", " + Footprint.of(status.nodes(Node::runsHere)));
             Faults.named(name).play(new Stage(setting, status, null, random));
             return true;
         });

@@ -15,6 +15,7 @@ import io.freshet.checker.measure.Waits;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /** Plays one fault at a time on a whole cluster, and measures from the blow until the cluster is whole again. */
@@ -41,7 +42,7 @@ final class Director implements Programme.Player {
     @Override
     public boolean play(String name, Status status, SplittableRandom random) throws IOException {
         Meter meter = context.meter();
-        verdict.announce("FAULT " + name);
+        verdict.announce("FAULT " + name + ", " + Footprint.of(status.nodes()));
         meter.takeReasons();
         Waits waits = meter.open();
         Fault.Aftermath aftermath = Faults.named(name).play(new Stage(setting, status, context, random));
@@ -54,14 +55,13 @@ final class Director implements Programme.Player {
         context.gateways().clearStrikes();
         Pause.seconds(SETTLING_SECONDS);
         meter.close(waits);
-        Map<Meter.Route, String> reasons = meter.takeReasons();
+        Map<Meter.Route, Set<String>> reasons = meter.takeReasons();
         if (isTimed) {
             aftermath.limits().check(waits, recovery, reasons, verdict);
         }
         if (aftermath.limits().isStall()) {
             verdict.announce("  reasons " + reasons);
         }
-        verdict.announce("  " + Footprint.of(inspector.cluster().status().nodes()));
         Map<Promise, Long> broken = verdict.takeRecent();
         verdict.announce(
                 "RESULT %s freshness_ms=%d unaffected_ms=%d resumed_ms=%d write_ms=%d recover_ms=%d whole_ms=%d %s"

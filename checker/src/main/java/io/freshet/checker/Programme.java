@@ -13,7 +13,7 @@ import java.util.SplittableRandom;
 /** The faults of a run: the named ones, then random ones for some time. */
 record Programme(List<String> named, Duration randomFor, long seed) {
     /** Every machine looks at the cluster this long before a fault, so that all pick the same victim. */
-    private static final Duration LOOK_AHEAD = Duration.ofSeconds(3);
+    private static final Duration LOOK_AHEAD = Duration.ofSeconds(5);
 
     /** Plays this machine's part of a fault. */
     interface Player {
@@ -46,12 +46,12 @@ record Programme(List<String> named, Duration randomFor, long seed) {
         Instant due = start;
         for (String name : named) {
             playAt(due, name, inspector, player, random.split());
-            due = due.plus(Faults.timeFor(name));
+            due = due.plus(Faults.timeFor(name)).plus(LOOK_AHEAD);
         }
         for (Instant end = due.plus(randomFor); due.isBefore(end); ) {
             String name = Faults.draw(random);
             playAt(due, name, inspector, player, random.split());
-            due = due.plus(Faults.timeFor(name));
+            due = due.plus(Faults.timeFor(name)).plus(LOOK_AHEAD);
         }
     }
 

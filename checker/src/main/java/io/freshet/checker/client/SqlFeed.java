@@ -41,7 +41,10 @@ final class SqlFeed implements Feed {
             }
             SQLWarning notice = connection.getWarnings();
             if (notice != null) {
-                client.context.meter().toldWhy(Meter.Route.SQL_NOTICE, String.valueOf(notice.getMessage()));
+                for (Throwable each : notice) {
+                    String reason = String.valueOf(each.getMessage()).replaceFirst(".*waiting for: ", "");
+                    client.context.meter().toldWhy(Meter.Route.SQL_NOTICE, reason);
+                }
                 connection.clearWarnings();
             }
             return new String(line, UTF_8).strip();

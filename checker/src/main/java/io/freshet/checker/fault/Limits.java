@@ -10,31 +10,37 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What is promised about time during a fault. Right answers are promised during all of them.
  *
  * @param stalledViews the sources whose views may fall behind
  * @param stalledWrites the sources whose writers may wait
- * @param isStall whether views stand still for long, and so must say why and be fresh soon after
+ * @param culprits what views stand still for, which they must name. They must be fresh soon after it ends
  */
-public record Limits(List<String> stalledViews, List<String> stalledWrites, boolean isStall) {
+public record Limits(List<String> stalledViews, List<String> stalledWrites, List<String> culprits) {
     public static final Duration FRESHNESS = Duration.ofSeconds(2);
     public static final Duration WRITE_OUTAGE = Duration.ofSeconds(1);
     private static final Duration RESUMING = Duration.ofSeconds(5);
     private static final Duration CATCHING_UP = Duration.ofSeconds(5);
 
     /** One node fails, and nobody should notice much. */
-    static final Limits ONE_NODE = new Limits(List.of(), List.of(), false);
+    static final Limits ONE_NODE = new Limits(List.of(), List.of(), List.of());
     /** More than one failure at once: the cluster need only come back. */
-    static final Limits NONE = new Limits(View.SOURCES, View.SOURCES, false);
+    static final Limits NONE = new Limits(View.SOURCES, View.SOURCES, List.of());
 
     /** The limits that are left when this and another fault happen together. */
     Limits and(Limits other) {
         return new Limits(
                 union(stalledViews, other.stalledViews),
                 union(stalledWrites, other.stalledWrites),
-                isStall || other.isStall);
+                Stream.concat(culprits.stream(), other.culprits.stream()).toList());
+    }
+
+    public boolean isStall() {
+        return !culprits.isEmpty();
     }
 
     public Duration worstFreshness(Waits waits) {
@@ -42,16 +48,20 @@ public record Limits(List<String> stalledViews, List<String> stalledWrites, bool
     }
 
     /** Checks the times of one fault, in which stalled views gave these reasons. */
-    public void check(Waits waits, Duration recovery, Map<Meter.Route, String> reasons, Verdict verdict) {
+    public void check(Waits waits, Duration recovery, Map<Meter.Route, Set<String>> reasons, Verdict verdict) {
         Duration resumed = waits.worst(Wait.Kind.RESUMED, sources -> Collections.disjoint(sources, stalledViews));
         Duration outage = waits.worst(Wait.Kind.WRITE, sources -> Collections.disjoint(sources, stalledWrites));
         check(verdict, Promise.FRESH, "a subscriber waited", worstFreshness(waits), FRESHNESS);
         check(verdict, Promise.FRESH, "a failed gateway's subscriber waited", resumed, RESUMING);
         check(verdict, Promise.WRITES_RESUME, "a writer waited", outage, WRITE_OUTAGE);
-        if (isStall) {
+        if (isStall()) {
             check(verdict, Promise.RECOVERS, "the stalled views caught up in", recovery, CATCHING_UP);
             for (Meter.Route route : Meter.Route.values()) {
-                verdict.check(Promise.SAYS_WHY, reasons.containsKey(route), () -> "no reason came by " + route);
+                String given = reasons.getOrDefault(route, Set.of()).toString();
+                verdict.check(
+                        Promise.SAYS_WHY,
+                        culprits.stream().allMatch(given::contains),
+                        () -> "the reasons by " + route + " don't name " + culprits + ": " + given);
             }
         }
     }

@@ -42,7 +42,7 @@ record NodeFault(Blow blow, Target target, During during) implements Fault {
                         stage,
                         node,
                         clients -> new BulkLoader(clients, source, BULK_ROWS, isAtCommit),
-                        new Limits(List.of(source), List.of(source), false));
+                        new Limits(List.of(source), List.of(source), List.of()));
             }
             case FILL, DDL -> {
                 boolean isHeavy = during == During.FILL && stage.setting().hasLumen();

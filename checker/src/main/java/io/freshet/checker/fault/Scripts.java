@@ -59,7 +59,7 @@ final class Scripts {
         lag(stage, replicasOf(stage, source), LAG_SECONDS);
         Pause.seconds(LAG_SECONDS + 5);
         lag(stage, replicasOf(stage, source), 0);
-        return Aftermath.of(new Limits(List.of(source), List.of(), true));
+        return Aftermath.of(new Limits(List.of(source), List.of(), List.of(source + "-r")));
     }
 
     static Aftermath zombie(Stage stage) throws IOException {
@@ -80,7 +80,7 @@ final class Scripts {
         stage.cluster().isolate(side);
         Pause.seconds(PARTITION_SECONDS);
         stage.cluster().heal();
-        return Aftermath.of(new Limits(List.of("carriers"), List.of("carriers"), true));
+        return Aftermath.of(new Limits(List.of("carriers"), List.of("carriers"), List.of("carriers")));
     }
 
     /** Lumen's three failures at once. */
@@ -93,7 +93,7 @@ final class Scripts {
         Limits partition = partition(stage).limits();
         stage.cluster().resume(worker);
         lag(stage, replicasOf(stage, "shipments"), 0);
-        return Aftermath.of(partition.and(new Limits(List.of("shipments"), List.of(), true)));
+        return Aftermath.of(partition.and(new Limits(List.of("shipments"), List.of(), List.of("shipments-r"))));
     }
 
     /**
@@ -138,7 +138,7 @@ final class Scripts {
             stage.finish(loader);
             stage.setting().verdict().check(Promise.ATOMIC, loader.wasSeenWhole(), () -> "the rows never appeared");
         });
-        return Aftermath.of(new Limits(List.of(source), List.of(source), false));
+        return Aftermath.of(new Limits(List.of(source), List.of(source), List.of()));
     }
 
     private static void lag(Stage stage, List<Node> replicas, int seconds) throws IOException {

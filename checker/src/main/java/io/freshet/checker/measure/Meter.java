@@ -22,7 +22,7 @@ public final class Meter {
 
     private final Set<Waiter> waiters = new CopyOnWriteArraySet<>();
     private final Set<Waits> periods = new CopyOnWriteArraySet<>();
-    private final Map<Route, String> reasons = new ConcurrentHashMap<>();
+    private final Map<Route, Set<String>> reasons = new ConcurrentHashMap<>();
 
     public void watch(Waiter waiter) {
         waiters.add(waiter);
@@ -50,12 +50,12 @@ public final class Meter {
     }
 
     public void toldWhy(Route route, String reason) {
-        reasons.put(route, reason);
+        reasons.computeIfAbsent(route, _ -> ConcurrentHashMap.newKeySet()).add(reason);
     }
 
-    /** The last reason that came by each route since the last call. */
-    public Map<Route, String> takeReasons() {
-        Map<Route, String> taken = Map.copyOf(reasons);
+    /** The reasons that came by each route since the last call. */
+    public Map<Route, Set<String>> takeReasons() {
+        Map<Route, Set<String>> taken = Map.copyOf(reasons);
         reasons.clear();
         return taken;
     }
