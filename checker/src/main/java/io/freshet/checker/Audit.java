@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
@@ -173,8 +174,7 @@ final class Audit implements AutoCloseable {
     }
 
     private static Duration staleness(Waits waits) {
-        Duration freshness = waits.worst(Wait.Kind.FRESHNESS);
-        Duration resumed = waits.worst(Wait.Kind.RESUMED);
-        return freshness.compareTo(resumed) > 0 ? freshness : resumed;
+        return Collections.max(List.of(
+                waits.worst(Wait.Kind.FRESHNESS), waits.worst(Wait.Kind.RESUMED), waits.worst(Wait.Kind.STRANDED)));
     }
 }
