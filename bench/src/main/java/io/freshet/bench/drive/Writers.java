@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends the traffic at a given rate, and goes on sending each commit until it is known to be saved. */
 public final class Writers implements AutoCloseable {
-    private static final int RATE_PER_LOOP = 20_000;
+    private static final int RATE_PER_LOOP = 10_000;
     /** There are connections enough for every commit to take this long before any has to queue. */
     private static final double ROOM_SECONDS = 0.1;
 

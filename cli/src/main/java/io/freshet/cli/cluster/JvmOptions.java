@@ -13,7 +13,7 @@ final class JvmOptions {
     /** Above this, references take twice the room. */
     private static final long MAX_HEAP_MB = 31_000;
 
-    private static final long MIN_HEAP_FOR_G1_MB = 1000;
+    private static final long MIN_HEAP_FOR_CONCURRENT_MB = 1000;
     private static final double ALL_WORKERS_SHARE = 50;
 
     private JvmOptions() {}
@@ -28,13 +28,11 @@ final class JvmOptions {
                 "-Dio.netty.jfr.enabled=false",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow"));
-        boolean isLight = machine.isSmall() || heapMb < MIN_HEAP_FOR_G1_MB || node.role() == Role.CONTROLLER;
-        options.addAll(
-                isLight ? light() : node.role() == Role.GATEWAY ? pauseless(heapMb) : heavy(node.role(), heapMb));
-        if (machine.isSmall() || node.role() == Role.CONTROLLER) {
-            options.add("-XX:TieredStopAtLevel=1");
+        options.addAll(collector(node.role(), heapMb, machine));
+        options.addAll(compiler(node.role(), machine));
+        if (machine.isSmall()) {
+            options.addAll(sharedClasses());
         }
-        options.addAll(sharedClasses());
         for (String setting :
                 List.of("java_options", "java_options." + node.role().label(), "java_options." + node.name())) {
             Arrays.stream(config.setting(setting, "").split("\\s+"))
@@ -73,21 +71,19 @@ final class JvmOptions {
                         "-XX:ArchiveRelocationMode=0");
     }
 
-    private static List<String> light() {
-        return List.of("-XX:+UseSerialGC", "-Xms48m", "-Xmn24m", "-XX:CICompilerCount=2");
-    }
-
-    /** Every commit and read crosses a gateway, so each of its pauses is in their tails. */
-    private static List<String> pauseless(long heapMb) {
-        return List.of(
-                "-XX:+UseZGC",
-                "-Xms256m",
-                "-XX:SoftMaxHeapSize=" + heapMb / 3 + "m",
-                "-XX:ConcGCThreads=2",
-                "-XX:CICompilerCount=3");
-    }
-
-    private static List<String> heavy(Role role, long heapMb) {
+    private static List<String> collector(Role role, long heapMb, Machine machine) {
+        if (machine.isSmall() || heapMb < MIN_HEAP_FOR_CONCURRENT_MB || role == Role.CONTROLLER) {
+            return List.of("-XX:+UseSerialGC", "-Xms48m", "-Xmn24m");
+        }
+        // Under G1 these two pause for 10 ms twice a second, which would be the p99 of commits and reads.
+        if (machine.hasSpareCores() && (role == Role.GATEWAY || role == Role.STORE)) {
+            return List.of(
+                    "-XX:+UseZGC",
+                    "-Xms256m",
+                    "-XX:ConcGCThreads=2",
+                    "-XX:ZCollectionIntervalMinor=4",
+                    "-XX:ZUncommitDelay=20");
+        }
         return List.of(
                 "-XX:+UseG1GC",
                 "-Xms256m",
@@ -99,7 +95,20 @@ final class JvmOptions {
                 "-XX:MaxHeapFreeRatio=30",
                 "-XX:ParallelGCThreads=4",
                 "-XX:ConcGCThreads=1",
-                "-XX:CICompilerCount=3",
                 "-XX:+UseTransparentHugePages");
+    }
+
+    /** Where cores are few, two dozen optimising compilers take them from the load for a minute or more. */
+    private static List<String> compiler(Role role, Machine machine) {
+        if (machine.isSmall() || role == Role.CONTROLLER) {
+            return List.of("-XX:TieredStopAtLevel=1", "-XX:CICompilerCount=1");
+        }
+        return machine.hasSpareCores()
+                ? List.of("-XX:CICompilerCount=3")
+                : List.of(
+                        "-XX:CICompilerCount=2",
+                        "-XX:FreqInlineSize=100",
+                        "-XX:MaxInlineLevel=6",
+                        "-XX:InlineSmallCode=1000");
     }
 }

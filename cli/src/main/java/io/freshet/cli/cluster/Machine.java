@@ -31,12 +31,16 @@ public record Machine(int cores, long memoryMb) {
         return cores <= FEW_CORES ? config.withSetting("moments.interval_ms", 100) : config;
     }
 
+    boolean hasSpareCores() {
+        return cores >= 16 && !isSmall();
+    }
+
     int workers() {
         return Math.clamp(Math.min(cores / 4, memoryMb / 6000), 2, 8);
     }
 
     int storeShards() {
-        return cores >= 16 && !isSmall() ? 2 : 1;
+        return hasSpareCores() ? 2 : 1;
     }
 
     /** A part of Lumen that loads within half a minute and leaves the machine room to spare. */
