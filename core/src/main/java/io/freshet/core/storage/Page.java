@@ -79,6 +79,22 @@ final class Page {
         return slot == FREE ? null : valueAt(offsetOf(slot));
     }
 
+    /** Reads the memory that a lookup of this place starts with. The result means nothing. */
+    int touchSlot(long place) {
+        return (int) slots[(int) place & (slots.length - 1)];
+    }
+
+    /** Reads the record that a lookup of this place will probably find, or else the end, where it would be put. */
+    int touchRecord(long place) {
+        int mask = slots.length - 1;
+        int index = (int) place & mask;
+        while (slots[index] != FREE && placeOf(slots[index]) != place) {
+            index = (index + 1) & mask;
+        }
+        int offset = slots[index] == FREE ? end : offsetOf(slots[index]);
+        return offset < records.length ? records[offset] : 0;
+    }
+
     /** Returns the length of the value that was replaced, or -1. */
     int put(long place, Slice key, Slice value) {
         int index = find(place, key);

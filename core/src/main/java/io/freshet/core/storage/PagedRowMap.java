@@ -13,6 +13,9 @@ final class PagedRowMap extends PagedView implements RowMap {
     /** Pages of an earlier epoch may be in an image. */
     private long epoch;
 
+    @SuppressWarnings("unused") // Written only so that the compiler keeps the loads of prefetch.
+    private int touched;
+
     PagedRowMap() {
         super(new Page[] {new Page(0, 0)}, 0, 0);
     }
@@ -59,6 +62,19 @@ final class PagedRowMap extends PagedView implements RowMap {
         fork.byteSize = byteSize;
         fork.epoch = ++epoch;
         return fork;
+    }
+
+    /** Java has no prefetch, but loads that don't depend on one another miss the cache together instead of in turn. */
+    @Override
+    public void prefetch(long[] places, int count) {
+        int sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += pageAt(places[i]).touchSlot(places[i]);
+        }
+        for (int i = 0; i < count; i++) {
+            sum += pageAt(places[i]).touchRecord(places[i]);
+        }
+        touched = sum;
     }
 
     @Override

@@ -22,6 +22,9 @@ public interface RowMap extends RowMapView {
     /** A copy that can be changed on its own, as cheap as an {@link #image}. Both must be changed on one thread. */
     RowMap fork();
 
+    /** Hints that keys with the first {@code count} of these places are about to be used. */
+    void prefetch(long[] places, int count);
+
     /** Moves out the entries of the page that holds this place, and returns the place at which the next page starts. */
     long drainPage(long place, Visitor visitor);
 }

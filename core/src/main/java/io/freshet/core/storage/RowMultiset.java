@@ -30,6 +30,11 @@ public final class RowMultiset extends RowCounts {
         return count;
     }
 
+    /** See {@link RowMap#prefetch}. */
+    public void prefetch(long[] places, int count) {
+        counts.prefetch(places, count);
+    }
+
     public void addAll(RowBatch batch) {
         for (RowBatch.Cursor entry = batch.cursor(); entry.next(); ) {
             add(Slice.of(entry), entry.diff());

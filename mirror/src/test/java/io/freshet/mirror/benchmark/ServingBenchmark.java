@@ -24,14 +24,14 @@ import org.HdrHistogram.Recorder;
 /**
  * Times the path from a computed step to a subscriber, alone, on real store processes: 2.3 million rows, 300,000 changed
  * rows and 2,400 reads a second, and 12,000 subscribers. Arguments: an empty folder and the first of a few free ports.
- * Properties: {@code views}, {@code shards}, {@code seconds} and {@code storeOptions}.
+ * Properties: {@code views}, {@code shards}, {@code reads}, {@code seconds} and {@code storeOptions}.
  */
 public final class ServingBenchmark {
     private static final int VIEWS = Integer.getInteger("views", 600);
     private static final int SECONDS = Integer.getInteger("seconds", 30);
     private static final int RUNS = 6;
     private static final int SUBSCRIBERS = 12_000;
-    private static final int READS_PER_SECOND = 2_400;
+    private static final int READS_PER_SECOND = Integer.getInteger("reads", 2_400);
     private static final double UPDATES_PER_STEP = 150_000 / 40.0;
     private static final int[] BIG_VIEWS = {900_000, 400_000, 400_000, 100_000};
 

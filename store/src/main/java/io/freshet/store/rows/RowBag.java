@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A running sum of batches, which knows whether any row's count is negative. */
 public final class RowBag {
+    /** A change costs mostly cache misses, and this many rows have theirs together. */
+    private static final int PREFETCHED_ROWS = 32;
+
     private final RowMultiset rows;
     private long negatives;
 
@@ -62,10 +65,23 @@ public final class RowBag {
     }
 
     private void add(RowBatch batch, int sign) {
-        for (RowBatch.Cursor row = batch.cursor(); row.next(); ) {
-            long diff = sign * row.diff();
-            long count = rows.add(Slice.of(row), diff);
-            negatives += (count < 0 ? 1 : 0) - (count - diff < 0 ? 1 : 0);
+        long[] places = new long[Math.min(batch.size(), PREFETCHED_ROWS)];
+        RowBatch.Cursor ahead = batch.cursor();
+        RowBatch.Cursor row = batch.cursor();
+        for (int left = batch.size(); left > 0; left -= places.length) {
+            int rowCount = Math.min(left, places.length);
+            for (int i = 0; i < rowCount && ahead.next(); i++) {
+                places[i] = Slice.of(ahead).place();
+            }
+            rows.prefetch(places, rowCount);
+            for (int i = 0; i < rowCount && row.next(); i++) {
+                add(Slice.of(row), sign * row.diff());
+            }
         }
+    }
+
+    private void add(Slice row, long diff) {
+        long count = rows.add(row, diff);
+        negatives += (count < 0 ? 1 : 0) - (count - diff < 0 ? 1 : 0);
     }
 }
