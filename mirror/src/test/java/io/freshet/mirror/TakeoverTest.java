@@ -109,6 +109,15 @@ class TakeoverTest {
     }
 
     @Test
+    void aSuccessorDoesNotWaitForAHolderThatIsFarBehindItsFill() {
+        holder.setStepTime(Duration.ofMillis(100));
+        cluster.runSeconds(10);
+        cluster.startWorker(2, views, 2);
+
+        cluster.sim.runUntil(dispatcher::isCurrent, Duration.ofMillis(1100));
+    }
+
+    @Test
     void ofTwoPreferredRunsTheHigherRankWinsForGood() {
         FakeWorker successor = cluster.startWorker(2, views, 2);
         cluster.runSeconds(1);

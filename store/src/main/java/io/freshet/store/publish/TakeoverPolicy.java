@@ -99,9 +99,11 @@ final class TakeoverPolicy {
     }
 
     private boolean mayDisplace(Cohort cohort, Publishing.Holder holder, long ahead) {
-        if (holder.staging() || backlog.needsFill(cohort.version()) || now - lostAt < TRUCE) {
+        if (holder.staging() || now - lostAt < TRUCE) {
             return false;
         }
-        return rank > holder.rank() || ahead > (long) LAG_TOLERANCE << doublings;
+        // A holder that keeps up will soon pass the fill, and then the handover needs no replacement.
+        boolean outranks = rank > holder.rank() && !backlog.needsFill(cohort.version());
+        return outranks || ahead > (long) LAG_TOLERANCE << doublings;
     }
 }
