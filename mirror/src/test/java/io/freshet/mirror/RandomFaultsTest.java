@@ -73,7 +73,15 @@ class RandomFaultsTest {
         cluster = new StoreCluster(
                 seed,
                 1 + (int) (seed % 2),
-                Map.of("consensus.checkpoint_bytes", 20_000L, "store.history_seconds", shortHistory ? 1L : 900L));
+                Map.of(
+                        "consensus.checkpoint_bytes",
+                        20_000L,
+                        "store.history_bytes",
+                        seed % 4 == 0 ? 200_000L : 1L << 28,
+                        "store.history_min_seconds",
+                        1L,
+                        "store.history_seconds",
+                        shortHistory ? 1L : 900L));
         random = cluster.sim.random();
         if (random.nextBoolean()) {
             cluster.sim.network().setWindow(random.nextInt(1_000, 100_000));

@@ -1,10 +1,14 @@
 package io.freshet.store.shard;
 
+import io.freshet.core.Moment;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.store.protocol.FencingToken;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -12,6 +16,8 @@ import java.util.concurrent.TimeUnit;
  * their times leap when two of the controller's clocks do.
  */
 public final class History {
+    private static final int SAVED_FRACTION = 4;
+
     private final Limits limits;
     private final Deque<Kept> kept = new ArrayDeque<>();
     private long byteSize;
@@ -34,6 +40,9 @@ public final class History {
         }
     }
 
+    /** The steps for a checkpoint, and for each timeline where the last step that it leaves out ended. */
+    record Saved(List<AppliedStep> steps, Map<FencingToken, Moment> leftOut) {}
+
     private record Kept(Timeline timeline, AppliedStep step) {}
 
     History(Limits limits) {
@@ -54,12 +63,30 @@ public final class History {
         }
     }
 
-    List<AppliedStep> steps() {
-        return kept.stream().map(Kept::step).toList();
+    /**
+     * Divides the steps into the newest, which a checkpoint holds, and the rest. The log between two checkpoints grows as
+     * long as one of them, so saving every step would make a restart replay several times as much.
+     */
+    Saved save() {
+        List<AppliedStep> steps = kept.stream().map(Kept::step).toList();
+        Map<FencingToken, Moment> leftOut = new HashMap<>();
+        int first = 0;
+        for (long bytes = byteSize; first < steps.size() && bytes > limits.maxBytes / SAVED_FRACTION; first++) {
+            AppliedStep step = steps.get(first);
+            if (!isOlderThan(step, limits.minAge)) {
+                break;
+            }
+            leftOut.put(step.token(), step.moment());
+            bytes -= step.byteSize();
+        }
+        return new Saved(steps.subList(first, steps.size()), leftOut);
     }
 
     private boolean isExpired(AppliedStep step) {
-        Duration limit = byteSize > limits.maxBytes ? limits.minAge : limits.maxAge;
-        return newestMicros - step.moment().tickMicros() >= TimeUnit.MICROSECONDS.convert(limit);
+        return isOlderThan(step, byteSize > limits.maxBytes ? limits.minAge : limits.maxAge);
+    }
+
+    private boolean isOlderThan(AppliedStep step, Duration age) {
+        return newestMicros - step.moment().tickMicros() >= TimeUnit.MICROSECONDS.convert(age);
     }
 }

@@ -31,11 +31,12 @@ public final class ShardCheckpoint implements Checkpoint {
         List<Pieces<CheckpointPart>> sections = new ArrayList<>();
         sections.add(
                 Pieces.one(new Header(shard.directory().save(), shard.leases().lastToken(), shard.opening())));
-        sections.add(timelines(shard));
+        History.Saved history = shard.history().save();
+        sections.add(timelines(shard, history));
         shard.directory().all().forEach(view -> sections.add(contents(view)));
         shard.leases().all().forEach(lease -> sections.add(lease(lease)));
         shard.directory().all().forEach(view -> sections.add(lineage(view)));
-        sections.add(Pieces.of(shard.history().steps()).flatMap(ShardCheckpoint::step));
+        sections.add(Pieces.of(history.steps()).flatMap(ShardCheckpoint::step));
         parts = Pieces.concat(sections);
     }
 
@@ -69,14 +70,15 @@ public final class ShardCheckpoint implements Checkpoint {
         };
     }
 
-    private static Pieces<CheckpointPart> timelines(Shard shard) {
+    private static Pieces<CheckpointPart> timelines(Shard shard, History.Saved history) {
         Set<Timeline> used = new LinkedHashSet<>();
         shard.leases().all().forEach(lease -> used.add(lease.timeline()));
         for (StoredView view : shard.directory().all()) {
             view.lineage().stretches().forEach(stretch -> used.add(stretch.timeline()));
         }
         return Pieces.of(used.stream()
-                .map(timeline -> new SavedTimeline(timeline.token(), timeline.evicted()))
+                .map(timeline -> new SavedTimeline(
+                        timeline.token(), history.leftOut().getOrDefault(timeline.token(), timeline.evicted())))
                 .toList());
     }
 

@@ -189,6 +189,22 @@ class ShardTest {
     }
 
     @Test
+    void aCheckpointHoldsOnlyTheNewestQuarterOfTheAllowedHistory() {
+        limits = new History.Limits(40_000, limits.maxAge(), limits.minAge());
+        for (long seq = 10; seq < 60; seq++) {
+            step(token, seq, seq + 1, delta(A, seq));
+        }
+
+        assertThat(shard.history().byteSize()).isBetween(9_000L, 10_000L);
+        for (long version = 10; version < 60; version++) {
+            Map<Long, Long> changes = changesSince(A, version);
+            assertThat(changes == null ? version < 45 : changes.size() == 60 - version)
+                    .as("since %d", version)
+                    .isTrue();
+        }
+    }
+
+    @Test
     void aDropLeavesATombstoneAndAnOldCatalogCannotUndoIt() {
         apply(new Command.Declare(3, List.of(new ViewRef(B, "b"))));
         assertThat(apply(new Command.Declare(2, List.of(new ViewRef(A, "a"))))).isEqualTo(ALREADY);
