@@ -1,5 +1,8 @@
 package io.freshet.source;
 
+import io.freshet.consensus.client.LeaderLink;
+import io.freshet.plan.TableDef;
+import io.freshet.source.wire.WriterProtocol;
 import static io.freshet.source.SimulatedSource.count;
 import static io.freshet.source.SimulatedSource.position;
 import static io.freshet.source.SimulatedSource.state;
@@ -122,6 +125,71 @@ class TransactionsTest {
         sim.runUntil(() -> !results.isEmpty());
         assertThat(position(results.getFirst())).isEqualTo(2);
         assertThat(source.select(READ + 1)).containsExactly("1,1,1");
+    }
+
+    @Test
+    void aRepeatThatOvertakesItsOwnCommitTakesEffectOnce() {
+        SimulatedSource.VOTERS.forEach(voter -> sim.node(voter).setOffloadTime(Duration.ofMillis(300)));
+        for (int round = 1; round <= 5; round++) {
+            List<TransactionResult> results = source.startCommit(CREDIT + 1);
+            sim.runFor(Duration.ofMillis(5));
+            sim.network().breakLinks("client", 1);
+            sim.runUntil(() -> !results.isEmpty());
+            assertThat(source.select(READ + 1)).containsExactly("1,1," + round);
+        }
+    }
+
+    @Test
+    void aCopyThatIsDelayedPastItsWritersNextSessionNeverRuns() {
+        TableDef table = source.sql.table("accounts");
+        WriterProtocol.Step step = new WriterProtocol.Step(
+                WriterProtocol.NO_SLOT, new WriterProtocol.DropTemplate(table), new byte[0], 0, null, null);
+        for (boolean greetsFirst : List.of(true, false)) {
+            long writer = greetsFirst ? 1 : 2;
+            LeaderLink<WriterProtocol.Request, WriterProtocol.Reply> older = openSession();
+            LeaderLink<WriterProtocol.Request, WriterProtocol.Reply> newer = openSession();
+            if (greetsFirst) {
+                older.send(new WriterProtocol.Hello(writer, 1));
+                sim.runFor(Duration.ofMillis(5));
+            }
+            newer.send(new WriterProtocol.Hello(writer, 2));
+            sim.runFor(Duration.ofMillis(5));
+            if (!greetsFirst) {
+                older.send(new WriterProtocol.Hello(writer, 1));
+            }
+            older.send(new WriterProtocol.Run(0, 0, 0, List.of(step), WriterProtocol.Then.COMMIT, 0, false));
+            sim.runFor(Duration.ofSeconds(1));
+            assertThat(source.head()).isEqualTo(1);
+        }
+    }
+
+    private LeaderLink<WriterProtocol.Request, WriterProtocol.Reply> openSession() {
+        LeaderLink<WriterProtocol.Request, WriterProtocol.Reply> link = new LeaderLink<>(
+                source.client, SimulatedSource.VOTERS, WriterProtocol.PROTOCOL, new LeaderLink.Listener<>() {
+                    @Override
+                    public void onConnected(String leader) {}
+
+                    @Override
+                    public void onMessage(WriterProtocol.Reply reply) {}
+                });
+        sim.runUntil(link::isResponsive);
+        return link;
+    }
+
+    @Test
+    void aPrimarysCheckpointHoldsOnlyWhatIsCommitted() {
+        SimulatedSource busy = new SimulatedSource(2, Ledger.SCHEMA, "consensus.checkpoint_bytes", 1000);
+        busy.load("accounts", 1, 1, id -> new long[] {id, id, 0});
+        for (int i = 0; i < 500; i++) {
+            busy.startCommit(CREDIT + 1);
+            busy.sim.runFor(Duration.ofNanos(200_000));
+        }
+        busy.sim.runFor(Duration.ofMillis(50));
+        String primary = busy.primary();
+        // It would stop while replaying if a change did not start from the row in its checkpoint.
+        busy.sim.node(primary).restart();
+        assertThat(position(busy.commit(CREDIT + 1))).isEqualTo(502);
+        busy.sim.runUntil(() -> busy.status(primary).position() == 502);
     }
 
     @Test
