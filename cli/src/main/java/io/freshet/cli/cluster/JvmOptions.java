@@ -90,8 +90,6 @@ final class JvmOptions {
                 "-XX:MaxNewSize=" + Math.min(heapMb / 4, role == Role.WORKER ? 512 : 256) + "m",
                 "-XX:G1HeapRegionSize=4m",
                 "-XX:MaxGCPauseMillis=" + (role == Role.WORKER ? 30 : 10),
-                // What survives one collection is history or state. Copying it 15 times made most of each pause.
-                "-XX:MaxTenuringThreshold=1",
                 "-XX:GCTimeRatio=4", // With these three, a heap stays near the size of its contents.
                 "-XX:MinHeapFreeRatio=10",
                 "-XX:MaxHeapFreeRatio=30",
