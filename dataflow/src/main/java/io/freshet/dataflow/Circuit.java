@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** One range's operators, wired as a program says and sorted into stages. */
@@ -81,9 +82,18 @@ final class Circuit {
         });
     }
 
-    void deliver(Parcel parcel) {
-        workspace.checkpoint().run();
-        exchanges.get(parcel.exchange()).receive(parcel.rows());
+    /** Gives each exchange its parcels as one batch, since a chunk costs much the same however few its rows. */
+    void deliver(List<Parcel> parcels) {
+        Map<Integer, List<RowBatch>> byExchange = new TreeMap<>();
+        parcels.forEach(parcel -> byExchange
+                .computeIfAbsent(parcel.exchange(), _ -> new ArrayList<>())
+                .add(parcel.rows()));
+        byExchange.forEach((exchange, batches) -> {
+            workspace.checkpoint().run();
+            RowBatch.Builder arrived = RowBatch.builder();
+            batches.forEach(arrived::addAll);
+            exchanges.get(exchange).receive(arrived.build());
+        });
     }
 
     void setTime(long microsSince1970) {
@@ -149,7 +159,11 @@ final class Circuit {
         Stage sending = stages.get(step.stage() - 1);
         int number = exchanges.size();
         ExchangeOperator exchange = new ExchangeOperator(
-                keys, broadcast, columns, here, (range, rows) -> sending.outbox.add(range, new Parcel(number, rows)));
+                keys,
+                broadcast,
+                columns,
+                here.count(),
+                (range, rows) -> sending.outbox.add(range, new Parcel(number, rows)));
         exchanges.add(exchange);
         sending.senders.add(exchange);
         return exchange;

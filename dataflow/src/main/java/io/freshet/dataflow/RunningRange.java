@@ -71,11 +71,13 @@ final class RunningRange implements RangeDataflow {
     @Override
     public List<byte[]> nextStage(List<byte[]> received) {
         Check.that(nextStage > 0, "no pass is running");
+        List<Parcel> parcels = new ArrayList<>();
         for (byte[] bytes : received) {
             StageMessage message = StageMessage.CODEC.decode(bytes);
             unfinished |= message.unfinished();
-            message.parcels().forEach(circuit::deliver);
+            parcels.addAll(message.parcels());
         }
+        circuit.deliver(parcels);
         return finishStage();
     }
 
