@@ -44,7 +44,7 @@ enum Blow {
         switch (this) {
             case PAUSE -> {
                 cluster.pause(nodes);
-                Pause.seconds(SECONDS);
+                stayDown(stage, node);
                 cluster.resume(nodes);
             }
             case ISOLATE -> {
@@ -57,10 +57,23 @@ enum Blow {
                 if (cluster.isHere(node)) {
                     damage(stage, node.folder());
                 }
-                Pause.seconds(SECONDS);
+                stayDown(stage, node);
                 cluster.start(node);
             }
         }
+    }
+
+    /** A blow on another machine may have been left out there, and must not then pass for one that nobody noticed. */
+    private static void stayDown(Stage stage, Node node) throws IOException {
+        Instant end = Instant.now().plusSeconds(SECONDS);
+        if (stage.setting().isByClock() && stage.clients() != null) {
+            Pause.millis(500);
+            List<Node> up = stage.cluster()
+                    .status()
+                    .nodes(other -> other.up() && other.name().equals(node.name()));
+            up.forEach(_ -> stage.say("NOT DEALT: " + node.name() + " still answers, so this result says nothing"));
+        }
+        Pause.until(end);
     }
 
     private void damage(Stage stage, Path folder) throws IOException {
