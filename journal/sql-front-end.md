@@ -58,6 +58,9 @@ Three traps shaped it:
 - **CASE must stay lazy around a subquery.** `CASE WHEN a <> 0 THEN (SELECT ... WHERE id / a > 1) END` failed, because
   the subquery was joined in for every row. When a subquery can fail on outer values, it is now computed only for the
   values of rows that reach it.
+- **Lifting can lose a join's key.** When both sides of a join equal the same outer value, lifting both conditions out
+  pairs the rows of different outer values, and discards them only later. That is quadratic, and after 50,000 cases a
+  correlated `ntile` divided by zero on such a pair. The sides are now also joined to each other.
 - **A limit on the plan's depth is not a limit on the dataflow's.** Eleven nested `WITH` queries, each joining the last
   to itself, make a shallow plan. The compiler flattens it to a chain of 2,047 joins, which overflowed the stack of
   every worker that took the view. `CREATE` now measures the chain.

@@ -11,6 +11,7 @@ SELECT U&'a'
 SELECT make_interval(days => 1)
 SELECT generate_series(1, 2), generate_series(1, 3)
 SELECT generate_series(1, 2), count(*) FROM s.t
+SELECT (WITH c AS (SELECT t.a) SELECT max((SELECT a FROM c))) FROM s.t
 SELECT random()
 SELECT mode() WITHIN GROUP (ORDER BY a) FROM s.t
 SELECT sum(a) OVER (ORDER BY id ROWS 1 PRECEDING EXCLUDE TIES) FROM s.t

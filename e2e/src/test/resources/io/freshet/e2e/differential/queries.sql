@@ -43,6 +43,7 @@ SELECT id, CASE WHEN a = 0 THEN false ELSE EXISTS (SELECT FROM s.t1 y WHERE y.id
 SELECT id, CASE WHEN a > 2 THEN (SELECT y.id FROM s.t1 y WHERE y.a = x.b) END FROM s.t0 x
 SELECT b, CASE WHEN b = 0 THEN NULL WHEN count(*) > 1 THEN 12 / b IN (SELECT a FROM s.t1) END FROM s.t0 GROUP BY b
 SELECT id, CASE WHEN a IN (SELECT b FROM s.t1 WHERE b <> 0) THEN CASE b WHEN 0 THEN 0 ELSE (SELECT count(*) FROM s.t1 y WHERE y.id = x.b / x.a + x.a / x.b) END END FROM s.t0 x
+SELECT id, (SELECT sum(p) FROM (SELECT ntile(3) OVER (ORDER BY id) AS p FROM s.t1 y WHERE y.a = x.a) z WHERE p > 0) FROM s.t0 x
 SELECT id FROM s.t0 x WHERE a <> 0 AND EXISTS (SELECT FROM s.t1 y WHERE y.id / x.a > 1)
 SELECT id FROM s.t0 WHERE EXISTS (SELECT 1 / b FROM s.t1) OR NULL < 1 / a
 

@@ -1,5 +1,7 @@
 package io.freshet.sql.bind;
 
+import java.util.BitSet;
+import io.freshet.sql.rel.ColumnIds;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
@@ -68,6 +70,10 @@ final class CommonTable {
         List<Field> fields = Field.zip(Field.names(selection.fields()), rel.columns());
         return new Input(rel, Namespace.of(new Namespace.Range(null, definition.name(), fields, List.of())));
     }
+
+    boolean dependsOn(BitSet columns) {
+return rows != null && (rows.rel().dependsOn(columns) || ColumnIds.usedBy(rows.values()).intersects(columns));
+}
 
     private Selection rows() {
         if (rows != null) {

@@ -1,5 +1,6 @@
 package io.freshet.sql.rel;
 
+import org.jspecify.annotations.Nullable;
 import io.freshet.expr.Comparison;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Expr.Column;
@@ -22,6 +23,9 @@ final class Lifter {
 
     /** The input of an operator that works group by group, with the columns that tell outer rows' groups apart. */
     private record Keyed(Rel rel, List<Column> keys, List<Expr> conditions) {}
+
+    /** An equality between an outer value and an inner one. */
+private record Link(Comparison operator, Expr outerSide, Expr innerSide) {}
 
     Lifter(BitSet outer, ColumnIds ids) {
         this.outer = outer;
@@ -60,11 +64,22 @@ final class Lifter {
     private Optional<Unnested> innerJoin(Step.Join join) {
         return lift(join.left())
                 .flatMap(left -> lift(join.right()).map(right -> {
-                    Rel product = left.rel().join(JoinKind.INNER, right.rel(), Exprs.TRUE);
-                    return filter(
-                            new Unnested(product, Lists.concat(left.conditions(), right.conditions())),
-                            join.condition());
-                }));
+                    Unnested product = new Unnested(left.rel().join(JoinKind.INNER, right.rel(), Exprs.TRUE), left.conditions());
+List<Expr> tied = Lists.map(right.conditions(), condition -> tie(condition, left, right));
+            return filter(product, Exprs.and(Lists.append(tied, join.condition())));
+        }));
+    }
+
+    /** Two sides that equal the same outer value equal each other. Without that key, every outer value's rows would pair up. */
+    private Expr tie(Expr condition, Unnested left, Unnested right) {
+        Link second = link(condition, right.rel().columnSet());
+        for (Expr other : left.conditions()) {
+            Link first = link(other, left.rel().columnSet());
+            if (first != null && second != null && first.operator == second.operator && first.outerSide.equals(second.outerSide)) {
+                return new Expr.Compare(first.operator, first.innerSide, second.innerSide);
+            }
+        }
+        return condition;
     }
 
     /** What the conditions need is passed up under fresh columns, since the input may occur elsewhere too. */
@@ -96,21 +111,23 @@ final class Lifter {
                 conditions.add(condition);
                 continue;
             }
-            if (!(condition instanceof Expr.Compare(Comparison operator, Expr left, Expr right))
-                    || (operator != Comparison.EQUAL && operator != Comparison.NOT_DISTINCT)) {
-                return Optional.empty();
-            }
-            Expr innerSide = isCorrelated(left) ? right : left;
-            Expr outerSide = isCorrelated(left) ? left : right;
-            if (isCorrelated(innerSide) || ColumnIds.uses(outerSide, inner)) {
-                return Optional.empty();
-            }
-            values.add(innerSide);
-            keys.add(ids.fresh(innerSide.type()));
-            conditions.add(new Expr.Compare(operator, outerSide, keys.getLast()));
+Link link = link(condition, inner);
+if (link == null) { return Optional.empty(); }
+values.add(link.innerSide);
+keys.add(ids.fresh(link.innerSide.type()));
+conditions.add(new Expr.Compare(link.operator, link.outerSide, keys.getLast()));
         }
         Rel rel = input.rel().project(Lists.<Expr>concat(columns, values), Lists.concat(columns, keys));
         return Optional.of(new Keyed(rel, keys, conditions));
+    }
+
+    private @Nullable Link link(Expr condition, BitSet inner) {
+        if (!(condition instanceof Expr.Compare(Comparison operator, Expr left, Expr right))
+                || (operator != Comparison.EQUAL && operator != Comparison.NOT_DISTINCT)) {
+            return null;
+        }
+        Link link = isCorrelated(left) ? new Link(operator, left, right) : new Link(operator, right, left);
+        return isCorrelated(link.innerSide) || ColumnIds.uses(link.outerSide, inner) ? null : link;
     }
 
     private boolean isCorrelated(Expr expression) {
