@@ -180,10 +180,10 @@ final class CallBinder {
     private Level levelFor(List<Expr> operands) {
         BitSet used = context.subqueries.needs(operands, Rel.UNIT);
         Level level = scope.levelOf(used);
-if (!level.equals(scope.level()) && scope.hasTableUsing(used)) {
-// PostgreSQL places an aggregate by the columns that are written in it, which a WITH query's are not.
-throw SqlException.unsupported("an outer query's aggregate beside a WITH query that uses the same columns");
-}
+        if (!level.equals(scope.level()) && scope.hasTableUsing(used)) {
+            // PostgreSQL places an aggregate by the columns that are written in it, which a WITH query's are not.
+            throw SqlException.unsupported("an outer query's aggregate beside a WITH query that uses the same columns");
+        }
         if (level.hasAggregateIn(used)) {
             throw new SqlException(SqlState.GROUPING_ERROR, "aggregate function calls cannot be nested");
         }

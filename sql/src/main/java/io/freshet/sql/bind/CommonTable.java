@@ -1,16 +1,16 @@
 package io.freshet.sql.bind;
 
-import java.util.BitSet;
-import io.freshet.sql.rel.ColumnIds;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
 import io.freshet.expr.SqlType;
 import io.freshet.plan.Plan;
 import io.freshet.sql.ast.Query;
+import io.freshet.sql.rel.ColumnIds;
 import io.freshet.sql.rel.Lists;
 import io.freshet.sql.rel.Recursion;
 import io.freshet.sql.rel.Rel;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,8 +72,10 @@ final class CommonTable {
     }
 
     boolean dependsOn(BitSet columns) {
-return rows != null && (rows.rel().dependsOn(columns) || ColumnIds.usedBy(rows.values()).intersects(columns));
-}
+        return rows != null
+                && (rows.rel().dependsOn(columns)
+                        || ColumnIds.usedBy(rows.values()).intersects(columns));
+    }
 
     private Selection rows() {
         if (rows != null) {

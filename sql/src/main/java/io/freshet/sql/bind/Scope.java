@@ -79,8 +79,9 @@ record Scope(@Nullable Scope parent, Level level, Namespace names, Map<String, C
         return level;
     }
 
-/** Whether a visible WITH query is correlated with any of these columns. */
-boolean hasTableUsing(BitSet columns) {
-return tables.values().stream().anyMatch(table -> table.dependsOn(columns)) || (parent != null && parent.hasTableUsing(columns));
-}
+    /** Whether a visible WITH query is correlated with any of these columns. */
+    boolean hasTableUsing(BitSet columns) {
+        return tables.values().stream().anyMatch(table -> table.dependsOn(columns))
+                || (parent != null && parent.hasTableUsing(columns));
+    }
 }

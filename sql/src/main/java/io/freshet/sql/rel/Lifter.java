@@ -1,6 +1,5 @@
 package io.freshet.sql.rel;
 
-import org.jspecify.annotations.Nullable;
 import io.freshet.expr.Comparison;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Expr.Column;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cheap way to unnest: lifts the conditions that mention outer columns to the top of the subquery. An aggregate or a
@@ -25,7 +25,7 @@ final class Lifter {
     private record Keyed(Rel rel, List<Column> keys, List<Expr> conditions) {}
 
     /** An equality between an outer value and an inner one. */
-private record Link(Comparison operator, Expr outerSide, Expr innerSide) {}
+    private record Link(Comparison operator, Expr outerSide, Expr innerSide) {}
 
     Lifter(BitSet outer, ColumnIds ids) {
         this.outer = outer;
@@ -64,10 +64,11 @@ private record Link(Comparison operator, Expr outerSide, Expr innerSide) {}
     private Optional<Unnested> innerJoin(Step.Join join) {
         return lift(join.left())
                 .flatMap(left -> lift(join.right()).map(right -> {
-                    Unnested product = new Unnested(left.rel().join(JoinKind.INNER, right.rel(), Exprs.TRUE), left.conditions());
-List<Expr> tied = Lists.map(right.conditions(), condition -> tie(condition, left, right));
-            return filter(product, Exprs.and(Lists.append(tied, join.condition())));
-        }));
+                    Unnested product =
+                            new Unnested(left.rel().join(JoinKind.INNER, right.rel(), Exprs.TRUE), left.conditions());
+                    List<Expr> tied = Lists.map(right.conditions(), condition -> tie(condition, left, right));
+                    return filter(product, Exprs.and(Lists.append(tied, join.condition())));
+                }));
     }
 
     /** Two sides that equal the same outer value equal each other. Without that key, every outer value's rows would pair up. */
@@ -75,7 +76,10 @@ List<Expr> tied = Lists.map(right.conditions(), condition -> tie(condition, left
         Link second = link(condition, right.rel().columnSet());
         for (Expr other : left.conditions()) {
             Link first = link(other, left.rel().columnSet());
-            if (first != null && second != null && first.operator == second.operator && first.outerSide.equals(second.outerSide)) {
+            if (first != null
+                    && second != null
+                    && first.operator == second.operator
+                    && first.outerSide.equals(second.outerSide)) {
                 return new Expr.Compare(first.operator, first.innerSide, second.innerSide);
             }
         }
@@ -111,11 +115,13 @@ List<Expr> tied = Lists.map(right.conditions(), condition -> tie(condition, left
                 conditions.add(condition);
                 continue;
             }
-Link link = link(condition, inner);
-if (link == null) { return Optional.empty(); }
-values.add(link.innerSide);
-keys.add(ids.fresh(link.innerSide.type()));
-conditions.add(new Expr.Compare(link.operator, link.outerSide, keys.getLast()));
+            Link link = link(condition, inner);
+            if (link == null) {
+                return Optional.empty();
+            }
+            values.add(link.innerSide);
+            keys.add(ids.fresh(link.innerSide.type()));
+            conditions.add(new Expr.Compare(link.operator, link.outerSide, keys.getLast()));
         }
         Rel rel = input.rel().project(Lists.<Expr>concat(columns, values), Lists.concat(columns, keys));
         return Optional.of(new Keyed(rel, keys, conditions));
