@@ -4,6 +4,10 @@ import io.freshet.core.Frontier;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Exprs;
+import io.freshet.plan.access.RoleChange;
+import io.freshet.plan.access.RoleDef;
+import io.freshet.plan.access.Roles;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -15,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The tables and views of a cluster at one version. A gateway checks DDL against its copy, and the controller checks it
@@ -31,13 +36,27 @@ public final class Catalog {
     private final Map<TableName, TableDef> tablesByName = new HashMap<>();
     private final Map<String, ViewDef> viewsByName = new HashMap<>();
 
+    private Roles roles;
+
     private record TableName(String source, String name) {}
 
-    /** A catalog in a form that {@code Codec} can encode. Tables and views are in the order of their creation. */
-    public record Snapshot(long version, List<String> sources, List<TableDef> tables, List<ViewDef> views) {}
+    /** A catalog in a form that {@code Codec} can encode. Tables and views are in the order of their creation.
+     * The roles are null in a catalog that was saved before there were any. */
+    public record Snapshot(
+            long version,
+            List<String> sources,
+            List<TableDef> tables,
+            List<ViewDef> views,
+            @Nullable List<RoleDef> roles) {}
 
-    private Catalog(long version, Collection<String> sources, Collection<TableDef> tables, Collection<ViewDef> views) {
+    private Catalog(
+            long version,
+            Collection<String> sources,
+            Collection<TableDef> tables,
+            Collection<ViewDef> views,
+            Roles roles) {
         this.version = version;
+        this.roles = roles;
         this.sources = Collections.unmodifiableSortedSet(new TreeSet<>(sources));
         this.tables = new LinkedHashMap<>();
         this.views = new LinkedHashMap<>();
@@ -46,15 +65,21 @@ public final class Catalog {
     }
 
     public static Catalog empty(Collection<String> sources) {
-        return new Catalog(0, sources, List.of(), List.of());
+        return new Catalog(0, sources, List.of(), List.of(), Roles.INITIAL);
     }
 
     public static Catalog of(Snapshot snapshot) {
-        return new Catalog(snapshot.version(), snapshot.sources(), snapshot.tables(), snapshot.views());
+        Roles roles = snapshot.roles() == null ? Roles.INITIAL : Roles.of(snapshot.roles());
+        return new Catalog(snapshot.version(), snapshot.sources(), snapshot.tables(), snapshot.views(), roles);
     }
 
     public Snapshot snapshot() {
-        return new Snapshot(version, List.copyOf(sources), List.copyOf(tables()), List.copyOf(views()));
+        return new Snapshot(
+                version, List.copyOf(sources), List.copyOf(tables()), List.copyOf(views()), List.copyOf(roles.all()));
+    }
+
+    public Roles roles() {
+        return roles;
     }
 
     public long version() {
@@ -133,15 +158,18 @@ public final class Catalog {
      * @throws SqlException if a name is taken, an input is gone, or something still depends on what is dropped
      */
     public Catalog apply(List<CatalogChange> changes) {
-        Catalog next = new Catalog(version + 1, sources, tables(), views());
+        Catalog next = new Catalog(version + 1, sources, tables(), views(), roles);
+        List<RoleChange> roleChanges = new ArrayList<>();
         for (CatalogChange change : changes) {
             switch (change) {
                 case CatalogChange.CreateTable(TableDef table) -> next.create(table);
                 case CatalogChange.CreateView(ViewDef view) -> next.create(view);
                 case CatalogChange.DropTable(long id) -> next.table(id).ifPresent(next::drop);
                 case CatalogChange.DropView(long id) -> next.view(id).ifPresent(next::drop);
+                case CatalogChange.ChangeRole(RoleChange role) -> roleChanges.add(role);
             }
         }
+        next.roles = roles.apply(roleChanges, id -> next.tables.containsKey(id) || next.views.containsKey(id));
         return next;
     }
 

@@ -1,5 +1,7 @@
 package io.freshet.plan;
 
+import io.freshet.plan.access.RoleChange;
+
 /** One step of DDL. A statement's steps are applied together or not at all. */
 public sealed interface CatalogChange {
     record CreateTable(TableDef table) implements CatalogChange {}
@@ -9,4 +11,6 @@ public sealed interface CatalogChange {
     record CreateView(ViewDef view) implements CatalogChange {}
 
     record DropView(long id) implements CatalogChange {}
+
+    record ChangeRole(RoleChange change) implements CatalogChange {}
 }

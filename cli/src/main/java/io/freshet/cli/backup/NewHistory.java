@@ -101,6 +101,7 @@ public final class NewHistory {
         List<CatalogChange> changes = new ArrayList<>();
         catalog.tables().forEach(table -> changes.add(new CatalogChange.CreateTable(table)));
         catalog.withDependencies(catalog.views()).forEach(view -> changes.add(new CatalogChange.CreateView(view)));
+        catalog.roles().recreation().forEach(change -> changes.add(new CatalogChange.ChangeRole(change)));
         return changes;
     }
 }

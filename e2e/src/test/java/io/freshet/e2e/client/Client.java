@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.freshet.e2e.TestCluster;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -19,6 +20,12 @@ record Client(Connection jdbc) implements AutoCloseable {
         Client client = new Client(TestCluster.shared().connect(gateway));
         client.run("SET statement_timeout = '2min'");
         return client;
+    }
+
+    /** Logs in to gateway 2. */
+    static Client as(String user, String password) throws SQLException {
+        return new Client(DriverManager.getConnection(
+                "jdbc:postgresql://" + TestCluster.shared().gateway(2) + "/freshet", user, password));
     }
 
     /** Runs each text as a transaction of its own, unless a block is open. */

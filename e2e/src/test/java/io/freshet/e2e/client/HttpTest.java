@@ -40,7 +40,6 @@ class HttpTest {
     @AfterAll
     static void disconnect() throws SQLException {
         sql.close();
-        HTTP.shutdownNow();
     }
 
     static HttpRequest.Builder anonymous(String path) {
@@ -59,7 +58,7 @@ class HttpTest {
         return request(path, "freshet", TestCluster.shared().gateway(2).password());
     }
 
-    private static HttpResponse<String> send(HttpRequest.Builder request) throws IOException, InterruptedException {
+    static HttpResponse<String> send(HttpRequest.Builder request) throws IOException, InterruptedException {
         return HTTP.send(request.build(), BodyHandlers.ofString());
     }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.plan.access.ScramVerifier;
 import java.security.MessageDigest;
 import java.util.Base64;
 import java.util.List;

@@ -3,6 +3,11 @@ package io.freshet.gateway.auth;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.gateway.async.Job;
+import io.freshet.gateway.cluster.Cluster;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.access.RoleDef;
+import io.freshet.plan.access.Roles;
+import io.freshet.plan.access.ScramVerifier;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Base64;
@@ -11,20 +16,21 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** The users who may log in. Any thread may call it. */
+/** Checks who is logging in. Any thread may call it. */
 public final class Users {
-    /** The user that every cluster starts with, who may do anything. */
-    public static final String FIRST_USER = "freshet";
-
     private static final int NONCE_BYTES = 18;
-    private static final int MAX_REMEMBERED = 10_000;
+    private static final int MAX_REMEMBERED = 100_000;
+    private static final long NO_ROLE = -1;
 
     private final SecureRandom random = new SecureRandom();
     private final byte[] secret;
-    private final ScramVerifier firstUser;
+    private final Account firstUser;
 
     /** Keyed hashes of the passwords that have passed, so that HTTP doesn't derive a key for every request. */
     private final Set<String> remembered = ConcurrentHashMap.newKeySet();
+
+    /** Who a client is, if it knows the verifier's password. */
+    public record Account(User user, ScramVerifier verifier) {}
 
     /**
      * Derives the first user's verifier.
@@ -33,27 +39,47 @@ public final class Users {
      * @param clusterSecret makes the salts, which are then the same on every gateway, so clients can cache their keys
      */
     public Users(String password, String clusterSecret) {
+        String name = Roles.FIRST_USER.name();
         this.secret = clusterSecret.getBytes(UTF_8);
-        this.firstUser = password.isEmpty() ? decoy(FIRST_USER) : ScramVerifier.of(password, salt(FIRST_USER));
+        this.firstUser = password.isEmpty()
+                ? decoy(name)
+                : new Account(new User(Roles.FIRST_USER.id(), name), ScramVerifier.of(password, salt(name)));
+    }
+
+    /** The account of this name, which another gateway may only just have made. */
+    public CompletableFuture<Account> find(Cluster cluster, Job job, String name) {
+        Account known = account(cluster.catalog(), name);
+        return known.user.role() != NO_ROLE
+                ? CompletableFuture.completedFuture(known)
+                : cluster.catchUp(job).thenApply(catalog -> account(catalog, name));
+    }
+
+    Account account(Catalog catalog, String name) {
+        if (name.equals(Roles.FIRST_USER.name())) {
+            return firstUser;
+        }
+        RoleDef role = catalog.roles().find(name).orElse(null);
+        return role != null && role.login() && role.password() != null
+                ? new Account(new User(role.id(), name), role.password())
+                : decoy(name);
     }
 
     /** Answers a client's first SCRAM message. */
-    public ScramExchange startExchange(String user, String clientFirst) {
+    public ScramExchange startExchange(Account account, String clientFirst) {
         byte[] nonce = new byte[NONCE_BYTES];
         random.nextBytes(nonce);
         return new ScramExchange(
-                verifier(user), clientFirst, Base64.getEncoder().encodeToString(nonce));
+                account.verifier, clientFirst, Base64.getEncoder().encodeToString(nonce));
     }
 
     /** Checks a password that was sent as it is. */
-    public CompletableFuture<Boolean> check(Job job, String user, String password) {
-        ScramVerifier verifier = verifier(user);
-        String mark = HexFormat.of().formatHex(ScramVerifier.hmac(verifier.serverKey(), password));
+    public CompletableFuture<Boolean> check(Job job, Account account, String password) {
+        String mark = HexFormat.of().formatHex(ScramVerifier.hmac(account.verifier.serverKey(), password));
         if (remembered.contains(mark)) {
             return CompletableFuture.completedFuture(true);
         }
         return job.offload(() -> {
-            boolean right = !password.isEmpty() && verifier.matches(password);
+            boolean right = !password.isEmpty() && account.verifier.matches(password);
             if (remembered.size() >= MAX_REMEMBERED) {
                 remembered.clear();
             }
@@ -64,17 +90,13 @@ public final class Users {
         });
     }
 
-    private ScramVerifier verifier(String user) {
-        return user.equals(FIRST_USER) ? firstUser : decoy(user);
+    /** Looks like a real user's account, and matches no password. */
+    private Account decoy(String name) {
+        byte[] key = ScramVerifier.hmac(secret, "key of " + name);
+        return new Account(new User(NO_ROLE, name), new ScramVerifier(ScramVerifier.ITERATIONS, salt(name), key, key));
     }
 
-    /** Looks like a real user's verifier, and matches no password. */
-    private ScramVerifier decoy(String user) {
-        byte[] key = ScramVerifier.hmac(secret, "key of " + user);
-        return new ScramVerifier(ScramVerifier.ITERATIONS, salt(user), key, key);
-    }
-
-    private byte[] salt(String user) {
-        return Arrays.copyOf(ScramVerifier.hmac(secret, "salt of " + user), ScramVerifier.SALT_BYTES);
+    private byte[] salt(String name) {
+        return Arrays.copyOf(ScramVerifier.hmac(secret, "salt of " + name), ScramVerifier.SALT_BYTES);
     }
 }

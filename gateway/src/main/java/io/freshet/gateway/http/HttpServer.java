@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Job;
+import io.freshet.gateway.auth.User;
 import io.freshet.gateway.auth.Users;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.subscribe.Feeds;
@@ -66,7 +67,7 @@ public final class HttpServer {
         return authenticate(job, exchange).thenCompose(user -> route(job, exchange, path, user));
     }
 
-    private CompletableFuture<Done> route(Job job, Exchange exchange, List<String> path, String user) {
+    private CompletableFuture<Done> route(Job job, Exchange exchange, List<String> path, User user) {
         if (path.size() == 2 && path.getFirst().equals("views")) {
             return views.read(job, exchange, path.get(1), user);
         }
@@ -74,7 +75,7 @@ public final class HttpServer {
             return views.follow(job, exchange, path.get(1), user);
         }
         if (path.equals(List.of("metrics"))) {
-            return metrics.scrape(cluster, job).thenCompose(text -> exchange.reply(Metrics.CONTENT_TYPE, text));
+            return metrics.scrape(cluster, job, user).thenCompose(text -> exchange.reply(Metrics.CONTENT_TYPE, text));
         }
         throw new HttpFailure(HttpResponseStatus.NOT_FOUND, SqlState.UNDEFINED_OBJECT, "there is no such page");
     }
@@ -87,20 +88,21 @@ public final class HttpServer {
                 .toList();
     }
 
-    private CompletableFuture<String> authenticate(Job job, Exchange exchange) {
+    private CompletableFuture<User> authenticate(Job job, Exchange exchange) {
         String header = exchange.request().headers().get(HttpHeaderNames.AUTHORIZATION, "");
         if (!header.regionMatches(true, 0, BASIC, 0, BASIC.length())) {
             throw unauthorized("a user and password are needed");
         }
         String credentials = decode(header.substring(BASIC.length()).strip());
         int colon = credentials.indexOf(':');
-        String user = credentials.substring(0, Math.max(colon, 0));
-        return users.check(job, user, credentials.substring(colon + 1)).thenApply(right -> {
-            if (!right) {
-                throw unauthorized("password authentication failed");
-            }
-            return user;
-        });
+        return users.find(cluster, job, credentials.substring(0, Math.max(colon, 0)))
+                .thenCompose(account -> users.check(job, account, credentials.substring(colon + 1))
+                        .thenApply(right -> {
+                            if (!right) {
+                                throw unauthorized("password authentication failed");
+                            }
+                            return account.user();
+                        }));
     }
 
     private static String decode(String base64) {

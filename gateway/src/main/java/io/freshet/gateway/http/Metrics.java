@@ -2,8 +2,10 @@ package io.freshet.gateway.http;
 
 import io.freshet.core.Frontier;
 import io.freshet.gateway.async.Job;
+import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.system.ViewState;
+import io.freshet.plan.Catalog;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
@@ -22,20 +24,23 @@ public final class Metrics {
         registry.add(node);
     }
 
-    CompletableFuture<String> scrape(Cluster cluster, Job job) {
-        return ViewState.fetch(cluster, job, cluster.catalog().views())
-                .thenCompose(views -> job.offload(() -> node.scrape() + describe(cluster, views)));
+    /** A user sees the series of its own views and their sources. Only a superuser sees the node's. */
+    CompletableFuture<String> scrape(Cluster cluster, Job job, User user) {
+        Catalog catalog = cluster.catalog();
+        return ViewState.fetch(cluster, job, user.views(catalog))
+                .thenCompose(views -> job.offload(() -> (user.isSuperuser(catalog) ? node.scrape() : "")
+                        + describe(cluster, user.sources(catalog), views)));
     }
 
     /** Views come and go, so their series are made afresh for each scrape. */
-    private static String describe(Cluster cluster, List<ViewState> views) {
+    private static String describe(Cluster cluster, List<String> sources, List<ViewState> views) {
         PrometheusMeterRegistry now = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         gauge(
                 now,
                 "controller.reachable",
                 "Whether this gateway hears the controller",
                 cluster.controller().isConnected() ? 1 : 0);
-        Frontier heads = cluster.controller().heads();
+        Frontier heads = cluster.controller().heads().restrict(sources);
         for (String source : heads.sources()) {
             gauge(now, "source.head", "A source's last position", (double) heads.position(source), "source", source);
         }

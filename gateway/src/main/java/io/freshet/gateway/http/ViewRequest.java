@@ -10,10 +10,12 @@ import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.value.ValueType;
+import io.freshet.gateway.auth.User;
 import io.freshet.gateway.settings.Settings;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.ViewDef;
+import io.freshet.plan.access.Privilege;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,9 +34,10 @@ record ViewRequest(
         @Nullable Frontier after) {
     private static final String AFTER = "freshet.after";
 
-    static ViewRequest parse(Exchange exchange, Catalog catalog, String name) {
+    static ViewRequest parse(Exchange exchange, Catalog catalog, String name, User user) {
         ViewDef view = catalog.view(name)
                 .orElseThrow(() -> new SqlException(SqlState.UNDEFINED_TABLE, "view \"" + name + "\" does not exist"));
+        user.check(catalog, Privilege.SELECT, view.id());
         List<Expr> conditions = new ArrayList<>();
         Map<String, String> settings = new HashMap<>();
         Exchange.wellFormed(() -> exchange.uri().parameters()).forEach((parameter, values) -> {

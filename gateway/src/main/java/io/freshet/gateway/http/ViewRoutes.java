@@ -2,6 +2,7 @@ package io.freshet.gateway.http;
 
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Job;
+import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.net.Output;
 import io.freshet.gateway.rows.JsonRows;
@@ -28,9 +29,9 @@ final class ViewRoutes {
         this.feeds = feeds;
     }
 
-    CompletableFuture<Done> read(Job job, Exchange exchange, String name, String user) {
+    CompletableFuture<Done> read(Job job, Exchange exchange, String name, User user) {
         return cluster.withCurrentCatalog(job, () -> {
-                    ViewRequest request = ViewRequest.parse(exchange, cluster.catalog(), name);
+                    ViewRequest request = ViewRequest.parse(exchange, cluster.catalog(), name, user);
                     return job.await(cluster.mirror()
                                     .read(request.view(), request.filter(), cluster.minFrontier(request.settings())))
                             .thenApply(rows -> new Contents(request.view(), rows));
@@ -59,16 +60,16 @@ final class ViewRoutes {
                 });
     }
 
-    CompletableFuture<Done> follow(Job job, Exchange exchange, String name, String user) {
+    CompletableFuture<Done> follow(Job job, Exchange exchange, String name, User user) {
         return cluster.withCurrentCatalog(job, () -> {
-                    ViewRequest request = ViewRequest.parse(exchange, cluster.catalog(), name);
+                    ViewRequest request = ViewRequest.parse(exchange, cluster.catalog(), name, user);
                     SubscriptionRequest subscription = new SubscriptionRequest(
                             request.view(),
                             request.filter(),
                             request.after(),
                             cluster.minFrontier(request.settings()),
                             request.settings().progressInterval());
-                    return feeds.open(job, subscription, lag -> {
+                    return feeds.open(job, user, subscription, lag -> {
                         if (exchange.hasBegun()) {
                             exchange.body().write(Events.lag(lag));
                             exchange.body().flush();

@@ -10,9 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What a query needs from the transaction that it runs in. */
 public interface ReadScope {
-    /** Who is reading. */
-    String user();
-
     /** What every view that is read must reflect. */
     Frontier minFrontier();
 

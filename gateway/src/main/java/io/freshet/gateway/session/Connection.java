@@ -6,6 +6,7 @@ import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
+import io.freshet.gateway.auth.User;
 import io.freshet.gateway.copy.CopyException;
 import io.freshet.gateway.net.Output;
 import io.freshet.gateway.settings.Settings;
@@ -40,9 +41,9 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
 
     private boolean gone;
 
-    Connection(SqlServer server, Channel channel, Output output, Settings settings) {
+    Connection(SqlServer server, Channel channel, Output output, User user, Settings settings) {
         key = server.cancelKeys().newKey();
-        session = new Session(server, new Inbox(channel), output, settings, key.processId());
+        session = new Session(server, new Inbox(channel), output, user, settings, key.processId());
         StatementRunner runner = new StatementRunner(session);
         simple = new SimpleProtocol(session, runner);
         extended = new ExtendedProtocol(session, runner);

@@ -6,7 +6,9 @@ import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.async.Job;
 import io.freshet.gateway.auth.ScramExchange;
+import io.freshet.gateway.auth.User;
 import io.freshet.gateway.auth.Users;
 import io.freshet.gateway.net.Output;
 import io.freshet.gateway.settings.Setting;
@@ -41,6 +43,7 @@ final class Handshake extends SimpleChannelInboundHandler<Frontend.Greeting> {
 
     private Map<String, String> parameters = Map.of();
     private String user = "";
+    private Users.@Nullable Account account;
     private @Nullable ScramExchange exchange;
     private int encryptionRequests;
     private boolean refused;
@@ -98,12 +101,21 @@ final class Handshake extends SimpleChannelInboundHandler<Frontend.Greeting> {
         if (startup.minorVersion() > 0 || !extensions.isEmpty()) {
             Backend.negotiateProtocol(output.buffer(), extensions);
         }
-        Backend.offerSasl(output.buffer(), ScramExchange.MECHANISM);
+        var _ = server.users()
+                .find(server.cluster(), new Job(server.cluster().env()), user)
+                .thenAccept(found -> {
+                    account = found;
+                    Backend.offerSasl(output.buffer(), ScramExchange.MECHANISM);
+                    output.flush();
+                });
     }
 
     private void authenticate(byte[] response) {
+        if (account == null) {
+            throw new SqlException(SqlState.PROTOCOL_VIOLATION, "a SASL response came before the request for it");
+        }
         if (exchange == null) {
-            exchange = server.users().startExchange(user, initialResponse(response));
+            exchange = server.users().startExchange(account, initialResponse(response));
             Backend.continueSasl(output.buffer(), exchange.challenge());
             return;
         }
@@ -111,7 +123,7 @@ final class Handshake extends SimpleChannelInboundHandler<Frontend.Greeting> {
                 .orElseThrow(() -> new SqlException(
                         SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + user + "\""));
         Backend.authenticated(output.buffer(), outcome);
-        Connection connection = new Connection(server, channel, output, settings());
+        Connection connection = new Connection(server, channel, output, account.user(), settings(account.user()));
         deadline.cancel();
         decoder.authenticated();
         channel.pipeline().replace(this, "session", connection);
@@ -128,13 +140,12 @@ final class Handshake extends SimpleChannelInboundHandler<Frontend.Greeting> {
         return new String(body, start, body.length - start, UTF_8);
     }
 
-    private Settings settings() {
+    private Settings settings(User client) {
         String database = parameters.getOrDefault("database", "");
-        if (!(database.isEmpty() ? user : database).equals(Caller.DATABASE)) {
+        if (!database.isEmpty() && !database.equals(Caller.DATABASE)) {
             throw new SqlException(
                     SqlState.INVALID_CATALOG_NAME,
-                    "database \"" + (database.isEmpty() ? user : database) + "\" does not exist: the only one is \""
-                            + Caller.DATABASE + "\"");
+                    "database \"" + database + "\" does not exist: the only one is \"" + Caller.DATABASE + "\"");
         }
         if (!parameters.getOrDefault("replication", "false").matches("false|off|no|0")) {
             throw SqlException.unsupported("a replication connection");
@@ -146,7 +157,8 @@ final class Handshake extends SimpleChannelInboundHandler<Frontend.Greeting> {
         requested.keySet().removeIf(name -> name.startsWith(PROTOCOL_OPTION));
         Settings settings = new Settings(requested);
         settings.record(Setting.SESSION_AUTHORIZATION, user);
-        settings.record(Setting.IS_SUPERUSER, user.equals(Users.FIRST_USER) ? "on" : "off");
+        settings.record(
+                Setting.IS_SUPERUSER, client.isSuperuser(server.cluster().catalog()) ? "on" : "off");
         return settings;
     }
 

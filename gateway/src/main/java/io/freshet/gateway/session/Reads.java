@@ -84,7 +84,7 @@ final class Reads {
                 after(statement.after(), bindings),
                 session.cluster.minFrontier(session.settings),
                 session.settings.progressInterval());
-        return session.server.feeds().open(job, request, lag -> {
+        return session.server.feeds().open(job, session.caller.user(), request, lag -> {
             session.notice(lag.message());
             session.output.flush();
         });

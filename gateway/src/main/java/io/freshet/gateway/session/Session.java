@@ -4,6 +4,7 @@ import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
+import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.net.Output;
 import io.freshet.gateway.settings.Settings;
@@ -34,15 +35,15 @@ final class Session {
 
     private @Nullable Job running;
 
-    Session(SqlServer server, Inbox inbox, Output output, Settings settings, int processId) {
+    Session(SqlServer server, Inbox inbox, Output output, User user, Settings settings, int processId) {
         this.server = server;
         this.cluster = server.cluster();
         this.inbox = inbox;
         this.output = output;
         this.settings = settings;
-        this.transactions = new Transactions(cluster, settings, output, portals::endTransaction);
+        this.transactions = new Transactions(cluster, user, settings, output, portals::endTransaction);
         this.caller = new Caller(
-                cluster, settings, processId, () -> transactions.current().catalog());
+                cluster, user, settings, processId, () -> transactions.current().catalog());
     }
 
     /** Runs one statement or message as a job, which the client can cancel and {@code statement_timeout} limits. */

@@ -42,6 +42,7 @@ public enum Setting {
     LOCK_TIMEOUT("lock_timeout", "0", false, Values::duration),
     MAX_IDENTIFIER_LENGTH("max_identifier_length", "63", false, null),
     MAX_INDEX_KEYS("max_index_keys", "32", false, null),
+    PASSWORD_ENCRYPTION("password_encryption", "scram-sha-256", false, Values.only("scram-sha-256", "scram-sha-256")),
     ROW_SECURITY("row_security", "on", false, Values::bool),
     SEARCH_PATH("search_path", "public", false, Values.only("public", "(\"?(\\$user|public|pg_catalog)\"?(, *)?)*")),
     SERVER_ENCODING("server_encoding", "UTF8", true, null),

@@ -1,6 +1,7 @@
 package io.freshet.gateway.statement;
 
 import io.freshet.core.Check;
+import io.freshet.gateway.auth.User;
 import io.freshet.gateway.query.CompiledQuery;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
@@ -20,7 +21,8 @@ public record Planned(
         Catalog catalog,
         Prepared prepared,
         Shape shape,
-        @Nullable CompiledQuery compiled) {
+        @Nullable CompiledQuery compiled,
+        List<Need> needs) {
 
     static Planned of(Catalog catalog, Prepared prepared, Predicate<ViewDef> stored) {
         Bound.Select select = select(prepared.statement());
@@ -28,7 +30,16 @@ public record Planned(
                 catalog,
                 prepared,
                 new Shape(prepared.parameterTypes(), columns(prepared.statement())),
-                select == null ? null : new CompiledQuery(select, catalog, stored));
+                select == null ? null : new CompiledQuery(select, catalog, stored),
+                Need.of(prepared.statement()).distinct().toList());
+    }
+
+    /** Fails with 42501 unless the user may run the statement. */
+    Planned allowedFor(User user) {
+        for (Need need : needs) {
+            user.check(catalog, need.privilege(), need.relation());
+        }
+        return this;
     }
 
     public CompiledQuery query() {

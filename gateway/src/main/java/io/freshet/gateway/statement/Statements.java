@@ -26,6 +26,10 @@ public final class Statements {
     private static final long CAPACITY = 2 << 20;
 
     private static final int ENTRY_WEIGHT = 200;
+
+    /** Lower ids are kept for what is built in. */
+    private static final long FIRST_ID = 1L << 32;
+
     private static final SecureRandom IDS = new SecureRandom();
 
     private final SystemObjects system;
@@ -59,12 +63,19 @@ public final class Statements {
         List<CachedStatement> statements = cache.get(key);
         if (statements == null) {
             statements = parse(key);
-            cache.put(key, statements);
-            for (weight += key.weight(); weight > CAPACITY; ) {
-                weight -= cache.pollFirstEntry().getKey().weight();
+            // DDL doesn't repeat, and may hold a password.
+            if (statements.stream().noneMatch(CachedStatement::isDefinition)) {
+                remember(key, statements);
             }
         }
         return CompletableFuture.completedFuture(statements);
+    }
+
+    private void remember(Key key, List<CachedStatement> statements) {
+        cache.put(key, statements);
+        for (weight += key.weight(); weight > CAPACITY; ) {
+            weight -= cache.pollFirstEntry().getKey().weight();
+        }
     }
 
     private static List<CachedStatement> parse(Key key) {
@@ -73,16 +84,19 @@ public final class Statements {
                 .toList();
     }
 
-    /** Plans a statement that is not a command, against the catalog as the transaction sees it. */
+    /** Plans a statement that is not a command, against the catalog as the transaction sees it, if its user may run it. */
     @SuppressWarnings("ReferenceEquality") // Two transactions' uncommitted catalogs may have the same version.
     public CompletableFuture<Planned> plan(Job job, CachedStatement statement, Transaction transaction) {
         Catalog catalog = transaction.catalog();
         Planned known = statement.planned;
         if (known != null && known.catalog() == catalog) {
-            return CompletableFuture.completedFuture(known);
+            return CompletableFuture.completedFuture(known.allowedFor(transaction.user()));
+        }
+        if (statement.isDefinition()) {
+            transaction.user().checkSuperuser(catalog, "change the catalog");
         }
         meters.plans().increment();
-        Environment environment = new Environment(catalog, system, () -> IDS.nextLong(1, Long.MAX_VALUE));
+        Environment environment = new Environment(catalog, system, () -> IDS.nextLong(FIRST_ID, Long.MAX_VALUE));
         return job.compute(
                         statement.length() > LIGHT_TEXT_CHARACTERS,
                         () -> Planned.of(
@@ -91,7 +105,7 @@ public final class Statements {
                                 transaction::isStored))
                 .thenApply(planned -> {
                     statement.planned = statement.isDefinition() ? null : planned;
-                    return planned;
+                    return planned.allowedFor(transaction.user());
                 });
     }
 }

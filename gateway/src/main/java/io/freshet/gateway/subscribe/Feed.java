@@ -6,11 +6,14 @@ import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.async.Signal;
+import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.mirror.Subscription;
 import io.freshet.mirror.SubscriptionRequest;
 import io.freshet.mirror.Update;
+import io.freshet.plan.Catalog;
 import io.freshet.plan.ViewDef;
+import io.freshet.plan.access.Privilege;
 import io.freshet.runtime.Stage;
 import io.freshet.runtime.Timer;
 import java.time.Duration;
@@ -29,6 +32,7 @@ public final class Feed implements AutoCloseable {
 
     private final Cluster cluster;
     private final LongConsumer deliveries;
+    private final User user;
     private final ViewDef view;
     private final Consumer<Lag> onLag;
     private final Consumer<Feed> onClose;
@@ -37,6 +41,7 @@ public final class Feed implements AutoCloseable {
     private final long openedAt;
     private long noticedAt;
     private int steps;
+    private long allowedAtVersion = -1;
     private boolean drained;
     private @Nullable Runnable reader;
     private @Nullable Update first;
@@ -44,12 +49,14 @@ public final class Feed implements AutoCloseable {
 
     Feed(
             Cluster cluster,
+            User user,
             SubscriptionRequest request,
             Consumer<Lag> onLag,
             Consumer<Feed> onReady,
             Consumer<Feed> onClose) {
         this.cluster = cluster;
         this.deliveries = Stage.DELIVERY.recorder(cluster.env());
+        this.user = user;
         this.view = request.view();
         this.onLag = onLag;
         this.onClose = onClose;
@@ -116,6 +123,7 @@ public final class Feed implements AutoCloseable {
 
     private @Nullable Update pull() {
         try {
+            checkPrivilege();
             Update update = failure == null ? subscription.poll() : null;
             if (update != null && update.arrivedNanos() != Update.UNTIMED && ++steps % STEPS_PER_TIMING == 0) {
                 deliveries.accept(cluster.env().nanoTime() - update.arrivedNanos());
@@ -127,7 +135,26 @@ public final class Feed implements AutoCloseable {
         }
     }
 
-    void checkLag() {
+    private void checkPrivilege() {
+        Catalog catalog = cluster.catalog();
+        if (catalog.version() != allowedAtVersion) {
+            user.check(catalog, Privilege.SELECT, view.id());
+            allowedAtVersion = catalog.version();
+        }
+    }
+
+    /** Called a few times a second. A quiet feed would otherwise not notice a REVOKE, or that its view has stalled. */
+    void review() {
+        try {
+            checkPrivilege();
+            checkLag();
+        } catch (SqlException e) {
+            failure = e;
+            wakeReader();
+        }
+    }
+
+    private void checkLag() {
         long now = cluster.env().nanoTime();
         boolean clientIsWaiting = reader == null ? ready.isAwaited() : drained;
         if (now - noticedAt < NOTICE_GAP_NANOS || !clientIsWaiting) {

@@ -3,6 +3,7 @@ package io.freshet.gateway.subscribe;
 import io.freshet.core.SqlException;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
+import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.mirror.SubscriptionRequest;
 import io.freshet.runtime.Env;
@@ -16,7 +17,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
-/** The subscriptions of one loop. One timer watches the lag of them all. */
+/** The subscriptions of one loop. One timer watches the lag and the privileges of them all. */
 public final class Feeds {
     private static final Duration LAG_CHECK_PERIOD = Duration.ofMillis(250);
 
@@ -33,7 +34,7 @@ public final class Feeds {
     public Feeds(Cluster cluster) {
         this.cluster = cluster;
         Env env = cluster.env();
-        env.execute(() -> env.every(LAG_CHECK_PERIOD, () -> List.copyOf(open).forEach(Feed::checkLag)));
+        env.execute(() -> env.every(LAG_CHECK_PERIOD, () -> List.copyOf(open).forEach(Feed::review)));
     }
 
     /**
@@ -42,8 +43,8 @@ public final class Feeds {
      *
      * @param onLag told once a second while the view is stalled and the client is waiting for it
      */
-    public CompletableFuture<Feed> open(Job job, SubscriptionRequest request, Consumer<Lag> onLag) {
-        Feed feed = new Feed(cluster, request, onLag, this::wake, this::forget);
+    public CompletableFuture<Feed> open(Job job, User user, SubscriptionRequest request, Consumer<Lag> onLag) {
+        Feed feed = new Feed(cluster, user, request, onLag, this::wake, this::forget);
         open.add(feed);
         cluster.meters().subscriptions().incrementAndGet();
         CompletableFuture<Feed> opened = Futures.attempt(() -> feed.awaitFirst(job, FIRST_UPDATE_GRACE))

@@ -1,7 +1,7 @@
 package io.freshet.gateway.system;
 
+import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
-import io.freshet.gateway.settings.Setting;
 import io.freshet.gateway.settings.Settings;
 import io.freshet.plan.Catalog;
 import java.util.function.Supplier;
@@ -11,13 +11,9 @@ import java.util.function.Supplier;
  *
  * @param catalogs gives the catalog as the session's transaction sees it
  */
-public record Caller(Cluster cluster, Settings settings, int processId, Supplier<Catalog> catalogs) {
+public record Caller(Cluster cluster, User user, Settings settings, int processId, Supplier<Catalog> catalogs) {
     /** The name of the only database. */
     public static final String DATABASE = "freshet";
-
-    String user() {
-        return settings.get(Setting.SESSION_AUTHORIZATION);
-    }
 
     Catalog catalog() {
         return catalogs.get();

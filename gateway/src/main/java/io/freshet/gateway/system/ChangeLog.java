@@ -8,15 +8,18 @@ import io.freshet.core.row.RowReader;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.gateway.async.Job;
+import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.ReplicaRows;
 import io.freshet.gateway.rows.JsonRows;
 import io.freshet.gateway.rows.RowSource;
+import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
 import io.freshet.source.SourceReader.LoggedChange;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One read of {@code freshet.changes(source, after, upto)}. It streams, so a long range needs no memory. */
@@ -35,6 +38,12 @@ final class ChangeLog {
     private final RowReader reader = new RowReader();
     private final StringBuilder json = new StringBuilder();
 
+    private final LongPredicate readable;
+
+    private ChangeLog(LongPredicate readable) {
+        this.readable = readable;
+    }
+
     private static CompletableFuture<RowSource> open(Caller caller, Job job, List<Datum> arguments) {
         if (arguments.stream().anyMatch(Datum::isNull)) {
             throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "the arguments of freshet.changes can't be null");
@@ -43,6 +52,13 @@ final class ChangeLog {
         long after = Math.max(0, arguments.get(1).word());
         if (!caller.catalog().sources().contains(source)) {
             throw new SqlException(SqlState.INVALID_SCHEMA_NAME, "source \"" + source + "\" does not exist");
+        }
+        Catalog catalog = caller.catalog();
+        User user = caller.user();
+        if (!user.isSuperuser(catalog)
+                && catalog.tables().stream()
+                        .noneMatch(table -> table.source().equals(source) && user.mayRead(catalog, table.id()))) {
+            throw User.denied("for the changes of source " + source);
         }
         return caller.cluster().summary(job, source).thenApply(summary -> {
             long head = summary.orElseThrow(() -> new SqlException(
@@ -54,7 +70,7 @@ final class ChangeLog {
             }
             return new ReplicaRows<List<LoggedChange>>(
                     sink -> caller.cluster().reader(source).log(after, upto, sink),
-                    new ChangeLog()::rows,
+                    new ChangeLog(table -> user.mayRead(catalog, table))::rows,
                     "source \"" + source + "\" no longer keeps the changes after position " + after);
         });
     }
@@ -63,6 +79,9 @@ final class ChangeLog {
         RowBatch.Builder rows = RowBatch.builder();
         RowBuilder row = new RowBuilder();
         for (LoggedChange change : changes) {
+            if (!readable.test(change.table().id())) {
+                continue;
+            }
             JsonRows format = formats.computeIfAbsent(
                     change.table().id(), _ -> new JsonRows(change.table().columns()));
             row.clear().addWord(change.position()).addText(change.table().name());

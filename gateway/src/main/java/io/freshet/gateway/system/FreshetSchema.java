@@ -43,11 +43,11 @@ final class FreshetSchema {
         return caller.cluster()
                 .catchUp(job)
                 .thenCompose(_ ->
-                        ViewState.fetch(caller.cluster(), job, caller.catalog().views()));
+                        ViewState.fetch(caller.cluster(), job, caller.user().views(caller.catalog())));
     }
 
     private static CompletableFuture<List<Source>> sources(Caller caller, Job job) {
-        return Futures.all(caller.catalog().sources().stream()
+        return Futures.all(caller.user().sources(caller.catalog()).stream()
                 .map(name -> caller.cluster().summary(job, name).thenApply(summary -> {
                     Frontier seen = caller.cluster().controller().heads();
                     Long head = summary.map(SourceProbe.Summary::head)

@@ -47,7 +47,7 @@ public final class SystemFunctions {
                 TEXT,
                 (caller, _) -> "PostgreSQL " + caller.settings().get(Setting.SERVER_VERSION) + " (Freshet)");
         for (String name : List.of("current_user", "current_role", "session_user", "user")) {
-            define(name, List.of(), NAME, (caller, _) -> caller.user());
+            define(name, List.of(), NAME, (caller, _) -> caller.user().name());
         }
         define("current_database", List.of(), NAME, (_, _) -> Caller.DATABASE);
         define("current_catalog", List.of(), NAME, (_, _) -> Caller.DATABASE);

@@ -9,12 +9,15 @@ import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.TableDef;
 import io.freshet.source.Operation;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The DDL of one transaction, laid over the cluster's catalog until it commits. */
 final class Definitions {
+    private static final Duration POLL_PERIOD = Duration.ofMillis(5);
+
     private final Cluster cluster;
     private final List<CatalogChange> changes = new ArrayList<>();
     private final List<TableDef> droppedTables = new ArrayList<>();
@@ -65,7 +68,25 @@ final class Definitions {
                 })
                 .thenCompose(_ -> Futures.all(
                         droppedTables.stream().map(table -> erase(job, table)).toList()))
-                .thenApply(_ -> Done.DONE);
+                .thenCompose(_ -> awaitViewsGone(job));
+    }
+
+    /**
+     * The stores hear of a drop after the controller has committed it. Until they have, a gateway that has not heard
+     * either could still read the view, so the client is not told yet. The drop stands even if it stops waiting.
+     */
+    private CompletableFuture<Done> awaitViewsGone(Job job) {
+        List<Long> dropped = changes.stream()
+                .filter(CatalogChange.DropView.class::isInstance)
+                .map(change -> ((CatalogChange.DropView) change).id())
+                .toList();
+        return Futures.repeat(() -> dropped.isEmpty()
+                        ? Futures.stop()
+                        : job.await(cluster.mirror().statuses())
+                                .thenCompose(stored -> dropped.stream().anyMatch(stored::containsKey)
+                                        ? Futures.againAfter(job.sleep(POLL_PERIOD))
+                                        : Futures.stop()))
+                .exceptionally(_ -> Done.DONE);
     }
 
     /**

@@ -8,6 +8,7 @@ import io.freshet.core.row.RowBatch;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
+import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.net.Output;
 import io.freshet.gateway.query.ReadScope;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** One transaction of a session: a block from BEGIN on, or the statements up to the end of a query or a Sync. */
 public final class Transaction implements ReadScope {
     private final Cluster cluster;
+    private final User user;
     private final Settings settings;
     private final SourceWork sources;
     private final long nowMicros;
@@ -41,8 +43,9 @@ public final class Transaction implements ReadScope {
     private @Nullable Snapshot snapshot;
     private @Nullable Definitions definitions;
 
-    Transaction(Cluster cluster, Settings settings, Output output) {
+    Transaction(Cluster cluster, User user, Settings settings, Output output) {
         this.cluster = cluster;
+        this.user = user;
         this.settings = settings;
         this.sources = new SourceWork(cluster, output);
         this.nowMicros = cluster.env().wallMicros();
@@ -144,9 +147,8 @@ public final class Transaction implements ReadScope {
                 "a transaction that changes the catalog can write only to tables that it has created");
     }
 
-    @Override
-    public String user() {
-        return settings.get(Setting.SESSION_AUTHORIZATION);
+    public User user() {
+        return user;
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
+import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.net.Output;
 import io.freshet.gateway.settings.Settings;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Transactions {
     private final Cluster cluster;
+    private final User user;
     private final Settings settings;
     private final Output output;
     private final Consumer<Boolean> onEnd;
@@ -31,8 +33,9 @@ public final class Transactions {
     private boolean failed;
 
     /** Starts outside any transaction. When one ends, {@code onEnd} is told whether it committed. */
-    public Transactions(Cluster cluster, Settings settings, Output output, Consumer<Boolean> onEnd) {
+    public Transactions(Cluster cluster, User user, Settings settings, Output output, Consumer<Boolean> onEnd) {
         this.cluster = cluster;
+        this.user = user;
         this.settings = settings;
         this.output = output;
         this.onEnd = onEnd;
@@ -41,7 +44,7 @@ public final class Transactions {
     /** The open transaction, or a new implicit one. */
     public Transaction current() {
         if (current == null) {
-            current = new Transaction(cluster, settings, output);
+            current = new Transaction(cluster, user, settings, output);
         }
         return current;
     }

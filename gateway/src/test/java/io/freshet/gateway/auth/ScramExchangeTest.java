@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.core.SqlException;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.access.ScramVerifier;
 import java.util.Base64;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,8 +51,10 @@ class ScramExchangeTest {
     @Test
     void anUnknownUserGetsTheSameSaltEachTime() {
         Users users = new Users("secret", "cluster");
-        String first = users.startExchange("nobody", CLIENT_FIRST).challenge();
-        String second = users.startExchange("nobody", CLIENT_FIRST).challenge();
+        String first = users.startExchange(users.account(Catalog.empty(List.of()), "nobody"), CLIENT_FIRST)
+                .challenge();
+        String second = users.startExchange(users.account(Catalog.empty(List.of()), "nobody"), CLIENT_FIRST)
+                .challenge();
         assertThat(first).isNotEqualTo(second).endsWith(second.substring(second.indexOf(",s=")));
     }
 }

@@ -6,7 +6,20 @@ import org.jspecify.annotations.Nullable;
 /** One SQL statement. A {@link Command} is complete as it stands. All others are bound against a catalog. */
 public sealed interface Statement permits Command, Statement.Unbound {
     /** A statement that names things in the catalog. */
-    sealed interface Unbound extends Statement {}
+    sealed interface Unbound extends Statement
+            permits Access,
+                    Source,
+                    Insert,
+                    Update,
+                    Delete,
+                    Truncate,
+                    CreateTable,
+                    CreateView,
+                    CreateSchema,
+                    Drop,
+                    CopyIn,
+                    CopyOut,
+                    DeclareCursor {}
 
     /** A statement whose rows COPY or a cursor can take. */
     sealed interface Source extends Unbound {}

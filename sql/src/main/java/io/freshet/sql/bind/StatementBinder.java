@@ -10,6 +10,7 @@ import io.freshet.plan.SortKey;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.Write;
+import io.freshet.sql.ast.Access;
 import io.freshet.sql.ast.Name;
 import io.freshet.sql.ast.Parsed;
 import io.freshet.sql.ast.Query;
@@ -49,6 +50,7 @@ public final class StatementBinder {
             case Statement.CreateView create -> new DefinitionBinder(context).createView(create);
             case Statement.CreateSchema create -> new DefinitionBinder(context).createSchema(create);
             case Statement.Drop drop -> new DefinitionBinder(context).drop(drop);
+            case Access access -> new AccessBinder(context).bind(access);
             case Statement.CopyIn copy -> {
                 TableDef table = new Relations(context).table(copy.table());
                 yield new Bound.CopyIn(table, Relations.columns(table, copy.columns()), copy.options());

@@ -27,7 +27,6 @@ public final class Parser {
             "do",
             "execute",
             "explain",
-            "grant",
             "import",
             "listen",
             "load",
@@ -39,7 +38,6 @@ public final class Parser {
             "refresh",
             "reindex",
             "release",
-            "revoke",
             "savepoint",
             "security",
             "unlisten",
@@ -51,10 +49,12 @@ public final class Parser {
     private final StreamParser streams;
     private final DefinitionParser definitions;
     private final WriteParser writes;
+    private final AccessParser access;
 
     private Parser(String text) {
         this.in = new Tokens(text);
         this.queries = new QueryParser(in);
+        this.access = new AccessParser(in);
         this.commands = new CommandParser(in);
         this.streams = new StreamParser(in, queries);
         this.definitions = new DefinitionParser(in, queries);
@@ -88,6 +88,9 @@ public final class Parser {
         String keyword = in.peek().syntax();
         if (UNSUPPORTED_STATEMENTS.contains(keyword)) {
             in.refuse(keyword);
+        }
+        if (access.seesStatement()) {
+            return access.statement();
         }
         if (in.accept("alter")) {
             throw definitions.unsupportedObject("ALTER");

@@ -1,10 +1,14 @@
-package io.freshet.gateway.auth;
+package io.freshet.plan.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.text.Normalizer;
+import java.util.Base64;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.crypto.Mac;
 import javax.crypto.SecretKeyFactory;
 import javax.crypto.spec.PBEKeySpec;
@@ -12,13 +16,30 @@ import javax.crypto.spec.SecretKeySpec;
 
 /** What a server keeps of a password: enough to check it, and not enough to log in with. */
 public record ScramVerifier(int iterations, byte[] salt, byte[] storedKey, byte[] serverKey) {
-    static final int ITERATIONS = 4096;
-    static final int SALT_BYTES = 16;
+    public static final int ITERATIONS = 4096;
+    public static final int SALT_BYTES = 16;
+    private static final Pattern TEXT_FORM =
+            Pattern.compile("SCRAM-SHA-256\\$([1-9]\\d{0,5}):((?:B{4}){1,64}(?:B{2}==|B{3}=)?)\\$(B{43}=):(B{43}=)"
+                    .replace("B", "[A-Za-z0-9+/]"));
     private static final String HMAC = "HmacSHA256";
 
     /** Derives a verifier, which takes a few milliseconds. */
     public static ScramVerifier of(String password, byte[] salt) {
         return derive(password, salt, ITERATIONS);
+    }
+
+    /** Reads a verifier that a client has derived itself, as psql's {@code \password} does. */
+    public static Optional<ScramVerifier> parse(String text) {
+        Matcher parts = TEXT_FORM.matcher(text);
+        if (!parts.matches()) {
+            return Optional.empty();
+        }
+        Base64.Decoder base64 = Base64.getDecoder();
+        return Optional.of(new ScramVerifier(
+                Integer.parseInt(parts.group(1)),
+                base64.decode(parts.group(2)),
+                base64.decode(parts.group(3)),
+                base64.decode(parts.group(4))));
     }
 
     /** Checks a password that was sent in the clear, which takes as long as {@link #of}. */
@@ -39,7 +60,7 @@ public record ScramVerifier(int iterations, byte[] salt, byte[] storedKey, byte[
         }
     }
 
-    static byte[] hmac(byte[] key, String message) {
+    public static byte[] hmac(byte[] key, String message) {
         try {
             Mac mac = Mac.getInstance(HMAC);
             mac.init(new SecretKeySpec(key, HMAC));
@@ -49,7 +70,7 @@ public record ScramVerifier(int iterations, byte[] salt, byte[] storedKey, byte[
         }
     }
 
-    static byte[] sha256(byte[] bytes) {
+    public static byte[] sha256(byte[] bytes) {
         try {
             return MessageDigest.getInstance("SHA-256").digest(bytes);
         } catch (GeneralSecurityException e) {

@@ -1,0 +1,67 @@
+package io.freshet.gateway.statement;
+
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
+import io.freshet.plan.Plan;
+import io.freshet.plan.Write;
+import io.freshet.plan.access.Privilege;
+import io.freshet.sql.bound.Bound;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A privilege that a statement needs. As in PostgreSQL, a write that reads its table's columns needs SELECT too. */
+record Need(Privilege privilege, long relation) {
+    static Stream<Need> of(Bound statement) {
+        return switch (statement) {
+            case Bound.Select select -> of(select.plan());
+            case Bound.Subscribe subscribe ->
+                Stream.of(new Need(Privilege.SELECT, subscribe.view().id()));
+            case Bound.Modify modify -> modify.writes().stream().flatMap(Need::of);
+            case Bound.ModifyEach modify -> Stream.concat(of(modify.rows()), of(modify.write()));
+            case Bound.CopyIn copy ->
+                Stream.of(new Need(Privilege.INSERT, copy.table().id()));
+            case Bound.CopyOut copy -> of(copy.rows());
+            case Bound.DeclareCursor cursor -> of(cursor.rows());
+            // Only a superuser gets as far as planning one.
+            case Bound.Define _ -> Stream.empty();
+        };
+    }
+
+    private static Stream<Need> of(Plan plan) {
+        return Stream.concat(
+                        plan.find(Plan.ViewScan.class).stream().map(Plan.ViewScan::viewId),
+                        plan.find(Plan.TableScan.class).stream()
+                                .map(scan -> scan.table().id()))
+                .map(relation -> new Need(Privilege.SELECT, relation));
+    }
+
+    private static Stream<Need> of(Write write) {
+        return privileges(write)
+                .map(privilege -> new Need(privilege, write.table().id()));
+    }
+
+    private static Stream<Privilege> privileges(Write write) {
+        return switch (write) {
+            case Write.Insert _ -> Stream.of(Privilege.INSERT);
+            case Write.Truncate _ -> Stream.of(Privilege.TRUNCATE);
+            case Write.Delete delete -> reading(Stream.of(Privilege.DELETE), Stream.of(delete.where()));
+            case Write.Update update ->
+                reading(
+                        Stream.of(Privilege.UPDATE),
+                        Stream.concat(
+                                Stream.of(update.where()),
+                                update.assignments().stream().map(Write.Assignment::value)));
+            case Write.Upsert upsert ->
+                upsert.assignments().isEmpty()
+                        ? Stream.of(Privilege.INSERT)
+                        : Stream.of(Privilege.INSERT, Privilege.UPDATE, Privilege.SELECT);
+            case Write.Returning(Write inner, List<Expr> outputs) -> reading(privileges(inner), outputs.stream());
+        };
+    }
+
+    private static Stream<Privilege> reading(Stream<Privilege> own, Stream<Expr> expressions) {
+        boolean reads =
+                expressions.anyMatch(expression -> !Exprs.columns(expression).isEmpty());
+        return reads ? Stream.concat(own, Stream.of(Privilege.SELECT)) : own;
+    }
+}
