@@ -103,8 +103,9 @@ final class Leadership {
     void applied(Effect effect) {
         switch (effect) {
             case Effect.MomentAdded added -> {
-                schedules.logged();
+                // The finder goes first, so that a moment is marked as awaited before it is sent.
                 finder.logged(added.moment());
+                schedules.logged();
             }
             case Effect.CatalogChanged changed -> watchers.catalogChanged(changed.changes());
             case Effect.Placed _ -> {
@@ -124,7 +125,10 @@ final class Leadership {
                 confirmed(() -> reply.accept(
                         new ControllerCalls.CatalogVersion(state.catalog().version())));
             case ControllerCalls.TakeMoment _ ->
-                finder.takeFresh(moment -> reply.accept(new ControllerCalls.FreshMoment(moment)));
+                finder.takeFresh(moment -> {
+                    schedules.markAwaited(moment);
+                    reply.accept(new ControllerCalls.FreshMoment(moment));
+                });
         }
     }
 

@@ -22,7 +22,9 @@ import org.jspecify.annotations.Nullable;
 /** What range 0 does for the whole run: it follows the schedule, sets the pace, and publishes every range's output. */
 final class Lead {
     /** How many steps may be read and computed ahead of the slowest range. */
-    private static final int WINDOW = 32;
+    private static final int WINDOW = 8;
+    /** A run that is behind takes up to this many moments in one step, which then costs one round of exchange. */
+    private static final int LEAP = 16;
     /** A run that has no more steps than this left to do is level with the schedule. */
     private static final int LEVEL = 4;
 
@@ -30,7 +32,7 @@ final class Lead {
     private final Publisher publisher;
     private final LeaderLink<Schedule.Follow, Schedule.Event> schedule;
     private final Runnable onProgress;
-    private final ArrayDeque<Moment> backlog = new ArrayDeque<>();
+    private final ArrayDeque<Schedule.Entry> backlog = new ArrayDeque<>();
     private final Set<Long> dropped = new HashSet<>();
     /** How many steps each range has yet to deliver, of those released. The fill is the first. */
     private final int[] owed;
@@ -58,12 +60,26 @@ final class Lead {
         }
         List<Moment> released = new ArrayList<>();
         for (int room = WINDOW - mostOwed(); room > 0 && !backlog.isEmpty(); room--) {
-            released.add(backlog.remove());
+            released.add(nextStep());
         }
         for (int range = 0; range < owed.length; range++) {
             owed[range] += released.size();
         }
         return released;
+    }
+
+    /** Leaps end on multiples of {@link #LEAP}, so that two runs that both leap mostly stop at the same moments. */
+    private Moment nextStep() {
+        Schedule.Entry end = backlog.remove();
+        long limit = backlog.isEmpty()
+                ? 0
+                : Math.min(publisher.leapLimit(), Math.ceilDiv(end.moment().seq(), LEAP) * LEAP);
+        while (!end.awaited()
+                && !backlog.isEmpty()
+                && backlog.getFirst().moment().seq() <= limit) {
+            end = backlog.remove();
+        }
+        return end.moment();
     }
 
     void deliver(int range, RangeOutput piece) {
@@ -142,8 +158,8 @@ final class Lead {
         public void onMessage(Schedule.Event event) {
             switch (event) {
                 case Schedule.Moments next -> {
-                    backlog.addAll(next.moments());
-                    scheduled = backlog.getLast();
+                    backlog.addAll(next.entries());
+                    scheduled = backlog.getLast().moment();
                     onProgress.run();
                 }
                 case Schedule.NotKept _ -> outOfLog = true;

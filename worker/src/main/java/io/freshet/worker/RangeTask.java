@@ -5,6 +5,7 @@ import io.freshet.controller.placement.RangeReport.Phase;
 import io.freshet.controller.placement.Run;
 import io.freshet.controller.protocol.Work;
 import io.freshet.core.KeyRange;
+import io.freshet.core.SqlException;
 import io.freshet.dataflow.Dataflow;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
@@ -77,7 +78,7 @@ final class RangeTask implements Refresh.Ending {
         Dataflow dataflow;
         try {
             dataflow = Dataflow.compile(views, definitions, range.count(), run.tableRows());
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | StackOverflowError e) {
             broken(e);
             return;
         }
@@ -104,13 +105,16 @@ final class RangeTask implements Refresh.Ending {
     }
 
     @Override
-    public void broken(RuntimeException cause) {
+    public void broken(Throwable cause) {
         if (stopping) {
             closeRefresh();
             return;
         }
         LOG.error("Range {} of run {} can't be computed", range.index(), run.id(), cause);
-        end(Phase.BROKEN, "a change to the view or its data, because " + cause.getMessage());
+        end(
+                Phase.BROKEN,
+                "a change to the view or its data, because "
+                        + (cause instanceof SqlException ? cause.getMessage() : cause));
     }
 
     private void end(Phase phase, String waitingFor) {

@@ -34,7 +34,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
         void failed(String reason);
 
         /** Its dataflow can't go on, so another run of the same views is likely to stop too. */
-        void broken(RuntimeException cause);
+        void broken(Throwable cause);
 
         /** Whether the range has been told to stop. Its loop doesn't hear of that while a long computation runs. */
         boolean isStopping();
@@ -183,7 +183,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
                     break;
                 }
             }
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | StackOverflowError e) {
             // The range's state is only a cache, and the worker's other runs have nothing to do with it.
             ending.broken(e);
             return;

@@ -94,7 +94,7 @@ public final class MomentFinder {
         // Each attempt holds commits for a moment, so eager readers get at most one more every few milliseconds.
         long wait = Math.max(lastAttemptMicros + Source.PROMPT.toNanos() / 2000 - now, 1);
         env.schedule(Duration.ofNanos(wait * 1000), () -> {
-            if (lastAttemptMicros <= now) {
+            if (lastAttemptMicros <= now && !pacing.isSlowed()) {
                 attempt();
             }
         });

@@ -20,6 +20,10 @@ final class Pacing {
         }
     }
 
+    boolean isSlowed() {
+        return ticksAMoment > 1;
+    }
+
     /** Counts a tick, and says whether a moment is due at it. */
     boolean isDue() {
         ticks = (ticks + 1) % ticksAMoment;

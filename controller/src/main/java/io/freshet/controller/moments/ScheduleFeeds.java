@@ -7,11 +7,14 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Sends each run the logged moments that serve its sources. */
 public final class ScheduleFeeds {
     private final MomentLog log;
+    private final SortedSet<Long> awaited = new TreeSet<>();
     private final Set<Feed> feeds = new LinkedHashSet<>();
 
     public ScheduleFeeds(MomentLog log) {
@@ -24,8 +27,16 @@ public final class ScheduleFeeds {
         return feed;
     }
 
+    /** A reader was given this moment. If the next leader forgets that, the worst that it can get is 40001. */
+    public void markAwaited(Moment moment) {
+        awaited.add(moment.seq());
+    }
+
     /** The log has grown. */
     public void logged() {
+        while (!awaited.isEmpty() && !log.keepsAfter(awaited.first())) {
+            awaited.removeFirst();
+        }
         feeds.forEach(Feed::send);
     }
 
@@ -60,12 +71,12 @@ public final class ScheduleFeeds {
                 link.send(new Schedule.NotKept());
                 return;
             }
-            List<Moment> next = new ArrayList<>();
+            List<Schedule.Entry> next = new ArrayList<>();
             for (Moment entry : log.after(examined)) {
                 examined = entry.seq();
                 if (MomentLog.serves(entry, last)) {
                     last = entry.restrict(last.frontier().sources());
-                    next.add(last);
+                    next.add(new Schedule.Entry(last, awaited.contains(entry.seq())));
                 }
             }
             served = last;

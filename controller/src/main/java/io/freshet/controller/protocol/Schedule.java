@@ -16,8 +16,15 @@ public final class Schedule {
 
     public sealed interface Event {}
 
-    /** The next moments, restricted to the follower's sources. */
-    public record Moments(List<Moment> moments) implements Event {}
+    /** The next moments. */
+    public record Moments(List<Entry> entries) implements Event {}
+
+    /**
+     * A moment, restricted to the follower's sources.
+     *
+     * @param awaited whether a reader was given it, so that no view may leap over it
+     */
+    public record Entry(Moment moment, boolean awaited) {}
 
     /** The log no longer reaches back to the follower. */
     public record NotKept() implements Event {}

@@ -13,6 +13,8 @@ import org.junit.jupiter.api.Test;
 class ClusterSimulationTest {
     private static final Duration FAULTS = Duration.ofSeconds(8);
 
+    private static final long SEED_WITH_SPLIT_RUNS = 449;
+
     private static long run(long seed) {
         Scenario scenario = new Scenario(seed);
         scenario.strike(FAULTS);
@@ -51,7 +53,22 @@ class ClusterSimulationTest {
     /** Each found a bug once. What a seed does changes with the code, so journal/ says what they found. */
     @Test
     void keepsThePromisesOnSeedsThatOnceFailed() {
-        runAll(LongStream.of(449));
+        runAll(LongStream.of(422, 449, 1042, 1635));
+    }
+
+    /** Simulated time, so this counts round trips, and doesn't depend on the machine. */
+    @Test
+    void viewsCatchUpQuicklyAfterALongStallEvenWithWorkersFarApart() {
+        Scenario scenario = new Scenario(SEED_WITH_SPLIT_RUNS, 1);
+        scenario.sim.network().setDelay(Duration.ofMillis(4), Duration.ofMillis(5));
+        scenario.sim.runUntil(scenario::isSettled);
+        scenario.lagReplicas(Duration.ofSeconds(40));
+        scenario.sim.runFor(Duration.ofSeconds(30));
+        assertThat(scenario.worstLagMillis()).isGreaterThan(25_000);
+        scenario.lagReplicas(Duration.ZERO);
+        scenario.sim.runFor(Duration.ofSeconds(5));
+        assertThat(scenario.worstLagMillis()).isLessThan(1000);
+        scenario.check();
     }
 
     @Test

@@ -139,6 +139,21 @@ final class Scenario {
         history.check(ledgers);
     }
 
+    void lagReplicas(Duration lag) {
+        sim.config()
+                .names(Role.REPLICA)
+                .forEach(name -> sim.node(name).instance(Node.class).injectReplayLag(lag));
+    }
+
+    long worstLagMillis() {
+        return subscribers.stream()
+                .map(subscriber ->
+                        await(clients().read(subscriber.view, Frontier.EMPTY)).moment())
+                .mapToLong(clients().controller()::lagMillis)
+                .max()
+                .orElseThrow();
+    }
+
     boolean isSettled() {
         return clients().controller().isConnected()
                 && subscribers.stream()

@@ -34,6 +34,13 @@ final class Backlog {
         return version < base;
     }
 
+    /** Whether one of the steps leaps over this version, so that the run can't go on from it. */
+    boolean leapsOver(long version) {
+        return steps.stream()
+                .anyMatch(entry ->
+                        entry.step.from() < version && version < entry.step.to().seq());
+    }
+
     boolean hasRoom() {
         return bytes < MAX_BYTES;
     }

@@ -76,6 +76,14 @@ public final class Publisher {
         watchRoom();
     }
 
+    /**
+     * The furthest version to which one step may leap over other moments. A run needs a step that starts wherever a
+     * store may stop, so it leaps only over versions that the stores have passed, or that no other run will publish.
+     */
+    public long leapLimit() {
+        return shards.stream().mapToLong(ShardPublisher::leapLimit).min().orElse(Long.MAX_VALUE);
+    }
+
     public PublisherStatus status() {
         List<PublisherStatus> parts = shards.stream()
                 .map(ShardPublisher::status)

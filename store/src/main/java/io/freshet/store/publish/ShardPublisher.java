@@ -90,6 +90,14 @@ final class ShardPublisher implements LeaderLink.Listener<Publishing.Reply> {
         return backlog.hasRoom() || rebuildReason != null || standings.views().isEmpty();
     }
 
+    long leapLimit() {
+        int views = standings.views().size();
+        if (views == 0 || (tenure != null && tenure.views().size() == views && tenure.hasReachedEveryView())) {
+            return Long.MAX_VALUE;
+        }
+        return standings.isComplete() ? standings.oldestVersion() : 0;
+    }
+
     PublisherStatus status() {
         int views = standings.views().size();
         boolean caughtUp = backlog.head() > 0

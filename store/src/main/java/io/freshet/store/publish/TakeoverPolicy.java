@@ -99,7 +99,7 @@ final class TakeoverPolicy {
     }
 
     private boolean mayDisplace(Cohort cohort, Publishing.Holder holder, long ahead) {
-        if (holder.staging() || now - lostAt < TRUCE) {
+        if (holder.staging() || now - lostAt < TRUCE || backlog.leapsOver(cohort.version())) {
             return false;
         }
         // A holder that keeps up will soon pass the fill, and then the handover needs no replacement.

@@ -62,6 +62,11 @@ final class Tenure {
         return hasCommitted;
     }
 
+    /** Whether the steps queued so far reach the version at which each view was granted. */
+    boolean hasReachedEveryView() {
+        return hasCommitted && grantedAt.values().longStream().allMatch(granted -> granted <= version);
+    }
+
     /** Whether all but a few of the latest steps have been applied. */
     boolean isKeepingUp() {
         return unsent.isEmpty() && inFlight.size() <= 2;
