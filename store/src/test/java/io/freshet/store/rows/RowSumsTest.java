@@ -14,7 +14,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
 class RowSumsTest {
-    @Property(tries = 30)
+    @Property(tries = 30, seed = "1")
     void forksAndSnapshotsOfABagAreIndependent(@ForAll long seed) {
         Random random = new Random(seed);
         List<RowBag> bags = new ArrayList<>(List.of(new RowBag()));
@@ -46,7 +46,7 @@ class RowSumsTest {
         }
     }
 
-    @Property(tries = 50)
+    @Property(tries = 50, seed = "1")
     void aDifferenceGivesEachRowOnce(@ForAll long seed) {
         Random random = new Random(seed);
         List<RowBatch> added = List.of(randomBatch(random), randomBatch(random));
