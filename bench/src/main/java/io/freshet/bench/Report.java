@@ -33,6 +33,9 @@ public final class Report {
         figure("fill_s", lumen.preparation().fillSeconds());
         figure("warm_up_s", timeline.warmUpSeconds());
         addFreshness(meters.freshness());
+        if (!timeline.events().isEmpty()) {
+            figure("recovery_s", timeline.recoverySeconds());
+        }
         figure("commits_per_s", meters.commits().perSecond());
         addPercentiles("commit", meters.commits().takeTotal());
         figure("commit_send_delay_p99_ms", meters.sendDelay().takeTotal().p99());

@@ -83,6 +83,16 @@ final class Timeline implements AutoCloseable {
         return cost;
     }
 
+    /** From the scenario's last event to the end of the last second in which a view was over 2 s behind. */
+    double recoverySeconds() {
+        long lastStall = seconds.stream()
+                .filter(second -> second.tick().viewsStalled() > 0)
+                .mapToLong(Second::second)
+                .max()
+                .orElse(0);
+        return Math.max(0, Math.round(10 * (lastStall - events.getLast().second())) / 10.0);
+    }
+
     List<Second> seconds() {
         return List.copyOf(seconds);
     }

@@ -84,4 +84,7 @@ public interface Env extends Executor {
 
     /** The node's metrics, shared by its loops. */
     MeterRegistry metrics();
+
+    /** Marks the instant at which a finished delta is in hand and not yet sent, where an injected freeze takes hold. */
+    default void aboutToSendDelta() {}
 }

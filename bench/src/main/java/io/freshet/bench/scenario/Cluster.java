@@ -37,7 +37,8 @@ public interface Cluster {
     /** Starts a killed node, and returns when it has caught up. */
     void start(String node) throws IOException;
 
-    void pause(String node);
+    /** Returns once the worker has stopped with a finished delta in hand. */
+    void freeze(String worker) throws IOException;
 
     void resume(String node);
 

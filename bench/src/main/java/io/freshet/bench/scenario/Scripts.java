@@ -45,11 +45,11 @@ final class Scripts {
         stage.waitSeconds(CALM_AFTER);
     }
 
-    static void zombie(Stage stage) {
+    static void zombie(Stage stage) throws IOException {
         stage.waitSeconds(CALM_BEFORE);
         String worker = holder(stage).name();
-        stage.note(worker + " is stopped");
-        stage.cluster().pause(worker);
+        stage.cluster().freeze(worker);
+        stage.note(worker + " is stopped with a finished delta in hand");
         stage.waitSeconds(40);
         stage.note(worker + " wakes");
         stage.cluster().resume(worker);

@@ -95,8 +95,9 @@ public final class BenchCluster implements Cluster, AutoCloseable {
     }
 
     @Override
-    public void pause(String node) {
-        cluster.processes().pause(node);
+    public void freeze(String worker) throws IOException {
+        admin.client().freeze(worker);
+        cluster.processes().awaitStopped(worker);
     }
 
     @Override

@@ -80,9 +80,13 @@ public final class NodeProcesses {
 
     /** Returns when every thread has stopped, so that the node's files no longer change. */
     public void pause(String node) {
+        signal(running(node), "STOP");
+        awaitStopped(node);
+    }
+
+    void awaitStopped(String node) {
         ProcessHandle process = running(node);
-        signal(process, "STOP");
-        CommandException.require(Poll.until(() -> isStopped(process), EXIT_LIMIT), node + " didn't stop on SIGSTOP");
+        CommandException.require(Poll.until(() -> isStopped(process), EXIT_LIMIT), node + " didn't stop");
     }
 
     public void resume(String node) {

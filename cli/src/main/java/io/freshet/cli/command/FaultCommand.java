@@ -14,7 +14,12 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "fault",
         description = "Inject a fault into a cluster that was started with --allow-faults.",
-        subcommands = {FaultCommand.Lag.class, FaultCommand.Isolate.class, FaultCommand.Heal.class})
+        subcommands = {
+            FaultCommand.Lag.class,
+            FaultCommand.Isolate.class,
+            FaultCommand.Heal.class,
+            FaultCommand.Freeze.class
+        })
 final class FaultCommand {
     private FaultCommand() {}
 
@@ -59,6 +64,18 @@ final class FaultCommand {
         String inject(AdminClient admin) throws IOException {
             admin.isolate(nodes);
             return "Cut off: " + String.join(", ", nodes);
+        }
+    }
+
+    @Command(name = "freeze", description = "Make a worker stop when it next has a finished delta in hand.")
+    static final class Freeze extends Fault {
+        @Parameters(paramLabel = "NODE", description = "The first of a view's workers, which sends its deltas.")
+        private String node;
+
+        @Override
+        String inject(AdminClient admin) throws IOException {
+            admin.freeze(node);
+            return node + " will stop before it sends its next delta. SIGCONT wakes it.";
         }
     }
 

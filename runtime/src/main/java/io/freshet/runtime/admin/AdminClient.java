@@ -5,6 +5,7 @@ import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.admin.AdminMessages.Reply;
 import io.freshet.runtime.admin.AdminMessages.Request;
 import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.config.Role;
 import io.freshet.runtime.net.CallClient;
 import io.freshet.runtime.net.Outcome;
 import java.io.IOException;
@@ -79,6 +80,14 @@ public final class AdminClient {
     public void lag(String replica, Duration lag) throws IOException {
         env.config().node(replica);
         requireObeyed(ask(List.of(replica), new AdminMessages.SetReplayLag(lag.toMillis()), ORDER_TIMEOUT), replica);
+    }
+
+    /** Makes a worker stop, as on SIGSTOP, when it next has a finished delta in hand. SIGCONT wakes it. */
+    public void freeze(String worker) throws IOException {
+        if (env.config().node(worker).role() != Role.WORKER) {
+            throw new IOException(worker + " is not a worker");
+        }
+        requireObeyed(ask(List.of(worker), new AdminMessages.Freeze(), ORDER_TIMEOUT), worker);
     }
 
     private void spread(Cuts cuts) throws IOException {

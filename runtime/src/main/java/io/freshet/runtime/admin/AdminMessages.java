@@ -25,6 +25,8 @@ final class AdminMessages {
 
     record SetReplayLag(long millis) implements Fault {}
 
+    record Freeze() implements Fault {}
+
     sealed interface Reply {}
 
     record Status(long pid, NodeStatus status) implements Reply {}

@@ -29,13 +29,16 @@ public final class AdminService {
     private static final Duration GOSSIP_PERIOD = Duration.ofMillis(100);
     private static final Duration GOSSIP_TIMEOUT = Duration.ofSeconds(1);
 
-    /** What the admin protocol can change about a node's network. */
+    /** What the admin protocol can change about a node's process. */
     public interface Controls {
         /** Stalls the links that cross these cuts, and lets the others go on. */
         void setCuts(Cuts cuts);
 
         /** Takes this to be the address of the node of its name, and drops the links to its old one. */
         void relocate(NodeSpec node);
+
+        /** Makes the process stop itself at the next {@link Env#aboutToSendDelta}. */
+        void freezeAtNextDelta();
     }
 
     private final Env env;
@@ -75,6 +78,11 @@ public final class AdminService {
                 responder.accept(new AdminMessages.Obeyed());
             }
             case AdminMessages.SetReplayLag lag -> setReplayLag(Duration.ofMillis(lag.millis()), responder);
+            case AdminMessages.Freeze _ -> {
+                responder.accept(new AdminMessages.Obeyed());
+                // A moment later, so that the answer gets out first.
+                env.schedule(GOSSIP_PERIOD, controls::freezeAtNextDelta);
+            }
             case AdminMessages.MergeCuts merge -> {
                 learn(merge.cuts());
                 responder.accept(new AdminMessages.KnownCuts(cuts));

@@ -8,14 +8,18 @@ import io.freshet.runtime.disk.Disk;
 import io.freshet.runtime.net.Network;
 import io.freshet.runtime.net.Protocol;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** What the loops of one node share. Any thread may use it. */
 final class Host implements AdminService.Controls {
@@ -34,6 +38,7 @@ final class Host implements AdminService.Controls {
 
     private final Consumer<Throwable> onFailure;
     private final Map<String, NodeSpec> addresses = new ConcurrentHashMap<>();
+    private final AtomicBoolean freezeAsked = new AtomicBoolean();
     private volatile Cuts cuts = Cuts.NONE;
     private long nextWarningNanos = System.nanoTime();
 
@@ -53,6 +58,26 @@ final class Host implements AdminService.Controls {
             code.run();
         } catch (Throwable failure) {
             onFailure.accept(failure);
+        }
+    }
+
+    @Override
+    public void freezeAtNextDelta() {
+        freezeAsked.set(true);
+    }
+
+    /** Stops the whole process, and returns once somebody has sent it SIGCONT. */
+    void freezeIfAsked() {
+        if (freezeAsked.get() && freezeAsked.getAndSet(false)) {
+            LoggerFactory.getLogger(Host.class).info("Injected freeze: stopping with a delta in hand, until SIGCONT");
+            try {
+                new ProcessBuilder("sh", "-c", "kill -s STOP $PPID")
+                        .start()
+                        .onExit()
+                        .join();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
         }
     }
 

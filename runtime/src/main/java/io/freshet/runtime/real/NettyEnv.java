@@ -146,10 +146,14 @@ public final class NettyEnv implements Env {
         return host.disk;
     }
 
-    /** Records nothing until a registry that publishes is added to it. */
     @Override
     public CompositeMeterRegistry metrics() {
         return host.metrics;
+    }
+
+    @Override
+    public void aboutToSendDelta() {
+        host.freezeIfAsked();
     }
 
     NettyNetwork links() {

@@ -214,6 +214,9 @@ final class ShardPublisher implements LeaderLink.Listener<Publishing.Reply> {
             if (command == null) {
                 break;
             }
+            if (command instanceof Command.Apply) {
+                env.aboutToSendDelta();
+            }
             submit(command);
         }
     }
