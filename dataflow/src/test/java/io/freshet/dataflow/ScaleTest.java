@@ -97,6 +97,23 @@ class ScaleTest {
     }
 
     @Test
+    void viewsThatEachNeedAnExchangeTakeFewStages() {
+        ViewDef top = schema.view("v0", "SELECT k, v FROM s.big");
+        for (int level = 1; level <= 100; level++) {
+            top = schema.view(
+                    "v" + level,
+                    "SELECT p.v + 1 AS k, max(p.k) AS v FROM v" + (level - 1)
+                            + " p LEFT JOIN s.small ON id = p.k GROUP BY 1");
+        }
+        assertThat(Dataflow.compile(List.of(top), schema.views(), 3, Map.of()).stages())
+                .isLessThan(15);
+        Ranges ranges = start(top, 3, Long.MAX_VALUE);
+        ranges.feed(big, rows(3, id -> 10 * id));
+        ranges.completeStep(contents);
+        assertThat(contents.lines(top)).containsExactly("50|50", "60|51", "70|52");
+    }
+
+    @Test
     void viewsThatReadTheirInputTwiceDoNotDoubleTheWork() {
         schema.view("v0", "SELECT id FROM s.big");
         for (int level = 1; level <= 50; level++) {

@@ -15,6 +15,7 @@ public final class Node {
     private final Op op;
     private final List<Node> inputs;
     private final List<SqlType> types;
+    private final int stage;
     private final BitSet failing;
     private final List<Set<Integer>> uniqueKeys;
 
@@ -23,6 +24,8 @@ public final class Node {
         this.op = op;
         this.inputs = inputs;
         this.types = Facts.types(op, inputs);
+        boolean exchanges = op instanceof Op.Exchange || op instanceof Op.Broadcast;
+        this.stage = inputs.stream().mapToInt(Node::stage).max().orElse(0) + (exchanges ? 1 : 0);
         this.failing = Facts.failingColumns(op, inputs);
         this.uniqueKeys = Facts.uniqueKeys(op, inputs);
     }
@@ -50,6 +53,11 @@ public final class Node {
 
     public int width() {
         return types.size();
+    }
+
+    /** The most exchanges that a change passes on its way out of this node. */
+    public int stage() {
+        return stage;
     }
 
     public Expr column(int index) {

@@ -26,6 +26,9 @@ final class Distribution {
      */
     private static final double MAX_LOCAL_GROUPS = 1000;
 
+    /** Every stage costs each step a trip over the network, so what lies deeper than this runs in one range. */
+    private static final int MAX_STAGE = 10;
+
     private final Graph graph;
     private final Estimates estimates;
     private final int ranges;
@@ -48,6 +51,10 @@ final class Distribution {
         if (node.op() instanceof Op.Feedback || inputs.stream().anyMatch(inLoop::contains)) {
             return placeInLoop(node, inputs);
         }
+        if (!(node.op() instanceof Op.Project || node.op() instanceof Op.Filter || node.op() instanceof Op.Output)
+                && inputs.stream().anyMatch(input -> input.stage() >= MAX_STAGE)) {
+            return inOneRange(node, inputs);
+        }
         return switch (node.op()) {
             case Op.Source _ -> node;
             case Op.Constant _, Op.Clock _ -> placed(node, Optional.of(Placement.ONE_RANGE));
@@ -67,14 +74,19 @@ final class Distribution {
 
     /** A loop goes round without waiting for a stage, so all that it reads is brought to one range. */
     private Node placeInLoop(Node node, List<Node> inputs) {
+        Node result = inOneRange(node, inputs);
+        if (!(node.op() instanceof Op.Fixpoint)) {
+            inLoop.add(result);
+        }
+        return result;
+    }
+
+    private Node inOneRange(Node node, List<Node> inputs) {
         List<Node> gathered =
                 inputs.stream().map(input -> grouped(input, List.of())).toList();
         Node result = node.op() instanceof Op.Join join
                 ? indexed(join, gathered.getFirst(), gathered.getLast())
                 : graph.add(node.op(), gathered);
-        if (!(node.op() instanceof Op.Fixpoint)) {
-            inLoop.add(result);
-        }
         return placed(result, Optional.of(Placement.ONE_RANGE));
     }
 

@@ -22,9 +22,12 @@ public record Program(List<Step> steps, List<Step> sources) {
      *
      * @param live the columns that its readers need
      * @param read the columns that it needs of each input
-     * @param stage the number of exchanges that a change may pass on its way out of the node
      */
-    public record Step(Node node, BitSet live, List<BitSet> read, int stage) {}
+    public record Step(Node node, BitSet live, List<BitSet> read) {
+        public int stage() {
+            return node.stage();
+        }
+    }
 
     public int stages() {
         return steps.stream().mapToInt(Step::stage).max().orElse(0) + 1;
@@ -32,15 +35,6 @@ public record Program(List<Step> steps, List<Step> sources) {
 
     static Program of(List<Node> outputs, Estimates estimates) {
         List<Node> nodes = Graph.reachable(outputs);
-        Map<Node, Integer> stages = new HashMap<>();
-        for (Node node : nodes) {
-            int latest = node.inputs().stream()
-                    .mapToInt(input -> stages.getOrDefault(input, 0))
-                    .max()
-                    .orElse(0);
-            boolean exchanges = node.op() instanceof Op.Exchange || node.op() instanceof Op.Broadcast;
-            stages.put(node, latest + (exchanges ? 1 : 0));
-        }
         Map<Node, BitSet> needed = new HashMap<>();
         List<Step> steps = new ArrayList<>();
         for (Node node : nodes.reversed()) {
@@ -50,7 +44,7 @@ public record Program(List<Step> steps, List<Step> sources) {
                 needed.computeIfAbsent(node.inputs().get(side), _ -> new BitSet())
                         .or(read.get(side));
             }
-            steps.add(new Step(node, live, read, stages.getOrDefault(node, 0)));
+            steps.add(new Step(node, live, read));
         }
         List<Step> sources = steps.stream()
                 .filter(step -> step.node.op() instanceof Op.Source)

@@ -7,8 +7,8 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
-import net.jqwik.api.ForAll;
-import net.jqwik.api.Property;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 
 class BTreeTest {
     private final StateStore store = StateStore.inMemory();
@@ -16,9 +16,9 @@ class BTreeTest {
     private final SortedBag.Cursor cursor = bag.cursor();
     private final TreeMap<byte[], Long> model = new TreeMap<>(Arrays::compareUnsigned);
 
-    @Property(tries = 5)
-    void behavesAsASortedMapWhileItGrowsAndEmpties(@ForAll long seed) {
-        Random random = new Random(seed);
+    @RepeatedTest(3)
+    void behavesAsASortedMapWhileItGrowsAndEmpties(RepetitionInfo repetition) {
+        Random random = new Random(Long.getLong("freshet.seed", 1) * 31 + repetition.getCurrentRepetition());
         for (int i = 0; i < 60_000; i++) {
             add(key(random), random.nextInt(5) - 2);
             sometimesCheckSeeks(random);

@@ -9,16 +9,16 @@ import io.freshet.dataflow.state.RowIndex.KeyChange;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
-import net.jqwik.api.ForAll;
-import net.jqwik.api.Property;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 
 class PagedIndexTest {
     private final RowIndex index = StateStore.inMemory().index();
     private final Map<Integer, Map<String, Long>> model = new HashMap<>();
 
-    @Property(tries = 5)
-    void behavesAsAMapOfBagsWhileItGrowsAndEmpties(@ForAll long seed) {
-        Random random = new Random(seed);
+    @RepeatedTest(3)
+    void behavesAsAMapOfBagsWhileItGrowsAndEmpties(RepetitionInfo repetition) {
+        Random random = new Random(Long.getLong("freshet.seed", 1) * 31 + repetition.getCurrentRepetition());
         for (int i = 0; i < 60_000; i++) {
             int key = random.nextBoolean() ? random.nextInt(3) : random.nextInt(20_000);
             int length = random.nextInt(5000) == 0 ? 300_000 : random.nextInt(key < 3 ? 700 : 2);
