@@ -109,6 +109,11 @@ public final class Cluster implements AutoCloseable {
         });
     }
 
+    /** Has a worker pause itself as soon as it has a finished delta in hand. */
+    public void freeze(Node worker) throws IOException {
+        fault(List.of("freeze", worker.name()));
+    }
+
     public void lag(Node replica, int seconds) throws IOException {
         fault(List.of("lag", replica.name(), Integer.toString(seconds)));
     }

@@ -64,8 +64,8 @@ final class Scripts {
 
     static Aftermath zombie(Stage stage) throws IOException {
         List<Node> worker = List.of(Target.WORKER.pick(stage));
-        stage.strike("pause", worker);
-        stage.cluster().pause(worker);
+        stage.strike("freeze", worker);
+        stage.cluster().freeze(worker.getFirst());
         Pause.seconds(ZOMBIE_SECONDS);
         stage.cluster().resume(worker);
         return Aftermath.of(Limits.ONE_NODE);
@@ -87,8 +87,8 @@ final class Scripts {
     static Aftermath threeFailures(Stage stage) throws IOException {
         List<Node> worker = List.of(Target.WORKER.pick(stage));
         lag(stage, replicasOf(stage, "shipments"), LAG_SECONDS);
-        stage.strike("pause", worker);
-        stage.cluster().pause(worker);
+        stage.strike("freeze", worker);
+        stage.cluster().freeze(worker.getFirst());
         Pause.seconds(ZOMBIE_SECONDS - PARTITION_SECONDS);
         Limits partition = partition(stage).limits();
         stage.cluster().resume(worker);
