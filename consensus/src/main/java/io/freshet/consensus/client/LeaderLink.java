@@ -106,9 +106,8 @@ public final class LeaderLink<Q, R> {
     }
 
     private void tick() {
-        if (session != null && reading && ++session.quietTicks == SILENT_TICKS) {
-            // If the leader's machine has restarted, only a write finds out that the link is gone.
-            session.link.send(new SessionFrame.Heartbeat());
+        if (session != null && reading) {
+            session.countQuietTick();
         }
         if (!isResponsive()) {
             search();
@@ -118,7 +117,7 @@ public final class LeaderLink<Q, R> {
     private void search() {
         for (int member = 0; member < waiting.length; member++) {
             Attempt attempt = waiting[member];
-            if (attempt != null && ++attempt.quietTicks >= STALE_TICKS) {
+            if (attempt != null && attempt.countQuietTick() >= STALE_TICKS) {
                 attempt.link.close();
                 waiting[member] = null;
             }
@@ -194,6 +193,14 @@ public final class LeaderLink<Q, R> {
                     }
                 }
             }
+        }
+
+        /** If the member's machine has restarted, only a write finds out that the link is gone. */
+        int countQuietTick() {
+            if (++quietTicks % SILENT_TICKS == 0) {
+                link.send(new SessionFrame.Heartbeat());
+            }
+            return quietTicks;
         }
 
         private void heard() {

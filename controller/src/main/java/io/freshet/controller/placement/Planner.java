@@ -162,12 +162,13 @@ public final class Planner {
             return now.minus(birth == null ? Duration.ZERO : birth.at());
         }
 
-        /** New views get a side group, which takes in any other that has only just begun to fill. */
+        /** New views get a side group, which takes in any other that is young and still filling. */
         private void placeNew(List<String> sources, List<Long> views, List<Group> existing, List<Group> replaced) {
-            Moment start = moments.latest(sources);
-            if (start == null) {
+            Moment latest = moments.latest(sources);
+            if (latest == null) {
                 return;
             }
+            Moment start = latest;
             for (long view : views) {
                 Birth birth = births.get(view);
                 if (birth != null && waited(view).compareTo(BIRTH_KEPT) < 0) {
@@ -177,7 +178,7 @@ public final class Planner {
             List<Long> all = new ArrayList<>(views);
             for (Group group : existing) {
                 Run run = group.speaker().run();
-                if (group.isUnfilled() && !group.isBroken() && age(run).compareTo(BIRTH_KEPT) < 0) {
+                if (group.isUnfilled() && !group.isBroken() && Regrouping.isYoung(run.start(), latest)) {
                     all.addAll(group.views());
                     start = earlier(start, run.start());
                     replaced.add(group);
@@ -193,8 +194,8 @@ public final class Planner {
             }
             List<Group> sound =
                     groups.stream().filter(group -> !group.isBroken()).toList();
-            boolean calm = sound.stream().allMatch(Group::isPublishing);
-            List<Group> merged = calm && now.compareTo(mergeAfter) >= 0 ? Regrouping.toMerge(sound, quiet) : List.of();
+            List<Group> merged =
+                    isCalm() && now.compareTo(mergeAfter) >= 0 ? Regrouping.toMerge(sound, quiet) : List.of();
             if (!merged.isEmpty()) {
                 startGroup(
                         merged.stream().flatMap(group -> group.views().stream()).toList(), latest);
@@ -205,13 +206,18 @@ public final class Planner {
                 }
                 if (group.isBroken()) {
                     isolate(group, latest);
-                } else if (group.isSettled()
-                        && factory.isOutgrown(group.speaker().run())) {
+                } else if (isCalm() && factory.isOutgrown(group.speaker().run())) {
                     startGroup(group.views(), latest);
                 } else {
                     repair(group, latest);
                 }
             }
+        }
+
+        /** A fill takes processors from the runs that publish, so those that can wait are done one at a time. */
+        private boolean isCalm() {
+            return started.isEmpty()
+                    && situation.groups().stream().allMatch(group -> group.isSettled() || group.isBroken());
         }
 
         /** Halves a broken group until the view to blame stands alone. That one is tried again now and then. */

@@ -1,5 +1,6 @@
 package io.freshet.controller.placement;
 
+import io.freshet.core.Moment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,7 +17,7 @@ final class Regrouping {
     private static final Duration LONGEST_QUIET = Duration.ofMillis(500);
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(15);
     private static final Duration MERGE_PEERS_AFTER = Duration.ofSeconds(1);
-    private static final Duration MERGE_ALL_AFTER = Duration.ofMinutes(1);
+    private static final Duration MERGE_ALL_AFTER = Duration.ofMinutes(10);
     private static final int MOST_GROUPS = 6;
     /** A group joins a merge if the others bring at least one view for every so many of its own. */
     private static final int PEER_RATIO = 4;
@@ -28,6 +29,11 @@ final class Regrouping {
         return catalogQuiet.compareTo(QUIET_PER_VIEW.multipliedBy(waiting)) >= 0
                 || catalogQuiet.compareTo(LONGEST_QUIET) >= 0
                 || longestWaited.compareTo(LONGEST_WAIT) >= 0;
+    }
+
+    /** Whether a fill that started at this moment may be started again with more views. It can't be put off for ever. */
+    static boolean isYoung(Moment start, Moment latest) {
+        return latest.tickMicros() - start.tickMicros() < LONGEST_WAIT.toNanos() / 1000;
     }
 
     /** Which of the groups over one set of sources to merge: none, or at least two. */

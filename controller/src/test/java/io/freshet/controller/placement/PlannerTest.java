@@ -111,7 +111,7 @@ class PlannerTest {
                         .anyMatch(group -> group.isPublishing() && group.views().contains(view.id()));
             }
         }
-        run(1300);
+        run(12_100);
         assertOneSettledGroup();
     }
 
