@@ -73,12 +73,6 @@ public final class Output {
         }
     }
 
-    /** Sends bytes at once. Nothing may have gathered. */
-    public void send(byte[] bytes) {
-        ByteBuf copy = channel.alloc().ioBuffer(bytes.length).writeBytes(bytes);
-        var _ = channel.writeAndFlush(framing.apply(copy), channel.voidPromise());
-    }
-
     public boolean hasRoom() {
         return channel.isWritable();
     }

@@ -35,6 +35,7 @@ public final class Feed implements AutoCloseable {
     private final User user;
     private final ViewDef view;
     private final Consumer<Lag> onLag;
+    private final Consumer<Feed> onReady;
     private final Consumer<Feed> onClose;
     private final Subscription subscription;
     private final Signal ready = new Signal();
@@ -59,6 +60,7 @@ public final class Feed implements AutoCloseable {
         this.user = user;
         this.view = request.view();
         this.onLag = onLag;
+        this.onReady = onReady;
         this.onClose = onClose;
         this.openedAt = cluster.env().nanoTime();
         this.noticedAt = openedAt - NOTICE_GAP_NANOS;
@@ -99,11 +101,18 @@ public final class Feed implements AutoCloseable {
         this.reader = reader;
     }
 
+    /** Goes to the back of the queue of feeds that have something to write. */
+    CompletableFuture<Done> nextTurn(Job job) {
+        CompletableFuture<Done> turn = ready.await(job);
+        onReady.accept(this);
+        return turn;
+    }
+
     void wakeReader() {
-        if (reader == null) {
-            ready.fire();
-        } else if (drained) {
+        if (reader != null && drained) {
             reader.run();
+        } else {
+            ready.fire();
         }
     }
 

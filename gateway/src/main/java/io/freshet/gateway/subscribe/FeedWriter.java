@@ -5,16 +5,17 @@ import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.net.Output;
 import io.freshet.mirror.Update;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Streams a feed to a socket. This is a gateway's busiest path, so an update that the socket takes at once makes no
- * future, and changes no field that would give the collector an old object to scan.
+ * future.
  */
 public final class FeedWriter {
+    private static final int TURN_BYTES = 32 << 10;
+
     private final Job job;
     private final Feed feed;
     private final UpdateFormat format;
@@ -39,7 +40,6 @@ public final class FeedWriter {
         return Futures.andFinally(
                 Futures.attempt(() -> {
                     FeedWriter writer = new FeedWriter(job, feed, format, output);
-                    output.flush();
                     feed.setReader(writer::write);
                     writer.write();
                     return writer.ended;
@@ -47,24 +47,24 @@ public final class FeedWriter {
                 feed::close);
     }
 
-    /** Writes until the feed has nothing more, and so will call again, or until it has to pause. */
+    /**
+     * Writes until the feed has nothing more, and so will call again, or until it has had its turn. All that has come
+     * meanwhile goes out in one write, so a gateway that falls behind makes fewer system calls and catches up.
+     */
     private void write() {
         try {
             while (!ended.isDone()) {
                 Update update = unfinished != null ? unfinished : feed.poll();
                 if (update == null) {
+                    output.flush();
                     return;
                 }
-                output.send(encoded(update));
-                if (nextPiece + 1 < UpdateFormat.pieces(update)) {
-                    unfinished = update;
-                    nextPiece++;
-                } else if (unfinished != null) {
-                    unfinished = null;
-                    nextPiece = 0;
-                }
-                if (unfinished != null || !output.hasRoom()) {
-                    Futures.onDone(output.room(job).thenCompose(_ -> job.sleep(Duration.ZERO)), this::write);
+                output.write(encoded(update));
+                nextPiece = (nextPiece + 1) % UpdateFormat.pieces(update);
+                unfinished = nextPiece == 0 ? null : update;
+                if (output.size() >= TURN_BYTES || !output.hasRoom()) {
+                    output.flush();
+                    Futures.onDone(output.room(job).thenCompose(_ -> feed.nextTurn(job)), this::write);
                     return;
                 }
             }

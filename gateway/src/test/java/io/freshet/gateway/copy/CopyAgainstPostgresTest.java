@@ -137,6 +137,6 @@ class CopyAgainstPostgresTest {
             }
             data.append(line > 0 || random.nextBoolean() ? "\n" : "");
         }
-        return data.toString().replace("\n\n", "\nz\n").replaceAll("\n([,|\t]+)(\n|$)", "\nz$1$2");
+        return data.toString().replace("\n\n", "\nz\n").replaceAll("\n([,|\t ]+)(\n|$)", "\nz$1$2");
     }
 }
