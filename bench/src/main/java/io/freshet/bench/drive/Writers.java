@@ -42,6 +42,8 @@ public final class Writers implements AutoCloseable {
     private static final int MAX_UNFINISHED_SECONDS = 30;
     private static final long RETRY_NANOS = 10 * Clock.MILLISECOND;
     private static final int BULK_PIECE = 500;
+    private static final String LAST_COMMIT = "freshet.last_commit";
+    private static final String DUPLICATE_KEY = "23505";
 
     private final Run run;
     private final Commits traffic;
@@ -134,7 +136,7 @@ public final class Writers implements AutoCloseable {
     }
 
     private static long reportedPosition(PgConnection connection, Source source) {
-        String lastCommit = connection.parameter("freshet.last_commit");
+        String lastCommit = connection.parameter(LAST_COMMIT);
         int colon = lastCommit.indexOf(':');
         if (colon < 0 || !lastCommit.startsWith(source.sqlName())) {
             throw new BenchException(
@@ -212,6 +214,8 @@ public final class Writers implements AutoCloseable {
         private final Commit commit;
         private final long due;
         private int rowsChanged;
+        private boolean wasInDoubt;
+        private String commitBefore = "";
 
         Write(Lane lane, Commit commit, long due) {
             this.lane = lane;
@@ -232,6 +236,7 @@ public final class Writers implements AutoCloseable {
             }
             run.meters().sendDelay().finished(due, Clock.now());
             rowsChanged = 0;
+            commitBefore = connection.parameter(LAST_COMMIT);
             for (Change change : commit.changes()) {
                 List<Column> parameters = change.statement().parameters();
                 connection.execute(
@@ -248,14 +253,15 @@ public final class Writers implements AutoCloseable {
 
         @Override
         public void answered(PgConnection connection, @Nullable ServerError error) {
-            if (error == null && rowsChanged == commit.changes().size()) {
+            if (wasInDoubt && hasLandedMeanwhile(connection, error)) {
+                settler.settle(this);
+            } else if (error == null && rowsChanged == commit.changes().size()) {
                 saved(positionOfLastCommit.applyAsLong(connection, commit.source()));
             } else if (error == null || !error.isTransient()) {
                 String problem = error == null ? "a row that was saved is missing" : error.toString();
                 run.supervisor().fail(commit.changes().getLast().statement().sql() + " failed: " + problem);
             } else if (error.leavesOutcomeUnknown()) {
-                lastTrouble = error.toString();
-                settler.settle(this);
+                doubt(error.toString());
             } else {
                 lastTrouble = error.toString();
                 notSaved();
@@ -264,8 +270,7 @@ public final class Writers implements AutoCloseable {
 
         @Override
         public void lost() {
-            lastTrouble = "a connection broke";
-            settler.settle(this);
+            doubt("a connection broke");
         }
 
         @Override
@@ -282,6 +287,19 @@ public final class Writers implements AutoCloseable {
         public void notSaved() {
             retries.increment();
             Loops.later(lane.loop, RETRY_NANOS, run.supervisor().watched(this::enqueue));
+        }
+
+        private void doubt(String trouble) {
+            lastTrouble = trouble;
+            wasInDoubt = true;
+            settler.settle(this);
+        }
+
+        /** An attempt that a cut held up can land after it was given up, and then its repeat fails or changes nothing. */
+        private boolean hasLandedMeanwhile(PgConnection connection, @Nullable ServerError error) {
+            return error == null
+                    ? connection.parameter(LAST_COMMIT).equals(commitBefore)
+                    : error.sqlState().equals(DUPLICATE_KEY);
         }
 
         private void saved(long position) {
