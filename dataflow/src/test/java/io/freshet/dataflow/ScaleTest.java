@@ -38,6 +38,7 @@ class ScaleTest {
                 "SELECT id FROM s.big WHERE k NOT IN (SELECT id FROM s.small WHERE v > 0)",
                 "SELECT small.v, sum(big.v) FROM s.big JOIN s.small ON small.id = big.k GROUP BY small.v",
                 "SELECT id FROM s.big WHERE v > (SELECT max(v) FROM s.small)",
+                "SELECT id FROM s.big x WHERE NOT EXISTS (SELECT 1 FROM s.big y WHERE y.k = x.k AND y.v < x.v)",
                 "SELECT k, min(v), max(v), count(DISTINCT v) FROM s.big GROUP BY k",
                 "SELECT id, rank() OVER (ORDER BY v), sum(v) OVER (ORDER BY v) FROM s.big",
                 "SELECT id, lag(v) OVER (ORDER BY v) FROM s.big",

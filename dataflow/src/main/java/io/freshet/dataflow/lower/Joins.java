@@ -101,6 +101,9 @@ final class Joins {
         if (risky.isEmpty() && parts.others.isEmpty()) {
             return equijoin(kind, left, candidates, parts.keys);
         }
+        if (!kind.keepsRight() && risky.isEmpty() && parts.others.size() == 1) {
+            candidates = Witnesses.of(graph, candidates, left.width(), parts.keys, parts.others.getFirst());
+        }
         Node pairs = pairs(left, candidates, parts, risky);
         if (kind == JoinKind.INNER) {
             return pairs;
