@@ -174,7 +174,6 @@ final class Audit implements AutoCloseable {
     }
 
     private static Duration staleness(Waits waits) {
-        return Collections.max(List.of(
-                waits.worst(Wait.Kind.FRESHNESS), waits.worst(Wait.Kind.RESUMED), waits.worst(Wait.Kind.STRANDED)));
+        return Collections.max(List.of(waits.worst(Wait.Kind.FRESHNESS), waits.worst(Wait.Kind.RESUMED)));
     }
 }

@@ -2,19 +2,29 @@ package io.freshet.bench.drive;
 
 import io.freshet.bench.data.Source;
 import io.freshet.bench.wire.Endpoint;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Which gateways the clients use. */
 public final class Gateways {
     private final List<Endpoint> shared;
     private final Map<Source, Endpoint> dedicated;
+    private final @Nullable Duration silence;
     private final Set<Endpoint> failed = ConcurrentHashMap.newKeySet();
 
     /** Everyone uses the shared gateways, except the writers of a source that has one dedicated to it. */
     public Gateways(List<Endpoint> shared, Map<Source, Endpoint> dedicated) {
+        this(shared, dedicated, null);
+    }
+
+    /** The same, and subscribers leave a gateway that has been silent for this long. */
+    public Gateways(List<Endpoint> shared, Map<Source, Endpoint> dedicated, @Nullable Duration silence) {
+        this.silence = silence;
         this.shared = List.copyOf(shared);
         this.dedicated = Map.copyOf(dedicated);
     }
@@ -26,6 +36,10 @@ public final class Gateways {
     /** The shared gateways in turn. */
     public Endpoint pick(int turn) {
         return shared.get(turn % shared.size());
+    }
+
+    Optional<Duration> silence() {
+        return Optional.ofNullable(silence);
     }
 
     List<Endpoint> forWriters(Source source) {

@@ -60,6 +60,9 @@ final class Subscriber implements PgConnection.Listener {
     void connect() {
         stage = Stage.LOGGING_IN;
         connection = PgConnection.open(audience.loop(), audience.gateways().pick(gateway), this);
+        if (frontier != null) {
+            mindSilence();
+        }
     }
 
     void reconnect(Frontier current, Runnable onCurrent) {
@@ -147,6 +150,13 @@ final class Subscriber implements PgConnection.Listener {
         run.supervisor().fail(cause);
     }
 
+    /** The first frontier may take long, since all subscribers start together. */
+    private void mindSilence() {
+        if (connection != null) {
+            audience.gateways().silence().ifPresent(connection::closeAfterSilence);
+        }
+    }
+
     private void ended(@Nullable ServerError error) {
         if (error != null && error.sqlState().equals(TOO_OLD_TO_RESUME)) {
             canResume = false;
@@ -158,6 +168,7 @@ final class Subscriber implements PgConnection.Listener {
     private void reached(Frontier next) {
         if (frontier == null) {
             audience.started(isProbe, next);
+            mindSilence();
         } else if (!next.sources().equals(frontier.sources()) || !next.covers(frontier)) {
             run.findings().wrong("a subscription to " + desk.view() + " went from " + frontier + " to " + next);
             return;

@@ -7,15 +7,20 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.timeout.ReadTimeoutException;
+import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +74,7 @@ public final class PgConnection {
         new Bootstrap()
                 .group(loop)
                 .channelFactory(itsChannel)
+                .option(ChannelOption.SO_KEEPALIVE, true)
                 .handler(connection.new Inbox())
                 .connect(endpoint.host(), endpoint.port());
         connection.channel.closeFuture().addListener(_ -> Loops.later(loop, 0, connection::closed));
@@ -84,6 +90,11 @@ public final class PgConnection {
                     .append(left > 1 ? "\t" : "");
         }
         return text.toString();
+    }
+
+    /** From now on, closes the connection whenever nothing has arrived for this long. */
+    public void closeAfterSilence(Duration silence) {
+        channel.pipeline().addFirst(new ReadTimeoutHandler(silence.toMillis(), TimeUnit.MILLISECONDS));
     }
 
     /** The value that the server last reported for a setting, or the empty string. */
@@ -215,7 +226,7 @@ public final class PgConnection {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            if (!(cause instanceof IOException)) {
+            if (!(cause instanceof IOException || cause instanceof ReadTimeoutException)) {
                 listener.broken(cause);
             }
             close();

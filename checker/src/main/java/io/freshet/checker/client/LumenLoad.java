@@ -50,7 +50,8 @@ public final class LumenLoad implements AutoCloseable {
         List<Endpoint> endpoints = gateways.all().stream()
                 .map(each -> new Endpoint(each.host(), each.sqlPort(), Gateway.USER, Gateway.USER, each.password()))
                 .toList();
-        this.lumen = Lumen.prepare(new io.freshet.bench.drive.Gateways(endpoints, Map.of()), load, history, out);
+        this.lumen = Lumen.prepare(
+                new io.freshet.bench.drive.Gateways(endpoints, Map.of(), Subscriber.SILENCE), load, history, out);
     }
 
     public void start() {
@@ -65,9 +66,8 @@ public final class LumenLoad implements AutoCloseable {
     /** Reports the dispatchers' waits and findings since the last call, and returns the rate of commits. */
     public synchronized long report(Meter meter) {
         Tick tick = lumen.run().meters().tick();
-        // Dispatchers leave only a gateway that has closed, so while one is struck only the checker's probes count.
-        Wait.Kind kind =
-                gateways.all().stream().anyMatch(gateways::isStruck) ? Wait.Kind.STRANDED : Wait.Kind.FRESHNESS;
+        // Its figures don't say which gateway a subscriber was on. The checker's own probes cover the healthy one.
+        Wait.Kind kind = gateways.all().stream().anyMatch(gateways::isStruck) ? Wait.Kind.RESUMED : Wait.Kind.FRESHNESS;
         tick.worstMsBySources()
                 .forEach((sources, millis) ->
                         meter.add(new Wait(kind, List.of(sources.split("\\+", -1))), Math.round(millis * 1e6)));

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sums a subscription's lines, and resumes on the other gateway after an error or 1.5 s of silence. */
 public final class Subscriber extends Client implements Meter.Waiter {
-    private static final Duration SILENCE = Duration.ofMillis(1500);
+    static final Duration SILENCE = Duration.ofMillis(1500);
     /** No document says how old is too old to resume from, but a frontier that arrived this recently can't be. */
     private static final Duration SURELY_RESUMABLE = Duration.ofSeconds(10);
 

@@ -10,8 +10,6 @@ public record Wait(Kind kind, List<String> sources) {
         FRESHNESS,
         /** The same, for a subscriber whose own gateway has failed. */
         RESUMED,
-        /** The same, for a subscriber that waits for a silent gateway instead of leaving it. Nothing is promised. */
-        STRANDED,
         /** From one of a writer's acknowledgements to the next. */
         WRITE
     }
