@@ -8,7 +8,7 @@ generated code for a class, and its compilation, in every range of every worker.
 ## What we built
 
 "Generate bytecode for filters" compiles a filter's comparisons of integers, times and text, with their ANDs and ORs, into
-one loop with the JDK's class-file API. That covers all of Lumen's filters but one. It passed the same comparison with
+one loop with the JDK's class-file API. That covers most of Lumen's filters. It passed the same comparison with
 PostgreSQL. Projections and function calls stayed interpreted.
 
 Microseconds for each commit, from `dataflow/benchmark Lumen 0.1 1` on a shared 8-core virtual machine. The first three

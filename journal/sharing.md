@@ -8,7 +8,7 @@ copy of what it joins.
 ## What each kind is worth
 
 `dataflow/benchmark Lumen 0.1 1 WITHOUT`: one range, 1,000 commits to a step, on a shared 8-core virtual machine. Each row
-was run three times, side by side with the others, except the last, which was run once on its own. Times there vary by a
+was run three times, side by side with the others, except the last, which was run once. Times there vary by a
 tenth or more between runs; state and operators hardly do.
 
 | | operators | fill, CPU-seconds | µs a commit | state, MB | renaming the hot carrier, ms |
@@ -53,4 +53,6 @@ The same benchmark, three runs side by side, without the network:
 | --- | --- | --- | --- | --- |
 | µs a commit | 21 to 22 | 26 to 30 | 29 to 35 | 38 to 51 |
 
-So a group should have no more ranges than its fill time and load need.
+Part of that was each range's rows going through the operators above an exchange as a small chunk of their own. Joining them
+into one took four ranges from 31, 35, 35 and 39 µs to 31, 26, 27 and 37, side by side. Even so, a group should have no more
+ranges than its fill time and load need.
