@@ -25,8 +25,6 @@ import java.util.function.LongConsumer;
 final class Proposer {
     private static final int MAX_BATCH_BYTES = 1 << 20;
     private static final long MAX_BACKLOG_BYTES = 16 << 20;
-    /** With fewer than this in a batch, the writers are probably waiting for each other's turn, not queueing. */
-    private static final int BUSY_BATCH = 3;
 
     private final Env env;
     private final ReplicatedGroup<LogPoint> group;
@@ -52,7 +50,7 @@ final class Proposer {
         this.group = group;
         this.database = database;
         this.acknowledgements = acknowledgements;
-        this.busyIntervalNanos = TimeUnit.MICROSECONDS.toNanos(env.config().setting("source.batch_micros", 1000));
+        this.busyIntervalNanos = TimeUnit.MICROSECONDS.toNanos(env.config().setting("source.batch_micros", 2000));
         this.head = database.point().head();
         this.nextFlushNanos = env.nanoTime();
     }
@@ -144,7 +142,7 @@ final class Proposer {
         return new Changes(changes.data(), 0, changes.length());
     }
 
-    /** One batch is in flight at a time, and under load they are spaced, since a round costs far more than a commit. */
+    /** One batch is in flight at a time. */
     private void scheduleFlush() {
         if (flushScheduled || !roundIsAwaited || !uncommitted.isEmpty()) {
             return;
@@ -176,13 +174,27 @@ final class Proposer {
             });
             return;
         }
-        nextFlushNanos = env.nanoTime() + (ends.size() >= BUSY_BATCH ? busyIntervalNanos : 0);
+        long flushedNanos = env.nanoTime();
         LogEntry.Commits batch = new LogEntry.Commits(ends.toIntArray(), changes.toBytes(), List.copyOf(receipts));
         changes.clear();
         ends.clear();
         receipts.clear();
         uncommitted.add(batch.changes());
-        propose(batch, () -> confirm(flushed));
+        propose(batch, () -> {
+            nextFlushNanos = flushedNanos + spacingAfter(batch);
+            confirm(flushed);
+        });
+    }
+
+    /**
+     * A round costs as much as a hundred commits, so batches are spaced when transactions keep coming during one. If none
+     * did, the writers were all waiting for it, and need only the time to come back together.
+     */
+    private long spacingAfter(LogEntry.Commits batch) {
+        if (!ends.isEmpty()) {
+            return busyIntervalNanos;
+        }
+        return batch.transactions() > 1 ? busyIntervalNanos / 2 : 0;
     }
 
     private void confirm(long confirmedRound) {
