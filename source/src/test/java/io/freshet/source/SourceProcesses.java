@@ -24,6 +24,7 @@ final class SourceProcesses implements AutoCloseable {
     /** What {@code freshet up} gives a source's nodes on a big machine. */
     private static final String JVM_OPTIONS = "-Xmx3g -Xms256m -XX:+UseG1GC -XX:MaxNewSize=256m -XX:G1HeapRegionSize=4m"
             + " -XX:MaxGCPauseMillis=10 -XX:ParallelGCThreads=4 -XX:ConcGCThreads=1 -XX:+UseTransparentHugePages"
+            + " -XX:GCTimeRatio=4 -XX:MinHeapFreeRatio=10 -XX:MaxHeapFreeRatio=30"
             + " -XX:+PerfDisableSharedMem --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow";
 
     private final Path folder;

@@ -1,15 +1,15 @@
 package io.freshet.source;
 
-import io.freshet.consensus.client.LeaderLink;
-import io.freshet.plan.TableDef;
-import io.freshet.source.wire.WriterProtocol;
 import static io.freshet.source.SimulatedSource.count;
 import static io.freshet.source.SimulatedSource.position;
 import static io.freshet.source.SimulatedSource.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.consensus.client.LeaderLink;
+import io.freshet.plan.TableDef;
 import io.freshet.sim.SimNode;
 import io.freshet.sim.Simulation;
+import io.freshet.source.wire.WriterProtocol;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;

@@ -29,17 +29,19 @@ final class Primary {
     private final Scheduler scheduler;
     private final Map<Long, WriterSession> latestSessions = new HashMap<>();
     private final Feeds feeds;
+    private final TimeSlice slice;
 
     Primary(Env env, ReplicatedGroup<LogPoint> group, Database database, EntryWindow window) {
         this.env = env;
         this.group = group;
         this.database = database;
         this.window = window;
+        this.slice = new TimeSlice(env);
         this.feeds = new Feeds(env);
         // An earlier primary may have acknowledged any entry that this one inherited.
         this.acknowledgements = new Acknowledgements(env, database.point().head());
         this.proposer = new Proposer(env, group, database, acknowledgements);
-        this.scheduler = new Scheduler(env, database, proposer, acknowledgements);
+        this.scheduler = new Scheduler(env, database, proposer, acknowledgements, slice);
         if (database.firstPiece() != 0) {
             proposer.propose(new LogEntry.Discard());
         }
@@ -50,7 +52,7 @@ final class Primary {
     }
 
     Link.Listener<WriterProtocol.Request> acceptWriter(Link<WriterProtocol.Reply> link) {
-        return new WriterSession(link, scheduler, latestSessions);
+        return new WriterSession(link, scheduler, slice, latestSessions);
     }
 
     Link.Listener<ProbeProtocol.Request> acceptProbe(Link<ProbeProtocol.Reply> link) {

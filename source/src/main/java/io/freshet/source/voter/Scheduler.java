@@ -34,10 +34,12 @@ final class Scheduler {
     private final KeptWorkspaces kept = new KeptWorkspaces();
     private final Committer committer;
     private final Lane lane;
+    private final TimeSlice slice;
     private List<Submission> parked = new ArrayList<>();
     private boolean awaitingDisks;
+    private boolean awaitingTurn;
 
-    Scheduler(Env env, Database database, Proposer proposer, Acknowledgements acknowledgements) {
+    Scheduler(Env env, Database database, Proposer proposer, Acknowledgements acknowledgements, TimeSlice slice) {
         RecentWrites recentWrites = new RecentWrites();
         IndexAdvisor advisor = new IndexAdvisor(index -> {
             // Earlier changes were not recorded under the values of this column.
@@ -48,6 +50,7 @@ final class Scheduler {
                 .setting("source.transaction_bytes", Runtime.getRuntime().maxMemory() / 5);
         this.context = new ExecutionContext(database, recentWrites, advisor, maxTransactionBytes);
         this.proposer = proposer;
+        this.slice = slice;
         this.committer = new Committer(env, context, proposer, acknowledgements, kept);
         this.lane = new Lane(env, context, proposer, committer, kept, this::runParked);
     }
@@ -82,6 +85,9 @@ final class Scheduler {
         } else if (proposer.isBacklogged()) {
             parked.add(submission);
             awaitDisks();
+        } else if (slice.isSpent()) {
+            parked.add(submission);
+            awaitTurn();
         } else if (!submission.run().repeat() || !answerFromReceipt(submission)) {
             retireDroppedTables(submission);
             if (submission.run().firstStep() > 0 || submission.run().then() == WriterProtocol.Then.KEEP) {
@@ -139,6 +145,16 @@ final class Scheduler {
             awaitingDisks = true;
             proposer.whenAcknowledged(() -> {
                 awaitingDisks = false;
+                runParked();
+            });
+        }
+    }
+
+    private void awaitTurn() {
+        if (!awaitingTurn) {
+            awaitingTurn = true;
+            slice.postpone(() -> {
+                awaitingTurn = false;
                 runParked();
             });
         }

@@ -8,6 +8,7 @@ import io.freshet.core.Check;
 import io.freshet.core.codec.Codec;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.NodeStatus;
+import io.freshet.source.execute.Rehearsal;
 import io.freshet.source.log.CommittedEntry;
 import io.freshet.source.log.EntryWindow;
 import io.freshet.source.log.LogEntry;
@@ -19,11 +20,15 @@ import io.freshet.source.state.Housekeeper;
 import io.freshet.source.wire.FeedProtocol;
 import io.freshet.source.wire.ProbeProtocol;
 import io.freshet.source.wire.WriterProtocol;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** A source's state machine, and the primary on top of it during each leadership. */
 public final class Voter implements StateMachine<LogPoint> {
     static final Codec<LogEntry> COMMANDS = Codec.of(LogEntry.class);
+
+    /** By then a cluster has started, and no longer needs every core. */
+    private static final Duration REHEARSAL_DELAY = Duration.ofSeconds(8);
 
     private final Env env;
     private final ReplicatedGroup<LogPoint> group;
@@ -42,6 +47,7 @@ public final class Voter implements StateMachine<LogPoint> {
         group.serve(WriterProtocol.PROTOCOL, link -> primary().acceptWriter(link));
         group.serve(ProbeProtocol.PROTOCOL, link -> primary().acceptProbe(link));
         group.serve(FeedProtocol.PROTOCOL, link -> primary().acceptReplica(link));
+        env.schedule(REHEARSAL_DELAY, () -> env.offload(Rehearsal::run, () -> {}));
     }
 
     public NodeStatus status() {

@@ -22,6 +22,7 @@ final class WriterSession implements Link.Listener<WriterProtocol.Request> {
 
     private final Link<WriterProtocol.Reply> link;
     private final Scheduler scheduler;
+    private final TimeSlice slice;
     private final Map<Long, WriterSession> latestSessions;
     private final Int2ObjectMap<Statement> slots = new Int2ObjectOpenHashMap<>();
     /** Big results go out as the link has room, and small replies overtake them. */
@@ -31,9 +32,14 @@ final class WriterSession implements Link.Listener<WriterProtocol.Request> {
     private boolean closed;
 
     /** A session that will register in {@code latestSessions}, which has the last one of each writer. */
-    WriterSession(Link<WriterProtocol.Reply> link, Scheduler scheduler, Map<Long, WriterSession> latestSessions) {
+    WriterSession(
+            Link<WriterProtocol.Reply> link,
+            Scheduler scheduler,
+            TimeSlice slice,
+            Map<Long, WriterSession> latestSessions) {
         this.link = link;
         this.scheduler = scheduler;
+        this.slice = slice;
         this.latestSessions = latestSessions;
     }
 
@@ -62,6 +68,10 @@ final class WriterSession implements Link.Listener<WriterProtocol.Request> {
             case WriterProtocol.Run run -> scheduler.submit(new Submission(this, run, resolve(run.steps())));
             case WriterProtocol.Forget forget ->
                 scheduler.forget(new Submission.TransactionId(this, forget.transaction())::equals);
+        }
+        if (slice.isSpent()) {
+            link.setReading(false);
+            slice.postpone(() -> link.setReading(true));
         }
     }
 
