@@ -6,6 +6,7 @@ import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.cluster.Meters;
 import io.freshet.gateway.http.HttpServer;
 import io.freshet.gateway.http.Metrics;
+import io.freshet.gateway.net.ClientTls;
 import io.freshet.gateway.net.Listener;
 import io.freshet.gateway.session.CancelKeys;
 import io.freshet.gateway.session.SqlServer;
@@ -19,6 +20,7 @@ import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.real.NettyEnv;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** A gateway, wired together. It serves real sockets, so it runs only on a real {@link Env}. */
 public final class GatewayNode implements Node {
@@ -38,6 +40,7 @@ public final class GatewayNode implements Node {
         Metrics metrics = new Metrics(env.metrics());
         Users users =
                 new Users(env.config().setting("password", ""), env.config().secret());
+        Optional<ClientTls> tls = ClientTls.of(env.config(), env.self());
         CancelKeys cancelKeys = new CancelKeys();
         List<Listener.Server> sql = new ArrayList<>();
         List<Listener.Server> http = new ArrayList<>();
@@ -45,8 +48,12 @@ public final class GatewayNode implements Node {
             NettyEnv loop = env.fork("clients-" + i);
             Cluster cluster = new Cluster(loop, controller, mirror, meters);
             Feeds feeds = new Feeds(cluster);
-            sql.add(new Listener.Server(loop, new SqlServer(cluster, feeds, users, cancelKeys)::serve));
-            http.add(new Listener.Server(loop, new HttpServer(cluster, feeds, users, metrics)::serve));
+            sql.add(new Listener.Server(loop, new SqlServer(cluster, feeds, users, cancelKeys, tls)::serve));
+            HttpServer web = new HttpServer(cluster, feeds, users, metrics);
+            http.add(new Listener.Server(loop, channel -> {
+                tls.ifPresent(encryption -> encryption.start(channel));
+                web.serve(channel);
+            }));
         }
         NodeSpec self = env.self();
         listeners = List.of(

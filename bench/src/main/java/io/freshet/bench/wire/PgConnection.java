@@ -10,6 +10,9 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.netty.handler.timeout.ReadTimeoutException;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.io.IOException;
@@ -22,6 +25,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** One connection, with one request in flight at a time. All values travel as text. */
@@ -198,9 +202,35 @@ public final class PgConnection {
         return text;
     }
 
+    /** Made on first use. It takes any certificate: the cluster is the benchmark's own, and only the cost matters. */
+    private static final class Tls {
+        static final SslContext CONTEXT = create();
+
+        private static SslContext create() {
+            try {
+                return SslContextBuilder.forClient()
+                        .trustManager(InsecureTrustManagerFactory.INSTANCE)
+                        .endpointIdentificationAlgorithm(null)
+                        .build();
+            } catch (SSLException e) {
+                throw new IllegalStateException("every JDK has TLS", e);
+            }
+        }
+    }
+
     private final class Inbox extends ByteToMessageDecoder {
+        private boolean hasStarted;
+
         @Override
         public void channelActive(ChannelHandlerContext context) {
+            out.askForTls().flush();
+        }
+
+        private void start(boolean withTls) {
+            if (withTls) {
+                channel.pipeline().addFirst(Tls.CONTEXT.newHandler(channel.alloc()));
+            }
+            hasStarted = true;
             out.startup(endpoint.user(), endpoint.database());
             out.flush();
         }
@@ -209,6 +239,9 @@ public final class PgConnection {
         @Override
         protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused)
                 throws GeneralSecurityException {
+            if (!hasStarted) {
+                start(in.readByte() == 'S');
+            }
             int limit = in.writerIndex();
             while (in.readableBytes() >= HEADER_BYTES) {
                 int start = in.readerIndex();
@@ -226,7 +259,9 @@ public final class PgConnection {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            if (!(cause instanceof IOException || cause instanceof ReadTimeoutException)) {
+            if (!(cause instanceof IOException
+                    || cause instanceof ReadTimeoutException
+                    || cause.getCause() instanceof SSLException)) {
                 listener.broken(cause);
             }
             close();

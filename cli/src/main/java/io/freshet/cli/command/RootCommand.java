@@ -31,6 +31,7 @@ import picocli.CommandLine.TypeConversionException;
             StartCommand.class,
             DownCommand.class,
             NodeCommand.class,
+            CertificateCommand.class,
             ReplaceCommand.class,
             GoOnCommand.class,
             BenchCommand.class,

@@ -5,17 +5,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.plan.access.ScramVerifier;
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The server's side of one SCRAM-SHA-256 exchange, from the client's first message on. */
 public final class ScramExchange {
-    public static final String MECHANISM = "SCRAM-SHA-256";
+    private static final String PLAIN = "SCRAM-SHA-256";
+    private static final String BOUND = PLAIN + "-PLUS";
+    private static final String BINDING_HEADER = "p=tls-server-end-point,,";
 
     private final ScramVerifier verifier;
-    private final String header;
+    private final String expectedBinding;
     private final String clientFirstBare;
     private final String nonce;
     private final String serverFirst;
@@ -23,20 +27,42 @@ public final class ScramExchange {
     /**
      * Starts an exchange.
      *
+     * @param binding the connection's channel binding, if it has one
      * @param serverNonce printable, without commas, and never used before
      */
-    public ScramExchange(ScramVerifier verifier, String clientFirst, String serverNonce) {
-        // "n" and "y" both mean no channel binding. The user name inside is ignored, as PostgreSQL ignores it.
-        if (!clientFirst.startsWith("n,,") && !clientFirst.startsWith("y,,")) {
-            throw malformed("channel binding and authorization identities are not supported");
+    public ScramExchange(
+            ScramVerifier verifier,
+            byte @Nullable [] binding,
+            String mechanism,
+            String clientFirst,
+            String serverNonce) {
+        if (!mechanisms(binding != null).contains(mechanism)) {
+            throw malformed("the client chose a mechanism that was not offered");
         }
+        // "y" says that the client could bind but saw no offer. If one was made, somebody has removed it.
+        boolean bound = mechanism.equals(BOUND);
+        String header = (bound ? List.of(BINDING_HEADER) : binding != null ? List.of("n,,") : List.of("n,,", "y,,"))
+                .stream()
+                        .filter(clientFirst::startsWith)
+                        .findFirst()
+                        .orElseThrow(() -> malformed("the channel binding does not fit the connection"));
+        byte[] data = bound && binding != null ? binding : new byte[0];
         this.verifier = verifier;
-        header = clientFirst.substring(0, 3);
-        clientFirstBare = clientFirst.substring(3);
+        expectedBinding = base64(ByteBuffer.allocate(header.length() + data.length)
+                .put(header.getBytes(UTF_8))
+                .put(data)
+                .array());
+        // The user name inside is ignored, as PostgreSQL ignores it.
+        clientFirstBare = clientFirst.substring(header.length());
         List<String> attributes = attributes(clientFirstBare);
         attribute(attributes, 0, 'n');
         nonce = attribute(attributes, 1, 'r') + serverNonce;
         serverFirst = "r=" + nonce + ",s=" + base64(verifier.salt()) + ",i=" + verifier.iterations();
+    }
+
+    /** What to offer a client, the best first. */
+    public static List<String> mechanisms(boolean canBind) {
+        return canBind ? List.of(BOUND, PLAIN) : List.of(PLAIN);
     }
 
     /** The answer to the client's first message. */
@@ -47,7 +73,7 @@ public final class ScramExchange {
     /** Returns the server's last message, or nothing if the client doesn't know the password. */
     public Optional<String> finish(String clientFinal) {
         List<String> attributes = attributes(clientFinal);
-        if (!attribute(attributes, 0, 'c').equals(base64(header.getBytes(UTF_8)))) {
+        if (!attribute(attributes, 0, 'c').equals(expectedBinding)) {
             throw malformed("the channel binding changed");
         }
         if (!attribute(attributes, 1, 'r').equals(nonce)) {

@@ -15,6 +15,7 @@ import java.util.HexFormat;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Checks who is logging in. Any thread may call it. */
 public final class Users {
@@ -65,11 +66,16 @@ public final class Users {
     }
 
     /** Answers a client's first SCRAM message. */
-    public ScramExchange startExchange(Account account, String clientFirst) {
+    public ScramExchange startExchange(
+            Account account, byte @Nullable [] binding, String mechanism, String clientFirst) {
         byte[] nonce = new byte[NONCE_BYTES];
         random.nextBytes(nonce);
         return new ScramExchange(
-                account.verifier, clientFirst, Base64.getEncoder().encodeToString(nonce));
+                account.verifier,
+                binding,
+                mechanism,
+                clientFirst,
+                Base64.getEncoder().encodeToString(nonce));
     }
 
     /** Checks a password that was sent as it is. */

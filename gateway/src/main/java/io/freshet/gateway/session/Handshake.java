@@ -1,5 +1,6 @@
 package io.freshet.gateway.session;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.core.SqlError;
@@ -10,6 +11,7 @@ import io.freshet.gateway.async.Job;
 import io.freshet.gateway.auth.ScramExchange;
 import io.freshet.gateway.auth.User;
 import io.freshet.gateway.auth.Users;
+import io.freshet.gateway.net.ClientTls;
 import io.freshet.gateway.net.Output;
 import io.freshet.gateway.settings.Setting;
 import io.freshet.gateway.settings.Settings;
@@ -23,7 +25,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +33,6 @@ import org.jspecify.annotations.Nullable;
 /** Takes a connection from its first byte through authentication, and then hands it to a {@link Connection}. */
 final class Handshake extends SimpleChannelInboundHandler<Frontend.Greeting> {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
-    private static final byte[] SASL_START = (ScramExchange.MECHANISM + "\0").getBytes(UTF_8);
     private static final String PROTOCOL_OPTION = "_pq_.";
 
     private final SqlServer server;
@@ -46,6 +46,7 @@ final class Handshake extends SimpleChannelInboundHandler<Frontend.Greeting> {
     private Users.@Nullable Account account;
     private @Nullable ScramExchange exchange;
     private int encryptionRequests;
+    private boolean encrypted;
     private boolean refused;
 
     Handshake(SqlServer server, FrontendDecoder decoder, Channel channel) {
@@ -63,7 +64,8 @@ final class Handshake extends SimpleChannelInboundHandler<Frontend.Greeting> {
         }
         try {
             switch (message) {
-                case Frontend.SslRequest _, Frontend.GssRequest _ -> declineEncryption();
+                case Frontend.SslRequest _ -> negotiateEncryption(server.tls().orElse(null));
+                case Frontend.GssRequest _ -> negotiateEncryption(null);
                 case Frontend.CancelRequest(int processId, int secret) -> {
                     server.cancelKeys().cancel(new CancelKeys.Key(processId, secret));
                     output.close();
@@ -78,14 +80,27 @@ final class Handshake extends SimpleChannelInboundHandler<Frontend.Greeting> {
         }
     }
 
-    private void declineEncryption() {
-        if (++encryptionRequests > 2) {
+    private void negotiateEncryption(@Nullable ClientTls tls) {
+        if (++encryptionRequests > 2 || encrypted) {
             throw new SqlException(SqlState.PROTOCOL_VIOLATION, "encryption was asked for too often");
         }
-        output.buffer().writeByte('N');
+        // These would be taken for part of the encrypted session, though anyone could have put them there.
+        if (tls != null && decoder.hasBufferedInput()) {
+            throw new SqlException(SqlState.PROTOCOL_VIOLATION, "received unencrypted data after SSL request");
+        }
+        output.buffer().writeByte(tls == null ? 'N' : 'S');
+        if (tls != null) {
+            output.flush();
+            tls.start(channel);
+            encrypted = true;
+        }
     }
 
     private void start(Frontend.Startup startup) {
+        if (server.tls().isPresent() && !encrypted) {
+            throw new SqlException(
+                    SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "this gateway takes connections only over TLS");
+        }
         parameters = startup.parameters();
         user = parameters.getOrDefault("user", "");
         if (user.isEmpty()) {
@@ -105,7 +120,10 @@ final class Handshake extends SimpleChannelInboundHandler<Frontend.Greeting> {
                 .find(server.cluster(), new Job(server.cluster().env()), user)
                 .thenAccept(found -> {
                     account = found;
-                    Backend.offerSasl(output.buffer(), ScramExchange.MECHANISM);
+                    Backend.offerSasl(
+                            output.buffer(),
+                            ScramExchange.mechanisms(
+                                    ClientTls.channelBinding(channel).isPresent()));
                     output.flush();
                 });
     }
@@ -115,7 +133,7 @@ final class Handshake extends SimpleChannelInboundHandler<Frontend.Greeting> {
             throw new SqlException(SqlState.PROTOCOL_VIOLATION, "a SASL response came before the request for it");
         }
         if (exchange == null) {
-            exchange = server.users().startExchange(account, initialResponse(response));
+            exchange = startExchange(account, response);
             Backend.continueSasl(output.buffer(), exchange.challenge());
             return;
         }
@@ -131,13 +149,18 @@ final class Handshake extends SimpleChannelInboundHandler<Frontend.Greeting> {
     }
 
     /** The first response is the mechanism's name, then a length, and then the mechanism's own message. */
-    private static String initialResponse(byte[] body) {
-        int start = SASL_START.length + Integer.BYTES;
-        if (body.length < start || !Arrays.equals(body, 0, SASL_START.length, SASL_START, 0, SASL_START.length)) {
-            throw new SqlException(
-                    SqlState.PROTOCOL_VIOLATION, "client selected an invalid SASL authentication mechanism");
+    private ScramExchange startExchange(Users.Account claimed, byte[] body) {
+        int nameLength = new String(body, ISO_8859_1).indexOf(0);
+        int start = nameLength + 1 + Integer.BYTES;
+        if (nameLength < 0 || start > body.length) {
+            throw new SqlException(SqlState.PROTOCOL_VIOLATION, "invalid SASL initial response");
         }
-        return new String(body, start, body.length - start, UTF_8);
+        return server.users()
+                .startExchange(
+                        claimed,
+                        ClientTls.channelBinding(channel).orElse(null),
+                        new String(body, 0, nameLength, UTF_8),
+                        new String(body, start, body.length - start, UTF_8));
     }
 
     private Settings settings(User client) {

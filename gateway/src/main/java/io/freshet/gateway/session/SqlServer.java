@@ -2,16 +2,24 @@ package io.freshet.gateway.session;
 
 import io.freshet.gateway.auth.Users;
 import io.freshet.gateway.cluster.Cluster;
+import io.freshet.gateway.net.ClientTls;
 import io.freshet.gateway.statement.Statements;
 import io.freshet.gateway.subscribe.Feeds;
 import io.freshet.gateway.system.SystemCatalog;
 import io.freshet.gateway.wire.FrontendDecoder;
 import io.netty.channel.Channel;
+import java.util.Optional;
 
 /** Serves SQL on one loop, with what that loop's sessions share. */
-public record SqlServer(Cluster cluster, Feeds feeds, Statements statements, Users users, CancelKeys cancelKeys) {
-    public SqlServer(Cluster cluster, Feeds feeds, Users users, CancelKeys cancelKeys) {
-        this(cluster, feeds, new Statements(SystemCatalog.OBJECTS, cluster.meters()), users, cancelKeys);
+public record SqlServer(
+        Cluster cluster,
+        Feeds feeds,
+        Statements statements,
+        Users users,
+        CancelKeys cancelKeys,
+        Optional<ClientTls> tls) {
+    public SqlServer(Cluster cluster, Feeds feeds, Users users, CancelKeys cancelKeys, Optional<ClientTls> tls) {
+        this(cluster, feeds, new Statements(SystemCatalog.OBJECTS, cluster.meters()), users, cancelKeys, tls);
     }
 
     /** Takes a new connection. */

@@ -66,8 +66,8 @@ public final class Backend {
         end(out, begin(out, signal.type));
     }
 
-    public static void offerSasl(ByteBuf out, String mechanism) {
-        authentication(out, SASL, mechanism + "\0\0");
+    public static void offerSasl(ByteBuf out, List<String> mechanisms) {
+        authentication(out, SASL, String.join("\0", mechanisms) + "\0\0");
     }
 
     public static void continueSasl(ByteBuf out, String challenge) {

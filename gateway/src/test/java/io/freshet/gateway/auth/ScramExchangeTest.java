@@ -15,13 +15,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The exchange of RFC 7677, section 3, and departures from it. */
 class ScramExchangeTest {
     private static final byte[] SALT = Base64.getDecoder().decode("W22ZaJ0SNY7soEsUEjb6gQ==");
+    private static final String PLAIN = "SCRAM-SHA-256";
     private static final String CLIENT_FIRST = "n,,n=user,r=rOprNGfwEbeRWgbNEkqO";
     private static final String SERVER_NONCE = "%hvYDpWUa2RaTCAfuxFIlj)hNlF$k0";
     private static final String NONCE = "r=rOprNGfwEbeRWgbNEkqO" + SERVER_NONCE;
     private static final String CLIENT_FINAL = "c=biws," + NONCE + ",p=dHzbZapWIk4jUhN+Ute9ytag9zjfMHgsqmmiz7AndVQ=";
 
     private static ScramExchange exchange(String password) {
-        return new ScramExchange(ScramVerifier.of(password, SALT), CLIENT_FIRST, SERVER_NONCE);
+        return new ScramExchange(ScramVerifier.of(password, SALT), null, PLAIN, CLIENT_FIRST, SERVER_NONCE);
     }
 
     @Test
@@ -38,7 +39,7 @@ class ScramExchangeTest {
 
     @Test
     void refusesAProofFromAnotherExchange() {
-        ScramExchange later = new ScramExchange(ScramVerifier.of("pencil", SALT), CLIENT_FIRST, "other");
+        ScramExchange later = new ScramExchange(ScramVerifier.of("pencil", SALT), null, PLAIN, CLIENT_FIRST, "other");
         assertThatThrownBy(() -> later.finish(CLIENT_FINAL)).hasMessageContaining("nonce");
     }
 
@@ -49,11 +50,19 @@ class ScramExchangeTest {
     }
 
     @Test
+    void noticesThatTheOfferOfChannelBindingWasRemoved() {
+        ScramVerifier verifier = ScramVerifier.of("pencil", SALT);
+        assertThatThrownBy(() -> new ScramExchange(verifier, new byte[32], PLAIN, "y,,n=,r=a", SERVER_NONCE))
+                .hasMessageContaining("channel binding");
+    }
+
+    @Test
     void anUnknownUserGetsTheSameSaltEachTime() {
         Users users = new Users("secret", "cluster");
-        String first = users.startExchange(users.account(Catalog.empty(List.of()), "nobody"), CLIENT_FIRST)
+        String first = users.startExchange(users.account(Catalog.empty(List.of()), "nobody"), null, PLAIN, CLIENT_FIRST)
                 .challenge();
-        String second = users.startExchange(users.account(Catalog.empty(List.of()), "nobody"), CLIENT_FIRST)
+        String second = users.startExchange(
+                        users.account(Catalog.empty(List.of()), "nobody"), null, PLAIN, CLIENT_FIRST)
                 .challenge();
         assertThat(first).isNotEqualTo(second).endsWith(second.substring(second.indexOf(",s=")));
     }

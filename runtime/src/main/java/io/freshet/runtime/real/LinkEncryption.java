@@ -21,7 +21,7 @@ import javax.net.ssl.SSLSession;
  * authenticates it is the {@link Handshake}, whose proofs of the secret cover the certificate that each side saw: a man
  * in the middle has to show a different one, and then neither proof holds.
  */
-final class LinkEncryption {
+public final class LinkEncryption {
     /** The setting: {@code on}, {@code off}, or {@code auto} to encrypt links to any address but loopback. */
     static final String SETTING = "link_tls";
 
@@ -31,13 +31,18 @@ final class LinkEncryption {
 
     /** Whether links to this node are encrypted. Both ends work it out from the cluster file. */
     static boolean isUsedBy(NodeSpec listener, ClusterConfig config) {
-        String setting = config.setting(SETTING, "auto");
+        return isOn(SETTING, listener, config);
+    }
+
+    /** Whether a setting like {@code link_tls} calls for encryption of what this node listens to. */
+    public static boolean isOn(String name, NodeSpec listener, ClusterConfig config) {
+        String setting = config.setting(name, "auto");
         return switch (setting) {
             case "on" -> true;
             case "off" -> false;
             case "auto" -> !isLoopback(listener.host());
             default ->
-                throw new IllegalArgumentException("setting " + SETTING + " must be auto, on or off, not " + setting);
+                throw new IllegalArgumentException("setting " + name + " must be auto, on or off, not " + setting);
         };
     }
 
