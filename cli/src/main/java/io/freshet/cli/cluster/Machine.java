@@ -45,7 +45,7 @@ public record Machine(int cores, long memoryMb) {
 
     /** A part of Lumen that loads within half a minute and leaves the machine room to spare. */
     public double demoScale() {
-        long hundredths = Math.min(cores * 3L / 4, memoryMb / 2000);
-        return Math.clamp(hundredths, 1, 25) / 100.0;
+        long thousandths = Math.min((cores - 2L) * 8, memoryMb / 200);
+        return Math.clamp(thousandths, 5, 250) / 1000.0;
     }
 }
