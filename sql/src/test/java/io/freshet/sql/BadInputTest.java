@@ -1,5 +1,6 @@
 package io.freshet.sql;
 
+import java.util.SplittableRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.core.SqlException;
@@ -12,8 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
-import net.jqwik.api.ForAll;
-import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -81,8 +80,16 @@ class BadInputTest {
         assertThat(CATALOG.outcome("SELECT 0" + ", 1".repeat(2000))).isEqualTo("54011");
     }
 
-    @Property(tries = 20_000)
-    void splicedStatementsNeverCrash(@ForAll Random random) {
+    /** {@code -Dsplices.first} and {@code -Dsplices.count} choose other seeds. */
+@Test
+void splicedStatementsNeverCrash() {
+long first = Long.getLong("splices.first", 0);
+for (long seed = first; seed < first + Long.getLong("splices.count", 20_000); seed++) {
+bindSplice(new SplittableRandom(seed));
+}
+}
+
+private static void bindSplice(SplittableRandom random) {
         List<String> words = new ArrayList<>(words(random));
         for (int edits = 1 + random.nextInt(2); edits > 0 && !words.isEmpty(); edits--) {
             List<String> donor = words(random);
@@ -104,7 +111,7 @@ class BadInputTest {
         }
     }
 
-    private static List<String> words(Random random) {
+    private static List<String> words(SplittableRandom random) {
         return List.of(STATEMENTS.get(random.nextInt(STATEMENTS.size())).split(" +|(?=[,)])|(?<=\\()", -1));
     }
 }

@@ -1,5 +1,6 @@
 package io.freshet.sql;
 
+import io.freshet.expr.Exprs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.expr.SqlType;
@@ -39,6 +40,16 @@ class PlanShapeTest {
         Plan plan = CATALOG.plan("SELECT x, row_number() OVER (PARTITION BY a ORDER BY d) FROM s.t WHERE f");
         assertThat(plan.find(Plan.TopK.class).getFirst().input().types())
                 .containsExactly(SqlType.INT4, SqlType.TEXT, SqlType.DATE);
+    }
+
+    @Test
+    void sidesThatEqualTheSameOuterValueAreJoinedOnIt() {
+        Plan plan = CATALOG.plan("""
+                SELECT FROM s.t WHERE EXISTS (
+                  SELECT FROM (SELECT FROM s.u WHERE a = t.a) p, (SELECT FROM s.u WHERE k = t.a) q)""");
+        Plan.Join semi = plan.find(Plan.Join.class).getFirst();
+        assertThat(Exprs.conjuncts(semi.condition())).hasSize(1);
+        assertThat(semi.right().find(Plan.Filter.class)).hasSize(1);
     }
 
     @Test

@@ -29,6 +29,7 @@ SELECT id, (WITH w AS (SELECT a FROM s.t1 WHERE b <= x.b) SELECT count(*) FROM w
 SELECT id, (SELECT min(a) FROM s.t1 y WHERE y.b = x.b) NOT IN (SELECT b FROM s.t1 y WHERE y.id > x.id) AS p FROM s.t0 x
 SELECT id, (a, b) = (SELECT a, b FROM s.t1 y WHERE y.id = x.id) AS p, (a, b) < ANY (SELECT b, a FROM s.t1) AS q FROM s.t0 x
 SELECT id, c LIKE ANY (SELECT c || '%' FROM s.t1) AS p, c NOT LIKE ALL (SELECT c FROM s.t1) AS q FROM s.t0
+SELECT id, NULL = ANY (ARRAY(SELECT b FROM s.t1 y WHERE y.a = x.a)) AS p, a <> ALL (NULL::integer[]) AS q, ARRAY[a, NULL] AS r, greatest(a, NULL), concat(c, NULL) FROM s.t0 x
 SELECT id, ARRAY(SELECT b FROM s.t1 y WHERE y.a >= x.a ORDER BY id DESC LIMIT 3) FROM s.t0 x
 SELECT x.id, z.b FROM s.t0 x, LATERAL (SELECT b FROM s.t1 ORDER BY id LIMIT x.id OFFSET abs(x.a)) z
 SELECT id FROM s.t0 ORDER BY id LIMIT (SELECT count(*) FROM s.t1 WHERE a > 1)
@@ -68,6 +69,7 @@ SELECT a, b FROM s.t0 ORDER BY a DESC FETCH FIRST 2 ROWS WITH TIES
 SELECT a + 1 AS p FROM s.t0 ORDER BY p OFFSET 1 FETCH FIRST 2 ROWS WITH TIES
 SELECT a FROM s.t0 UNION SELECT b FROM s.t1 ORDER BY 1 DESC NULLS LAST LIMIT 2
 SELECT DISTINCT ON (a % 2, c) id, c FROM s.t0 ORDER BY c, a % 2, id DESC
+SELECT DISTINCT ON (a) id FROM s.t0 ORDER BY a, b IS NULL, -id
 SELECT id, percent_rank() OVER w, cume_dist() OVER w, rank() OVER w FROM s.t0 WINDOW w AS (PARTITION BY a > 1 ORDER BY b)
 SELECT id, lag(a, 1, -b) OVER w, lead(c, -2, 'none') OVER w, ntile(4) OVER w FROM s.t0 WINDOW w AS (ORDER BY id)
 SELECT id, row_number() OVER (ORDER BY a, id) AS p, row_number() OVER (PARTITION BY c ORDER BY id DESC) AS q FROM s.t0

@@ -67,7 +67,7 @@ public final class Evaluator {
                                 child instanceof Expr.Literal l && l.value().isNull())
                 && switch (node) {
                     case Expr.Compare compare -> compare.operator().isStrict();
-                    case Expr.Call call -> Builtins.body(call).strict();
+                    case Expr.Call call -> Builtins.isStrict(call);
                     default -> false;
                 };
     }

@@ -51,6 +51,11 @@ public final class Builtins {
         return List.copyOf(OVERLOADS.getOrDefault(name, Map.of()).keySet());
     }
 
+    /** Whether a NULL argument makes the result NULL. ANY and ALL have no body, and are false or true of an empty array. */
+    public static boolean isStrict(Expr.Call call) {
+        return OVERLOADS.containsKey(call.name()) && body(call).strict();
+    }
+
     /** The body of a resolved call. Exact overloads are declared before polymorphic ones, so the first match is it. */
     public static Body body(Expr.Call call) {
         for (Map.Entry<Signature, Body> overload :

@@ -20,14 +20,12 @@ import java.util.jar.JarFile;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /**
  * Runs the queries of sqllogictest as views. {@code -Dsqllogictest=REGEX} chooses the files, and also makes Maven fetch
- * them, which is 110 MB. {@code -Dsqllogictest.stride=N} takes one query in N.
+ * them, which is 110 MB. {@code -Dsqllogictest.stride=N} takes one query in N. Its name keeps it out of a default run.
  */
-@EnabledIfSystemProperty(named = "sqllogictest", matches = ".+")
-class SqlLogicTest {
+class SqlLogicSuite {
     private static final int STRIDE = Integer.getInteger("sqllogictest.stride", 1);
     private static final int THREADS = Integer.getInteger("differential.threads", 2);
 
@@ -36,7 +34,7 @@ class SqlLogicTest {
     @Test
     void noAnswerIsWrongAndHardlyAnyQueryIsRefused() throws Exception {
         JarFile jar = ((JarURLConnection)
-                        SqlLogicTest.class.getResource("/test/select1.test").openConnection())
+                        SqlLogicSuite.class.getResource("/test/select1.test").openConnection())
                 .getJarFile();
         Pattern chosen = Pattern.compile(System.getProperty("sqllogictest"));
         Queue<JarEntry> files = jar.stream()
