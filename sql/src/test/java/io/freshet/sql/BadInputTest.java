@@ -1,6 +1,5 @@
 package io.freshet.sql;
 
-import java.util.SplittableRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.core.SqlException;
@@ -11,7 +10,7 @@ import io.freshet.sql.ast.Command;
 import io.freshet.sql.bound.Bound;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,15 +80,15 @@ class BadInputTest {
     }
 
     /** {@code -Dsplices.first} and {@code -Dsplices.count} choose other seeds. */
-@Test
-void splicedStatementsNeverCrash() {
-long first = Long.getLong("splices.first", 0);
-for (long seed = first; seed < first + Long.getLong("splices.count", 20_000); seed++) {
-bindSplice(new SplittableRandom(seed));
-}
-}
+    @Test
+    void splicedStatementsNeverCrash() {
+        long first = Long.getLong("splices.first", 0);
+        for (long seed = first; seed < first + Long.getLong("splices.count", 20_000); seed++) {
+            bindSplice(new SplittableRandom(seed));
+        }
+    }
 
-private static void bindSplice(SplittableRandom random) {
+    private static void bindSplice(SplittableRandom random) {
         List<String> words = new ArrayList<>(words(random));
         for (int edits = 1 + random.nextInt(2); edits > 0 && !words.isEmpty(); edits--) {
             List<String> donor = words(random);

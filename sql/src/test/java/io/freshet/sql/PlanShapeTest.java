@@ -1,8 +1,8 @@
 package io.freshet.sql;
 
-import io.freshet.expr.Exprs;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.plan.Plan;
 import java.util.stream.Collectors;

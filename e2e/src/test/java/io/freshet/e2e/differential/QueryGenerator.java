@@ -202,7 +202,9 @@ final class QueryGenerator {
                 Fragment.of("{}{}", items.sql(), where(scope.with(items.columns()))),
                 values,
                 values.subList(0, dice.below(Math.min(values.size(), 3))),
-dice.percent(75) ? order(Value.sql(values)) : Fragment.of("{} IS NULL, {}", dice.pick(values).sql(), order(Value.sql(values))));
+                dice.percent(75)
+                        ? order(Value.sql(values))
+                        : Fragment.of("{} IS NULL, {}", dice.pick(values).sql(), order(Value.sql(values))));
     }
 
     private Fragment ranked(List<Type> types, Scope scope) {

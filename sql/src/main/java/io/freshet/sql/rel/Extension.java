@@ -22,10 +22,12 @@ public final class Extension {
     }
 
     public Column column(Expr value) {
-        if (value instanceof Column column && existing.get(column.index())) { return column; }
-Column column = added.computeIfAbsent(value, _ -> ids.fresh(value.type()));
-existing.set(column.index());
-return column;
+        if (value instanceof Column column && existing.get(column.index())) {
+            return column;
+        }
+        Column column = added.computeIfAbsent(value, _ -> ids.fresh(value.type()));
+        existing.set(column.index());
+        return column;
     }
 
     public List<Column> columns(List<? extends Expr> values) {
