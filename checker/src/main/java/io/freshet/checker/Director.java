@@ -60,7 +60,8 @@ final class Director implements Programme.Player {
             aftermath.limits().check(waits, recovery, reasons, verdict);
         }
         if (aftermath.limits().isStall()) {
-            verdict.announce("  reasons " + reasons);
+            reasons.forEach((route, given) -> verdict.announce(
+                    "  " + route + " said, for one: " + given.stream().findAny().orElse("")));
         }
         Map<Promise, Long> broken = verdict.takeRecent();
         verdict.announce(

@@ -94,6 +94,21 @@ public final class Cluster implements AutoCloseable {
         }
     }
 
+    /** Starts a voter again after it was lost for good. */
+    public void replace(Node voter) throws IOException {
+        if (isHere(voter)) {
+            freshet(List.of("replace", voter.name()), List.of());
+        }
+    }
+
+    public void backUp(Path backup) throws IOException {
+        freshet(List.of("backup", "--to", backup.toString()), List.of());
+    }
+
+    public void restoreStores(Path backup) throws IOException {
+        freshet(List.of("restore", "--from", backup.toString()), List.of());
+    }
+
     /** Starts all nodes when none is running. */
     public void startAll() throws IOException {
         if (host == null) {

@@ -1,9 +1,12 @@
 package io.freshet.checker.fault;
 
+import io.freshet.checker.client.Context;
 import io.freshet.checker.cluster.Cluster;
 import io.freshet.checker.cluster.Folders;
 import io.freshet.checker.cluster.Node;
 import io.freshet.checker.cluster.Pause;
+import io.freshet.checker.cluster.Status;
+import io.freshet.checker.measure.Wait;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -63,15 +66,21 @@ enum Blow {
         }
     }
 
-    /** A blow on another machine may have been left out there, and must not then pass for one that nobody noticed. */
+    /**
+     * Asks for the status meanwhile, which must come in time. It also shows a blow that another machine left out, which
+     * must not pass for one that nobody noticed.
+     */
     private static void stayDown(Stage stage, Node node) throws IOException {
         Instant end = Instant.now().plusSeconds(SECONDS);
-        if (stage.setting().isByClock() && stage.clients() != null) {
+        Context clients = stage.clients();
+        if (clients != null) {
             Pause.millis(500);
-            List<Node> up = stage.cluster()
-                    .status()
-                    .nodes(other -> other.up() && other.name().equals(node.name()));
-            up.forEach(_ -> stage.say("NOT DEALT: " + node.name() + " still answers, so this result says nothing"));
+            long askedAt = System.nanoTime();
+            Status status = stage.cluster().status();
+            clients.meter().add(new Wait(Wait.Kind.STATUS, List.of()), System.nanoTime() - askedAt);
+            if (status.nodes(Node::up).stream().anyMatch(up -> up.name().equals(node.name()))) {
+                stage.say("NOT DEALT: " + node.name() + " still answers, so this result says nothing");
+            }
         }
         Pause.until(end);
     }

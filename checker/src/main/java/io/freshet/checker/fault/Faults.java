@@ -61,17 +61,20 @@ public final class Faults {
             addBlows(during, all);
         }
         all.put("lag-one", new Entry(Scripts::lagOne, 22));
-        all.put("lag-all", new Entry(Scripts::lagAll, 50));
-        all.put("zombie", new Entry(Scripts::zombie, 55));
+        all.put("lag-all", new Entry(Scripts::lagAll, 60));
+        all.put("zombie", new Entry(Scripts::zombie, 60));
         all.put("partition", new Entry(Scripts::partition, 35));
-        all.put("three-failures", new Entry(Scripts::threeFailures, 60));
+        all.put("three-failures", new Entry(Scripts::threeFailures, 75));
         all.put("pause-all", new Entry(Scripts::pauseAll, 35));
-        all.put("kill-all", new Entry(Scripts::killAll, 60));
+        all.put("kill-all", new Entry(Scripts::killAll, 75));
         all.put("source-amnesia", new Entry(stage -> Scripts.amnesia(stage, Target.SOURCE_LEADER), 35));
         all.put("controller-amnesia", new Entry(stage -> Scripts.amnesia(stage, Target.CONTROLLER_LEADER), 35));
         all.put("store-amnesia", new Entry(stage -> Scripts.amnesia(stage, Target.STORE_LEADER), 35));
+        all.put("pause-workers", new Entry(Scripts::pauseWorkers, 60));
+        all.put("replace-voter", new Entry(Scripts::replaceVoter, 35));
+        all.put("restore-stores", new Entry(Scripts::restoreStores, 10));
         all.put("stuck-subscribers", new Entry(Scripts::stuckSubscribers, 60));
-        all.put("huge-transaction", new Entry(Scripts::hugeTransaction, 75));
+        all.put("huge-transaction", new Entry(Scripts::hugeTransaction, 90));
         return all;
     }
 

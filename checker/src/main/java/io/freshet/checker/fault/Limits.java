@@ -24,6 +24,7 @@ public record Limits(List<String> stalledViews, List<String> stalledWrites, List
     public static final Duration FRESHNESS = Duration.ofSeconds(2);
     public static final Duration WRITE_OUTAGE = Duration.ofSeconds(1);
     private static final Duration RESUMING = Duration.ofSeconds(5);
+    private static final Duration STATUS = Duration.ofSeconds(3);
     private static final Duration CATCHING_UP = Duration.ofSeconds(5);
 
     /** One node fails, and nobody should notice much. */
@@ -54,6 +55,7 @@ public record Limits(List<String> stalledViews, List<String> stalledWrites, List
         check(verdict, Promise.FRESH, "a subscriber waited", worstFreshness(waits), FRESHNESS);
         check(verdict, Promise.FRESH, "a failed gateway's subscriber waited", resumed, RESUMING);
         check(verdict, Promise.WRITES_RESUME, "a writer waited", outage, WRITE_OUTAGE);
+        check(verdict, Promise.STATUS_ANSWERS, "status took", waits.worst(Wait.Kind.STATUS), STATUS);
         if (isStall()) {
             check(verdict, Promise.RECOVERS, "the stalled views caught up in", recovery, CATCHING_UP);
             for (Meter.Route route : Meter.Route.values()) {

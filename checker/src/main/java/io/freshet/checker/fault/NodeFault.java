@@ -60,7 +60,10 @@ record NodeFault(Blow blow, Target target, During during) implements Fault {
 
     /** Long enough for the fault and the repair. */
     int seconds() {
-        return (during == During.NOTHING ? 22 : 35) + (blow.damagesFiles() ? 5 : 0);
+        boolean isSlowToReturn = blow != Blow.PAUSE
+                && blow != Blow.ISOLATE
+                && (target == Target.STORE_LEADER || target == Target.STORE_FOLLOWER);
+        return (during == During.NOTHING ? 22 : 35) + (blow.damagesFiles() ? 5 : 0) + (isSlowToReturn ? 10 : 0);
     }
 
     private Aftermath deal(Stage stage, Node node) throws IOException {

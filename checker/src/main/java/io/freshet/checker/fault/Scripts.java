@@ -10,6 +10,8 @@ import io.freshet.checker.fault.Fault.Aftermath;
 import io.freshet.checker.judge.Promise;
 import io.freshet.checker.model.View;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 
@@ -122,6 +124,45 @@ final class Scripts {
         Pause.seconds(8);
         cluster.resume(List.of(leader));
         return Aftermath.of(Limits.NONE);
+    }
+
+    /** With a short {@code source.retention_seconds}, the views fall behind the kept log. */
+    static Aftermath pauseWorkers(Stage stage) throws IOException {
+        List<Node> workers = stage.status().nodes(node -> node.role().equals("worker"));
+        stage.strike("pause", workers);
+        stage.cluster().pause(workers);
+        Pause.seconds(ZOMBIE_SECONDS);
+        stage.cluster().resume(workers);
+        return Aftermath.of(new Limits(View.SOURCES, List.of(), List.of()));
+    }
+
+    static Aftermath replaceVoter(Stage stage) throws IOException {
+        Node voter = stage.anyOf(stage.status().nodes(Node::leader));
+        stage.strike("replace", List.of(voter));
+        stage.cluster().kill(List.of(voter));
+        if (stage.cluster().isHere(voter)) {
+            Folders.empty(voter.folder());
+        }
+        Pause.seconds(3);
+        stage.cluster().replace(voter);
+        return Aftermath.of(Limits.ONE_NODE);
+    }
+
+    /** Puts the view stores back by some seconds, while clients hold later frontiers. */
+    static Aftermath restoreStores(Stage stage) throws IOException {
+        if (stage.setting().isByClock()) {
+            stage.say("NOT DEALT: a backup needs the stores' folders on this machine");
+            return Aftermath.of(Limits.ONE_NODE);
+        }
+        Path backup = stage.setting().scratch().resolve("backup");
+        stage.say("back up");
+        stage.cluster().backUp(backup);
+        Pause.seconds(5);
+        stage.say("restore the view stores");
+        stage.cluster().restoreStores(backup);
+        Folders.empty(backup);
+        Files.delete(backup);
+        return Aftermath.of(new Limits(View.SOURCES, List.of(), List.of()));
     }
 
     static Aftermath stuckSubscribers(Stage stage) {

@@ -20,6 +20,7 @@ public enum Promise {
     FRESH,
     WRITES_RESUME,
     SAYS_WHY,
+    STATUS_ANSWERS,
     RECOVERS,
     STAYS_UP
 }

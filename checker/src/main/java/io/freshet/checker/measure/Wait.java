@@ -11,6 +11,8 @@ public record Wait(Kind kind, List<String> sources) {
         /** The same, for a subscriber whose own gateway has failed. */
         RESUMED,
         /** From one of a writer's acknowledgements to the next. */
-        WRITE
+        WRITE,
+        /** For {@code freshet status}, while a node is dead or paused. */
+        STATUS
     }
 }
