@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * future.
  */
 public final class FeedWriter {
-    private static final int TURN_BYTES = 32 << 10;
+    private static final int TURN_BYTES = 128 << 10;
 
     private final Job job;
     private final Feed feed;

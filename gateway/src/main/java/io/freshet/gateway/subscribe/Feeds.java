@@ -24,12 +24,16 @@ public final class Feeds {
     /** How long a new subscription waits for its first update, or its error, before the client is told it is running. */
     private static final Duration FIRST_UPDATE_GRACE = Duration.ofSeconds(1);
 
-    private static final long SLICE_NANOS = 200_000;
+    private static final long MIN_SLICE_NANOS = 200_000;
+    private static final long MAX_SLICE_NANOS = 10_000_000;
 
     private final Cluster cluster;
     private final Queue<Feed> woken = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean delivering = new AtomicBoolean();
     private final Set<Feed> open = new LinkedHashSet<>();
+
+    /** When the last slice ended with feeds still waiting, or 0 if it left none. */
+    private long yieldedAt;
 
     public Feeds(Cluster cluster) {
         this.cluster = cluster;
@@ -72,15 +76,19 @@ public final class Feeds {
 
     /**
      * A moment wakes thousands of feeds at once, and each costs a write to a socket. They wait in a queue of their own
-     * and are served in short slices, so that commits and reads on the same loop don't wait behind them all.
+     * and are served in short slices, so that commits and reads on the same loop don't wait behind them all. A
+     * slice is as long as the other work since the last one took, so a busy loop still gives the feeds half its time.
      */
     private void deliver() {
         Env env = cluster.env();
         long start = env.nanoTime();
+        long slice = Math.clamp(yieldedAt == 0 ? 0 : start - yieldedAt, MIN_SLICE_NANOS, MAX_SLICE_NANOS);
+        yieldedAt = 0;
         do {
             for (Feed feed = woken.poll(); feed != null; feed = woken.poll()) {
                 feed.wakeReader();
-                if (env.nanoTime() - start > SLICE_NANOS) {
+                if (env.nanoTime() - start > slice) {
+                    yieldedAt = env.nanoTime();
                     env.schedule(Duration.ZERO, this::deliver);
                     return;
                 }
