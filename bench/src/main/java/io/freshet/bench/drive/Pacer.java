@@ -15,19 +15,23 @@ final class Pacer {
         boolean isFull();
 
         void send(long due);
+
+        /** A request was still not made when the schedule stopped. */
+        default void abandon(long due) {}
     }
 
     /** Waking for every request would cost more than sending it. The wait counts as latency. */
     private static final long MIN_SLEEP = Clock.MILLISECOND / 4;
 
-    private static final int MAX_PER_TURN = 1000;
+    /** A late schedule must leave the loop time for its answers, or they would be timed late. */
+    private static final int MAX_PER_TURN = 100;
 
     private final EventLoop loop;
     private final RandomGenerator random;
     private final Load load;
     private final Runnable turn;
     private long nextDue;
-    private volatile boolean stopped;
+    private boolean stopped;
 
     Pacer(EventLoop loop, RandomGenerator random, Load load, Supervisor supervisor) {
         this.loop = loop;
@@ -41,8 +45,16 @@ final class Pacer {
         loop.execute(turn);
     }
 
+    /** Returns when the schedule has ended. */
     void stop() {
-        stopped = true;
+        loop.submit(() -> {
+                    stopped = true;
+                    long gap = (long) (Clock.SECOND / load.perSecond());
+                    for (long now = Clock.now(); nextDue <= now; nextDue += gap) {
+                        load.abandon(nextDue);
+                    }
+                })
+                .syncUninterruptibly();
     }
 
     private void sendWhatIsDue() {

@@ -39,6 +39,9 @@ public final class Writers implements AutoCloseable {
     /** With 12,000 subscribers, this stays under the common limit of open files. */
     private static final int MAX_CONNECTIONS = 4000;
 
+    /** Unfinished commits lock their rows. With many more, the search for idle rows would be all that the loops did. */
+    private static final int MAX_UNFINISHED = 50_000;
+
     private static final int MAX_UNFINISHED_SECONDS = 30;
     private static final long RETRY_NANOS = 10 * Clock.MILLISECOND;
     private static final int BULK_PIECE = 500;
@@ -184,12 +187,17 @@ public final class Writers implements AutoCloseable {
 
         @Override
         public boolean isFull() {
-            return unfinished.get() > (long) rate * MAX_UNFINISHED_SECONDS;
+            return unfinished.get() > Math.min(MAX_UNFINISHED, (long) rate * MAX_UNFINISHED_SECONDS);
         }
 
         @Override
         public void send(long due) {
             submit(traffic.next(), due);
+        }
+
+        @Override
+        public void abandon(long due) {
+            run.meters().commits().abandoned(due, Clock.now());
         }
 
         void submit(Commit commit, long due) {
@@ -230,7 +238,7 @@ public final class Writers implements AutoCloseable {
         @Override
         public boolean send(PgConnection connection) {
             if (stopping) {
-                run.meters().commits().abandoned(due, Clock.now());
+                lane.abandon(due);
                 unfinished.decrementAndGet();
                 return false;
             }
