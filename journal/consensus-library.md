@@ -64,6 +64,14 @@ Each rule was broken in turn, for 1,000 seeds of 30 simulated seconds.
 
 The last needs a deposed leader that has not yet stepped down, so it got a scripted test, which does fail.
 
+## The failure timeout
+
+It began at 500 ms, which gave gaps of 532 to 647 ms after a `SIGSTOP` of one group's leader. That looked like room
+enough, but in a whole cluster writers waited up to 1.7 s: the new leader met their backlog with cold code, and stalled
+for long enough to be suspected itself. The source now takes the backlog in slices. Here the timeout became 350 ms (gaps
+of 382 to 462 ms), and a leader that has just won gets 500 ms more. We have no clean count of what the shorter timeout
+costs in needless elections on an overloaded machine.
+
 ## Pacing and TLS
 
 `GroupBenchmark` at 20,000 commands a second from a separate client, three alternating runs each. The machine's load

@@ -27,11 +27,23 @@ class FailoverTest {
     }
 
     @Test
-    void aSilentLeaderIsReplacedWithinASecond() {
-        assertThat(worstOutage((_, leader) -> leader.pause())).isLessThan(ofSeconds(1));
-        assertThat(worstOutage((_, leader) -> leader.losePower())).isLessThan(ofSeconds(1));
+    void aSilentLeaderIsReplacedWellWithinASecond() {
+        assertThat(worstOutage((_, leader) -> leader.pause())).isLessThan(ofMillis(700));
+        assertThat(worstOutage((_, leader) -> leader.losePower())).isLessThan(ofMillis(700));
         assertThat(worstOutage((each, leader) -> each.sim.network().isolate(leader.name())))
-                .isLessThan(ofSeconds(1));
+                .isLessThan(ofMillis(700));
+    }
+
+    @Test
+    void aLeaderThatHasJustWonMayStallForLonger() {
+        group.commit(1);
+        SimNode leader = group.leader();
+        int elections = group.terms.size();
+        leader.pause();
+        group.sim.runFor(ofMillis(700));
+        leader.resume();
+        group.commit(1);
+        assertThat(group.terms).hasSize(elections);
     }
 
     @Test
@@ -85,9 +97,10 @@ class FailoverTest {
     @Test
     void aLeaderThatWasOnlySlowCostsItsCallersNoDoubt() {
         group.commit(1);
+        group.sim.runFor(ofSeconds(1));
         SimNode leader = group.leader();
         leader.pause();
-        group.sim.after(ofMillis(400), leader::resume);
+        group.sim.after(ofMillis(290), leader::resume);
         assertThat(group.add()).isInstanceOf(Outcome.Done.class);
     }
 
@@ -134,7 +147,7 @@ class FailoverTest {
         for (long seed = 0; seed < 100; seed++) {
             SimulatedGroup group = new SimulatedGroup(seed);
             group.commit(10);
-            group.sim.runFor(ofMillis(200 + group.sim.random().nextInt(100)));
+            group.sim.runFor(ofMillis(600 + group.sim.random().nextInt(100)));
             Duration start = group.sim.elapsed();
             fault.accept(group, group.leader());
             group.commit(1);

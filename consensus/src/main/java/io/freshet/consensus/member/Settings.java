@@ -15,7 +15,7 @@ record Settings(RaftEngine.Tuning tuning, Duration batchInterval, long checkpoin
         long checkpointBytes = config.setting("consensus.checkpoint_bytes", 64 << 20);
         return new Settings(
                 new RaftEngine.Tuning(
-                        Duration.ofMillis(config.setting("consensus.failure_timeout_ms", 500)),
+                        Duration.ofMillis(config.setting("consensus.failure_timeout_ms", 350)),
                         config.setting("consensus.memory_bytes", Math.min(checkpointBytes, 24 << 20))),
                 Duration.ofNanos(1000 * config.setting("consensus.batch_micros", 1000)),
                 checkpointBytes);

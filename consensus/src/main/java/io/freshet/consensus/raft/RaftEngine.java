@@ -37,6 +37,8 @@ public final class RaftEngine {
     private static final int MOST_ELECTION_DOUBLINGS = 5;
     // Stepping down is never needed for safety, so a leader is more patient with its followers than they are with it.
     private static final Duration LEADER_PATIENCE = Duration.ofMillis(200);
+    // A new leader meets every client's backlog with cold code. Replacing it would only hand that to the next one.
+    private static final Duration NEW_LEADER_GRACE = Duration.ofMillis(500);
     private static final int ENTRIES_PER_APPEND = 256;
     private static final long NO_SEQUENCE = -1;
 
@@ -72,6 +74,7 @@ public final class RaftEngine {
     private LogPosition syncing = LogPosition.START;
     private int lastTermWithLeader;
     private long modestUntil;
+    private long graceUntil;
 
     /** An engine that has not started. */
     public RaftEngine(Env env, List<String> members, Ledger ledger, Tuning tuning, Host host) {
@@ -163,6 +166,7 @@ public final class RaftEngine {
     /** A member's link has closed. If it was the leader, it has probably died, and there is no point in waiting. */
     public void lostContact(String member) {
         if (member.equals(leader())) {
+            graceUntil = 0;
             clock.skip(tuning.failureTimeout());
         }
     }
@@ -233,9 +237,7 @@ public final class RaftEngine {
 
     private void afterTasks() {
         Check.that(node.getStatus() == RaftNodeStatus.ACTIVE, "MicroRaft has failed");
-        if (state.leader() != null) {
-            lastTermWithLeader = state.term();
-        }
+        excuseNewLeader();
         ledger.commitUpTo(state.commitIndex());
         LogPosition last = ledger.last();
         if (isLeader() && !last.equals(syncing)) {
@@ -243,6 +245,19 @@ public final class RaftEngine {
             ledger.whenDurable(() -> executor.execute(() -> synced(last)));
         }
         host.onProgress();
+    }
+
+    private void excuseNewLeader() {
+        if (state.leader() == null) {
+            return;
+        }
+        if (state.term() > lastTermWithLeader) {
+            lastTermWithLeader = state.term();
+            graceUntil = clock.millis() + RaftClock.toMillis(NEW_LEADER_GRACE);
+        }
+        if (!isLeader() && clock.millis() < graceUntil) {
+            node.leaderHeartbeatReceived();
+        }
     }
 
     private void synced(LogPosition position) {
