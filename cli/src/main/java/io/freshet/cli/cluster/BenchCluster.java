@@ -136,6 +136,6 @@ public final class BenchCluster implements Cluster, AutoCloseable {
     }
 
     private ClusterStatus status() {
-        return ClusterStatus.of(cluster, admin);
+        return ClusterStatus.of(cluster, admin, READING_LIMIT);
     }
 }

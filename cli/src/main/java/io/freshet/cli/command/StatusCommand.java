@@ -7,11 +7,16 @@ import io.freshet.cli.status.Admin;
 import io.freshet.cli.status.ClusterStatus;
 import io.freshet.cli.status.StatusText;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 @Command(name = "status", description = "Show the nodes, sources and views.")
 final class StatusCommand extends ClusterCommand {
+    /** From the start of the JVM. It leaves time to print within the three seconds that are promised. */
+    private static final Duration DEADLINE = Duration.ofMillis(2300);
+
     @Option(names = "--json", description = "Print one line of JSON.")
     private boolean json;
 
@@ -19,7 +24,10 @@ final class StatusCommand extends ClusterCommand {
     void run() throws IOException {
         LocalCluster cluster = cluster();
         try (Admin admin = new Admin(cluster.config())) {
-            ClusterStatus status = ClusterStatus.of(cluster, admin);
+            ClusterStatus status = ClusterStatus.of(
+                    cluster,
+                    admin,
+                    DEADLINE.minusMillis(ManagementFactory.getRuntimeMXBean().getUptime()));
             out().println(json ? json(status) : StatusText.of(status).stripTrailing());
         }
     }

@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** A command's links to the nodes, on a loop of their own. */
 public final class Admin implements AutoCloseable {
-    /** Leaves {@code status} time to start and to print within its three seconds. */
+    /** Twice the time after which a busy node says that it is busy. */
     static final Duration PATIENCE = Duration.ofMillis(1400);
 
     private final NettyEnv env;
@@ -47,8 +47,17 @@ public final class Admin implements AutoCloseable {
 
     /** What the nodes that answer say. */
     public Map<String, NodeStatus> statuses() {
+        return statusesOf(client.status(PATIENCE));
+    }
+
+    /** The same, waiting for silent nodes no longer than this if all the others have answered. */
+    Map<String, NodeStatus> statuses(Duration timeLeft) {
+        return statusesOf(client.status(PATIENCE, timeLeft));
+    }
+
+    private static Map<String, NodeStatus> statusesOf(Map<String, AdminClient.Report> reports) {
         Map<String, NodeStatus> statuses = new HashMap<>();
-        client.status(PATIENCE).forEach((node, report) -> statuses.put(node, report.status()));
+        reports.forEach((node, report) -> statuses.put(node, report.status()));
         return statuses;
     }
 

@@ -7,6 +7,7 @@ import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -47,11 +48,11 @@ public record ClusterStatus(List<Node> nodes, List<Source> sources, List<ViewSta
     /** A replica, with a null position if it didn't answer. */
     public record Replica(String node, @Nullable Long replayed) {}
 
-    public static ClusterStatus of(LocalCluster cluster, Admin admin) {
+    public static ClusterStatus of(LocalCluster cluster, Admin admin, Duration timeLeft) {
         ClusterConfig config = cluster.config();
         CompletableFuture<Optional<List<ViewStatus>>> asking =
                 ViewStatus.ask(Logins.gateways(config).values(), Admin.PATIENCE);
-        Map<String, NodeStatus> answers = admin.statuses();
+        Map<String, NodeStatus> answers = admin.statuses(timeLeft);
         List<Node> nodes = config.nodes().stream()
                 .map(node -> node(cluster, node, answers.get(node.name())))
                 .toList();

@@ -16,10 +16,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** A command's side of the admin protocol. Its methods block, so call them from any thread but the Env's own. */
 public final class AdminClient {
     private static final Duration ORDER_TIMEOUT = Duration.ofMillis(1500);
+
+    private static final Duration LULL = Duration.ofMillis(400);
 
     /** A node that has answered. */
     public record Report(long pid, NodeStatus status) {}
@@ -34,8 +37,39 @@ public final class AdminClient {
 
     /** Asks every node at once, and leaves out those that do not answer in time. A busy node takes 0.7 s to say so. */
     public Map<String, Report> status(Duration timeout) {
+        return reports(ask(allNodes(), new AdminMessages.GetStatus(), timeout));
+    }
+
+    /**
+     * Like {@link #status(Duration)}, for a caller with a deadline: once {@code hurryAfter} has passed, it waits only while answers keep coming. A timeout begins when its link is set up, which on a busy machine may be late.
+     */
+    public Map<String, Report> status(Duration timeout, Duration hurryAfter) {
+        Map<String, CompletableFuture<Outcome<Reply>>> answers =
+                send(allNodes(), new AdminMessages.GetStatus(), timeout);
+        CompletableFuture<Void> all = CompletableFuture.allOf(answers.values().toArray(CompletableFuture[]::new));
+        Map<String, Report> reports = Map.of();
+        int known;
+        Duration wait = hurryAfter.minus(LULL);
+        do {
+            known = reports.size();
+            all.copy()
+                    .completeOnTimeout(null, Math.max(0, wait.toMillis()), TimeUnit.MILLISECONDS)
+                    .join();
+            Map<String, Outcome<Reply>> outcomes = new LinkedHashMap<>();
+            answers.forEach((node, answer) -> {
+                if (answer.isDone()) {
+                    outcomes.put(node, answer.join());
+                }
+            });
+            reports = reports(outcomes);
+            wait = LULL;
+        } while (!all.isDone() && (reports.isEmpty() || reports.size() > known));
+        return all.isDone() ? reports(join(answers)) : reports;
+    }
+
+    private static Map<String, Report> reports(Map<String, Outcome<Reply>> outcomes) {
         Map<String, Report> reports = new LinkedHashMap<>();
-        ask(allNodes(), new AdminMessages.GetStatus(), timeout).forEach((name, outcome) -> {
+        outcomes.forEach((name, outcome) -> {
             if (outcome instanceof Outcome.Done(AdminMessages.Status(long pid, NodeStatus status))) {
                 reports.put(name, new Report(pid, status));
             }
@@ -110,6 +144,10 @@ public final class AdminClient {
     }
 
     private Map<String, Outcome<Reply>> ask(List<String> nodes, Request request, Duration timeout) {
+        return join(send(nodes, request, timeout));
+    }
+
+    private Map<String, CompletableFuture<Outcome<Reply>>> send(List<String> nodes, Request request, Duration timeout) {
         Map<String, CompletableFuture<Outcome<Reply>>> answers = new LinkedHashMap<>();
         for (String node : nodes) {
             CompletableFuture<Outcome<Reply>> answer = new CompletableFuture<>();
@@ -117,6 +155,10 @@ public final class AdminClient {
             env.execute(() -> clients.computeIfAbsent(node, _ -> new CallClient<>(env, node, AdminMessages.PROTOCOL))
                     .call(request, timeout, answer::complete));
         }
+        return answers;
+    }
+
+    private static Map<String, Outcome<Reply>> join(Map<String, CompletableFuture<Outcome<Reply>>> answers) {
         Map<String, Outcome<Reply>> outcomes = new LinkedHashMap<>();
         answers.forEach((node, answer) -> outcomes.put(node, answer.join()));
         return outcomes;
