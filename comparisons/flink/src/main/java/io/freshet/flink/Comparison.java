@@ -73,7 +73,7 @@ public final class Comparison {
         List<String> wrong = wrongViews(job.views(), history, recording);
         JsonNode freshet =
                 new ObjectMapper().readTree(folder.resolve("freshet.json").toFile());
-        report(freshet, start, end, wrong);
+        report(freshet, start, end, wrong, settings.containsKey("lumen.views"));
         System.exit(wrong.isEmpty() ? 0 : 1);
     }
 
@@ -124,7 +124,7 @@ public final class Comparison {
         return wrong;
     }
 
-    private static void report(JsonNode freshet, Mark start, Mark end, List<String> wrong) {
+    private static void report(JsonNode freshet, Mark start, Mark end, List<String> wrong, boolean partial) {
         double ours = line(
                 "Freshet's workers",
                 freshet.get("commits_per_s").asDouble(),
@@ -132,7 +132,9 @@ public final class Comparison {
                 freshet.get("wrong").asInt());
         double flinkRate = (end.commits() - start.commits()) / end.secondsSince(start);
         double theirs = line("Flink SQL", flinkRate, end.coresSince(start), wrong.size());
-        if (wrong.isEmpty()) {
+        if (wrong.isEmpty() && partial) {
+            System.out.println("No comparison: Flink computed only some of the views.");
+        } else if (wrong.isEmpty()) {
             System.out.printf(
                     "Flink takes %.1f times the CPU. Freshet's whole cluster took %.1f cores, with freshness of %.0f ms"
                             + " at p99 and %.0f ms at worst.%n",
