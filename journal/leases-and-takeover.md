@@ -10,7 +10,7 @@ Times below are from the simulator (`TakeoverTest`), with a step every 25 ms.
 
 ## What a lease covers
 
-- **One lease for each view** is the plain reading of the design. Every step would then check and move each view's
+- **One lease for each view** is the plainest choice. Every step would then check and move each view's
   version: 240,000 times a second at 6,000 views, in the log and on every voter, mostly for views that didn't change.
   Rejected on that count, and not built.
 - **One lease for each group** can't express a successor that takes half of one group and all of another.

@@ -3,7 +3,7 @@
 ## The problem
 
 A view that equals a recomputation at its frontier can still be wrong: it may join one source's present to another's
-past. An experiment made for the design, on three PostgreSQL servers, showed it without any fault. Reading the three
+past. An experiment before any code, on three PostgreSQL servers, showed it without any fault. Reading the three
 heads once, in parallel, gave an impossible state in 183 of 5,792 tries at 29,200 commits a second. Reading twice never
 did, but across a network only 1.2% of tries succeeded. With a brief hold on acknowledgements, all did.
 
