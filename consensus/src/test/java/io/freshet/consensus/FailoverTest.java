@@ -35,6 +35,14 @@ class FailoverTest {
     }
 
     @Test
+    void aLeaderThatFallsSilentSoonAfterWinningIsReplacedWithinASecond() {
+        assertThat(worstOutage(200, (_, leader) -> leader.pause())).isLessThan(ofSeconds(1));
+        assertThat(worstOutage(200, (_, leader) -> leader.losePower())).isLessThan(ofSeconds(1));
+        assertThat(worstOutage(200, (each, leader) -> each.sim.network().isolate(leader.name())))
+                .isLessThan(ofSeconds(1));
+    }
+
+    @Test
     void aLeaderThatHasJustWonMayStallForLonger() {
         group.commit(1);
         SimNode leader = group.leader();
@@ -143,11 +151,15 @@ class FailoverTest {
     }
 
     private static Duration worstOutage(BiConsumer<SimulatedGroup, SimNode> fault) {
+        return worstOutage(600, fault);
+    }
+
+    private static Duration worstOutage(int millisAfterWinning, BiConsumer<SimulatedGroup, SimNode> fault) {
         Duration worst = Duration.ZERO;
         for (long seed = 0; seed < 100; seed++) {
             SimulatedGroup group = new SimulatedGroup(seed);
             group.commit(10);
-            group.sim.runFor(ofMillis(600 + group.sim.random().nextInt(100)));
+            group.sim.runFor(ofMillis(millisAfterWinning + group.sim.random().nextInt(100)));
             Duration start = group.sim.elapsed();
             fault.accept(group, group.leader());
             group.commit(1);
