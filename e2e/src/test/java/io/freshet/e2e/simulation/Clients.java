@@ -13,6 +13,7 @@ import io.freshet.mirror.Subscription;
 import io.freshet.mirror.SubscriptionRequest;
 import io.freshet.mirror.Update;
 import io.freshet.mirror.ViewRows;
+import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
@@ -22,13 +23,15 @@ import io.freshet.source.SourceWriter;
 import io.freshet.source.TransactionResult;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway without its wire protocols, and the clients that use it: writers, readers, subscribers and DDL. */
@@ -39,13 +42,15 @@ final class Clients implements Node {
     private final ControllerClient controller;
     private final Mirror mirror;
     private final Map<String, SourceWriter> writers = new TreeMap<>();
+    private Catalog catalog;
 
     Clients(Env env, Scenario scenario) {
         this.env = env;
         this.scenario = scenario;
         this.history = scenario.history;
-        this.controller = new ControllerClient(env, _ -> {});
+        this.controller = new ControllerClient(env, this::catalogChanged);
         this.mirror = Mirror.start(env);
+        this.catalog = controller.catalog();
         env.config().sources().forEach(source -> writers.put(source, SourceWriter.connect(env, source)));
         soon(40, this::write);
         soon(40, this::write);
@@ -67,6 +72,15 @@ final class Clients implements Node {
     CompletableFuture<ViewRows> read(ViewDef view, Frontier atLeast) {
         Frontier floor = history.furthestShown(view.id()).join(atLeast);
         return mirror.read(view, Exprs.TRUE, atLeast).thenApplyAsync(rows -> show(view, floor, rows), env);
+    }
+
+    /** As in a gateway: a view may be dropped before its store has heard of it. */
+    private void catalogChanged(Catalog next) {
+        catalog.views().stream()
+                .map(ViewDef::id)
+                .filter(id -> next.view(id).isEmpty())
+                .forEach(mirror::forget);
+        catalog = next;
     }
 
     private void whileLoaded(Runnable action) {
@@ -113,7 +127,7 @@ final class Clients implements Node {
         ViewDef view = anyView();
         if (view != null) {
             Frontier atLeast = env.random().nextBoolean() ? history.acknowledged() : Frontier.EMPTY;
-            expect(read(view, atLeast), view, (_, _) -> {});
+            expect("a read of " + view.name(), read(view, atLeast), refusalsOf(view), _ -> {});
         }
     }
 
@@ -122,29 +136,21 @@ final class Clients implements Node {
         Frontier floor = views.stream()
                 .map(view -> history.furthestShown(view.id()))
                 .reduce(history.acknowledged(), Frontier::join);
-        expect(controller.takeMoment(), null, (moment, _) -> {
-            if (moment == null) {
-                return;
-            }
+        expect("a moment", controller.takeMoment(), EnumSet.of(SqlState.CANNOT_CONNECT_NOW), moment -> {
             Pin pin = mirror.pin(moment);
             List<CompletableFuture<?>> reads = new ArrayList<>();
             for (ViewDef view : views) {
-                reads.add(pin.read(view, Exprs.TRUE)
-                        .handleAsync(
-                                (rows, failure) -> {
-                                    env.execute(() -> {
-                                        if (rows != null) {
-                                            assertThat(show(view, floor, rows)
-                                                            .moment()
-                                                            .frontier())
-                                                    .isEqualTo(moment.frontier().restrict(view.sources()));
-                                        }
-                                    });
-                                    return failure;
-                                },
-                                env));
+                CompletableFuture<ViewRows> read = pin.read(view, Exprs.TRUE);
+                Set<SqlState> refusals = refusalsOf(view);
+                refusals.add(SqlState.SERIALIZATION_FAILURE);
+                expect("a read of " + view.name() + " at " + moment, read, refusals, rows -> {
+                    Frontier shown = show(view, floor, rows).moment().frontier();
+                    assertThat(shown).isEqualTo(moment.frontier().restrict(view.sources()));
+                });
+                reads.add(read);
             }
-            expect(CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new)), null, (_, _) -> pin.close());
+            var _ = CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new))
+                    .whenComplete((_, _) -> env.execute(pin::close));
         });
     }
 
@@ -154,12 +160,17 @@ final class Clients implements Node {
         List<CatalogChange> changes = view != null && !scenario.isPermanent(view)
                 ? List.of(new CatalogChange.DropView(view.id()))
                 : scenario.createView(kinds.get(env.random().nextInt(kinds.size())));
-        expect(controller.changeCatalog(changes), null, (_, _) -> {});
+        Set<SqlState> refusals = EnumSet.of(
+                SqlState.STATEMENT_COMPLETION_UNKNOWN, SqlState.CANNOT_CONNECT_NOW, SqlState.UNDEFINED_TABLE);
+        expect("a change of views", controller.changeCatalog(changes), refusals, _ -> {});
+    }
+
+    private void takeOverASubscriber() {
+        takeOver(scenario.subscribers.get(env.random().nextInt(scenario.subscribers.size())));
     }
 
     /** Moves a subscriber here, as a client does when it reconnects with the last frontier that it has. */
-    private void takeOverASubscriber() {
-        Scenario.Subscriber subscriber = scenario.subscribers.get(env.random().nextInt(scenario.subscribers.size()));
+    void takeOver(Scenario.Subscriber subscriber) {
         new Following(subscriber);
     }
 
@@ -174,15 +185,20 @@ final class Clients implements Node {
         return rows;
     }
 
-    /** A future would swallow a failed check, so any failure but an honest refusal is thrown again on the loop. */
-    private <T> void expect(CompletableFuture<T> future, @Nullable ViewDef view, BiConsumer<T, Throwable> then) {
+    /** A read waits through any fault. It is refused only if its view has been dropped. */
+    private Set<SqlState> refusalsOf(ViewDef view) {
+        return scenario.isPermanent(view) ? EnumSet.noneOf(SqlState.class) : EnumSet.of(SqlState.UNDEFINED_TABLE);
+    }
+
+    /** A future would swallow a failed check, so any failure but these refusals is thrown again on the loop. */
+    private <T> void expect(String request, CompletableFuture<T> future, Set<SqlState> refusals, Consumer<T> then) {
         var _ = future.whenComplete((value, failure) -> env.execute(() -> {
             Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-            boolean mayBeRefused = view == null || !scenario.isPermanent(view);
-            if (cause != null && !(cause instanceof SqlException && mayBeRefused)) {
-                throw new AssertionError("a request failed", cause);
+            if (cause == null) {
+                then.accept(value);
+            } else if (!(cause instanceof SqlException refusal && refusals.contains(refusal.state()))) {
+                throw new AssertionError(request + " failed with " + cause, cause);
             }
-            then.accept(value, cause);
         }));
     }
 

@@ -7,6 +7,7 @@ import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowReader;
 import io.freshet.e2e.simulation.ViewKind.Row;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +62,7 @@ final class History {
 
     /** Records an answer, and checks promise 4: it is no older than {@code floor}. */
     void show(long view, ViewKind kind, Frontier floor, Frontier frontier, Map<List<Long>, Long> rows) {
+        assertThat(frontier.sources()).as("the sources of %s", kind).isEqualTo(kind.sources());
         assertThat(frontier.covers(floor))
                 .as("%s was shown at %s after %s", kind, frontier, floor)
                 .isTrue();
@@ -73,6 +75,7 @@ final class History {
         Map<String, SourceHistory> sources = new TreeMap<>();
         ledgers.forEach((source, ids) -> sources.put(source, new SourceHistory(source, ids)));
         assertThat(shown).isNotEmpty();
+        checkThatFrontiersAreOrdered();
         for (Shown answer : shown) {
             Frontier frontier = answer.frontier();
             long lastSent = 0;
@@ -92,6 +95,19 @@ final class History {
         }
     }
 
+    private void checkThatFrontiersAreOrdered() {
+        List<Frontier> frontiers = shown.stream()
+                .map(Shown::frontier)
+                .filter(frontier -> frontier.has("a") && frontier.has("b"))
+                .sorted(Comparator.comparingLong(frontier -> frontier.position("a") + frontier.position("b")))
+                .toList();
+        for (int i = 1; i < frontiers.size(); i++) {
+            assertThat(frontiers.get(i).covers(frontiers.get(i - 1)))
+                    .as("%s and %s are ordered", frontiers.get(i - 1), frontiers.get(i))
+                    .isTrue();
+        }
+    }
+
     /** A source's table at each position, once its ledger is known to agree with what clients were told. */
     private final class SourceHistory {
         private final String source;
@@ -108,7 +124,9 @@ final class History {
                 byPosition.add(commits.get((int) id - 1));
                 tables.add(byPosition.getLast().applyTo(tables.getLast()));
             }
-            assertThat(byPosition).doesNotHaveDuplicates().noneMatch(commit -> commit.refused);
+            assertThat(byPosition)
+                    .doesNotHaveDuplicates()
+                    .allMatch(commit -> commit.source.equals(source) && !commit.refused);
             for (Commit commit : commits) {
                 if (commit.source.equals(source) && commit.position > 0) {
                     assertThat(byPosition.indexOf(commit) + 1L)

@@ -46,6 +46,7 @@ import org.jspecify.annotations.Nullable;
 final class Scenario {
     private static final List<String> SOURCES = List.of("a", "b");
     private static final Duration RECOVERY = Duration.ofSeconds(20);
+    private static final Duration FRESHNESS = Duration.ofSeconds(2);
 
     /** A client's copy of a view, which outlives its connections. */
     static final class Subscriber {
@@ -60,6 +61,10 @@ final class Scenario {
 
         Subscriber(ViewDef view) {
             this.view = view;
+        }
+
+        boolean holds(Frontier commits) {
+            return frontier != null && frontier.covers(commits);
         }
     }
 
@@ -126,8 +131,10 @@ final class Scenario {
 
     /** Checks that the cluster heals by itself, that every view is then fresh, and that nothing shown was wrong. */
     void check() {
-        sim.runUntil(this::isSettled, RECOVERY);
+        Frontier beforeHealing = history.acknowledged();
+        sim.runUntil(() -> isSettled() && hasCommittedEverywhereSince(beforeHealing), RECOVERY);
         sim.runFor(Duration.ofSeconds(1));
+        checkThatSubscribersAreFresh();
         loaded = false;
         for (Subscriber subscriber : subscribers) {
             ViewRows rows = await(clients().read(subscriber.view, history.acknowledged()));
@@ -137,6 +144,21 @@ final class Scenario {
         Map<String, List<Long>> ledgers = new TreeMap<>();
         SOURCES.forEach(source -> ledgers.put(source, readLedger(source)));
         history.check(ledgers);
+    }
+
+    private boolean hasCommittedEverywhereSince(Frontier before) {
+        Frontier now = history.acknowledged();
+        return SOURCES.stream()
+                .allMatch(source ->
+                        now.has(source) && (!before.has(source) || now.position(source) > before.position(source)));
+    }
+
+    /** Promise 5, under load, and by the simulation's clock rather than by the lag that the cluster reports. */
+    private void checkThatSubscribersAreFresh() {
+        // A subscriber whose gateway was killed reconnects only when it is drawn, so connect them all.
+        subscribers.forEach(clients()::takeOver);
+        Frontier saved = history.acknowledged();
+        sim.runUntil(() -> subscribers.stream().allMatch(subscriber -> subscriber.holds(saved)), FRESHNESS);
     }
 
     void lagReplicas(Duration lag) {

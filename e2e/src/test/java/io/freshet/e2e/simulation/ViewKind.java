@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** The simulation's views over {@code a.t} and {@code b.t}, each with a recomputation that shares no code with it. */
 enum ViewKind {
@@ -42,6 +43,13 @@ enum ViewKind {
 
     ViewKind(String query) {
         this.query = query;
+    }
+
+    /** The sources that its frontiers must name. */
+    List<String> sources() {
+        return Stream.of("a", "b")
+                .filter(source -> query.contains(" " + source + ".t"))
+                .toList();
     }
 
     /** Adds each row of the view, with its number of copies, to {@code out}. */
