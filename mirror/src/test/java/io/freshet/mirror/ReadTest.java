@@ -58,6 +58,17 @@ class ReadTest {
     }
 
     @Test
+    void aRequestThatComesAfterTheDropOfAViewThatTheStoreNeverKnewFails() {
+        ViewDef undeclared = Oracle.view("undeclared", 1, Kind.BUSY);
+        cluster.mirror(1).forget(undeclared.id());
+        Dispatcher late = new Dispatcher(cluster, undeclared, Where.ALL, Duration.ZERO).connect(1);
+
+        assertFails(read(1, undeclared), SqlState.UNDEFINED_TABLE);
+        cluster.runSeconds(0.1);
+        assertThat(late.failure()).isEqualTo(SqlState.UNDEFINED_TABLE);
+    }
+
+    @Test
     void waitsForTheMinimumFrontierOnItsOwnSources() {
         long wanted = StoreCluster.position(cluster.latest()) + 50;
         Frontier atLeast = StoreCluster.frontier(wanted).join(Frontier.of("other", 1_000_000));

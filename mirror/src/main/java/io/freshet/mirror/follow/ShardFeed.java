@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class ShardFeed {
     private static final Duration SWEEP = Duration.ofSeconds(1);
     private static final Duration UNFOLLOW_AFTER = Duration.ofMinutes(5);
+    private static final int MAX_DROPS_REMEMBERED = 100_000;
 
     private final Env env;
     private final Pins pins;
@@ -36,6 +38,9 @@ public final class ShardFeed {
     private final Long2ObjectMap<FollowedView> byId = new Long2ObjectOpenHashMap<>();
     private final Map<FencingToken, SequencedSet<FollowedView>> riders = new HashMap<>();
     private final Map<FollowedView, FencingToken> tokens = new HashMap<>();
+    /** A request bound under an older catalog can come after the drop, and the store may never have heard of the view. */
+    private final LongLinkedOpenHashSet dropped = new LongLinkedOpenHashSet();
+
     private Set<FollowedView> confirming = new LinkedHashSet<>();
     private Set<FollowedView> toConfirm = new LinkedHashSet<>();
     private long asked;
@@ -64,13 +69,20 @@ public final class ShardFeed {
             link.send(view.follow());
         }
         view.await(request, asked + 1);
-        toConfirm.add(view);
-        askForConfirmation();
+        if (dropped.contains(ref.id())) {
+            forget(ref.id());
+        } else {
+            toConfirm.add(view);
+            askForConfirmation();
+        }
         return view;
     }
 
-    /** Ends everything that depends on a dropped view, if it is followed here. */
+    /** Ends everything that depends on a dropped view, now or later. */
     public void forget(long id) {
+        if (dropped.add(id) && dropped.size() > MAX_DROPS_REMEMBERED) {
+            dropped.removeFirstLong();
+        }
         FollowedView view = byId.get(id);
         if (view != null) {
             unfollow(view);
