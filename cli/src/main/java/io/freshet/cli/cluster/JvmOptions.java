@@ -24,6 +24,8 @@ final class JvmOptions {
         List<String> options = new ArrayList<>(List.of(
                 "-Xmx" + heapMb + "m",
                 "-XX:+ExitOnOutOfMemoryError",
+                "-XX:+UnlockDiagnosticVMOptions",
+                "-XX:-ReduceAllocationMerges", // Suspected of a miscompilation: see journal/gateway.md.
                 "-XX:+PerfDisableSharedMem", // Writes to a mapped file stall the collector while the disk is busy.
                 "-Dio.netty.jfr.enabled=false",
                 "--enable-native-access=ALL-UNNAMED",

@@ -146,7 +146,12 @@ final class RowIndex {
         Batches moving = new Batches();
         for (RowBatch batch : old.seal()) {
             for (RowBatch.Cursor row = batch.cursor(); row.next(); ) {
-                (bucketOf(hashOf(row)) == source ? staying : moving).add(row);
+                // Not one call on a choice of the two: compiled by JDK 25.0.3 under ZGC, that found a null there.
+                if (bucketOf(hashOf(row)) == source) {
+                    staying.add(row);
+                } else {
+                    moving.add(row);
+                }
             }
         }
         old.replace(staying.take());

@@ -1,0 +1,83 @@
+# Carrying commits and subscribers on the same loops
+
+A gateway takes 20,000 commits a second and feeds 6,000 subscribers. All figures here are from one 32-core machine that
+other work kept at a load of 40 to 70, so only comparisons made side by side, between the two gateways of one run, mean much.
+
+## Writes wait for their commit
+
+PostgreSQL runs each statement as it arrives. Doing so here would cost a round trip to the source for each, and one more
+for the commit, and would open a window for conflicts. So a write is queued, a place is kept for its reply, and the queue
+goes out when something needs a result. A pipelined transaction is one call. The risk was in the protocol's corners: what
+is skipped after an error, and which state a failed block is left in. `ProtocolTest` plays 38 scripts to PostgreSQL and to a
+gateway and compares every message. The other design was not built, so there is no figure for the gain.
+
+## Where the time goes
+
+A CPU profile of one gateway at full load, under G1:
+
+| | share |
+| --- | --- |
+| the kernel sending, mostly to subscribers | 28% |
+| the rest of the client loops | 38% |
+| G1's concurrent refinement | 16% |
+| the mirror | 13% |
+| collection pauses | 4% |
+
+I had expected encoding rows to matter. It was 4%, because an update is encoded once for all who share its filter.
+
+| side by side, 25 s | cores | pauses | commits over 20 ms |
+| --- | --- | --- | --- |
+| G1 | 2.24 | 46, 2.1 s in all | 8.2% |
+| G1 without concurrent refinement | 2.09 | 47, 2.0 s in all | 8.0% |
+
+| side by side, another run | cores | pauses | commits over 20 ms |
+| --- | --- | --- | --- |
+| G1 without concurrent refinement, 24,800 commits a second | 2.15 | 47, 1.8 s in all | 1.7% |
+| ZGC, 15,700 commits a second | 1.97 | 14, under 1 ms in all | 0.5% |
+
+The second pair's loads were uneven, but the pauses decided it: gateways use ZGC.
+
+## Sharing a loop, in three wrong steps
+
+1. Every woken subscriber was a task on the loop, so a read's answer queued behind thousands of socket writes. They got a
+   queue of their own, served in slices of 0.2 ms.
+2. A subscriber then wrote each waiting update with its own system call, until it had none. After a 30 s stall the burst
+   held up commits for 4 s. Now all that waits goes out in one write, of 128 KiB a turn, so falling behind makes each update
+   cheaper. Steps were merged upstream at the same time, and with both changes the wait was 244 ms, at a smaller scale.
+3. Fixed slices starved subscribers once TLS filled the loops: commits stayed at 25 ms while some views fell 8 s behind. A
+   slice is now as long as the other work since the last one. In the next run, on a busier machine, no view was over 1.5 s
+   behind outside the storm of reconnections, and commits queued instead.
+
+## Reconnecting, and TLS
+
+All 12,000 subscribers, dropped at once at full load, were current again in 1.1 s (`bench --scenario reconnect`). With TLS
+on every link it took 5.9 and 5.5 s, and commits waited for seconds: the JDK's handshakes run on the client loops. The
+second of those runs did not hold 40,000 commits a second. Native TLS, and handshakes off the loops, are the next things to try.
+
+## A null that can't be
+
+In a full run with TLS a gateway stopped with a `NullPointerException` on `(test ? staying : moving).add(row)`, where both
+were allocated three lines above. The run before had lost a gateway too, with no log kept. Java can't do that, so the
+compiler did (Temurin 25.0.3, with ZGC). The shape is what C2's `ReduceAllocationMerges` rewrites, so that is turned off in
+every node, and the line is now an `if`. This is a guess that fits: there is no small reproduction.
+
+## The other routes
+
+`./freshet bench-routes`, one run at the lowest priority, in milliseconds:
+
+| route | 1,000 rows | 1,000,000 rows |
+| --- | --- | --- |
+| one-row commit | 1.7 | 1.6 |
+| point read of a view | 0.6 | 0.6 |
+| HTTP point read | 1.4 | 1.2 |
+| COPY in | 15 | 3,343 |
+| UPDATE of every row, and then until a view has it | 12 + 28 | 2,955 + 8,698 |
+| create a view of every row | 42 | 3,409 |
+| read of every row | 2.1 | 959 |
+| ten rows of a view | 0.6 | 325 |
+| first subscription | 23 | 2,394 |
+| restart | 3,119 | 7,187 |
+
+Ten rows cost as much as adding up the whole view, so the mirror now adds up each bucket only when it is read. The wide
+update is spread evenly over the replica, the worker, the store and the mirror, with no one place to fix. At normal priority
+three loads of a million rows took 1.9, 2.2 and 4.9 s. The source's loop is the limit, at 1.4 µs a row against 0.5 for parsing.
