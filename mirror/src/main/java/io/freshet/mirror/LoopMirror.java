@@ -7,6 +7,7 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
 import io.freshet.mirror.contents.Filter;
+import io.freshet.mirror.delivery.Backlog;
 import io.freshet.mirror.delivery.Subscriber;
 import io.freshet.mirror.follow.Pins;
 import io.freshet.mirror.follow.ShardFeed;
@@ -28,12 +29,15 @@ final class LoopMirror implements Mirror {
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
 
     private final Env env;
+    private final Backlog backlog;
     private final Pins pins = new Pins();
     private final List<ShardFeed> feeds = new ArrayList<>();
     private @Nullable StoreInspector inspector;
 
     LoopMirror(Env env) {
         this.env = env;
+        this.backlog = new Backlog(env.config()
+                .setting("mirror.backlog_bytes", Runtime.getRuntime().maxMemory() / 8));
         env.execute(() -> {
             for (int shard = 1; shard <= env.config().shardCount(); shard++) {
                 feeds.add(new ShardFeed(env, shard, pins));
@@ -55,7 +59,8 @@ final class LoopMirror implements Mirror {
 
     @Override
     public Subscription subscribe(SubscriptionRequest request, Runnable onReady) {
-        Subscriber subscriber = new Subscriber(env, request, () -> feedOf(ViewRef.of(request.view())), onReady);
+        Subscriber subscriber =
+                new Subscriber(env, request, () -> feedOf(ViewRef.of(request.view())), backlog, onReady);
         env.execute(subscriber::start);
         return subscriber;
     }

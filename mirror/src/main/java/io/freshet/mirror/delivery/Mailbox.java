@@ -13,17 +13,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The updates that wait for one reader. It gives way in three stages: a short queue of shared updates; then one sum of
- * all later ones; and when even that is too big, nothing, until the reader has emptied it and resumes from history.
+ * all later ones; and when even that is too big, or all readers together have too much, nothing, until the reader has emptied it and resumes from history.
  */
 final class Mailbox {
     private static final int MAX_QUEUED = 64;
     private static final long MAX_QUEUED_BYTES = 1 << 20;
     private static final long MAX_MERGED_BYTES = 1 << 20;
 
+    private final Backlog backlog;
     private final Runnable onReady;
     private final Runnable onEmptied;
     private final Deque<Entry> queue = new ArrayDeque<>(4);
     private long queuedBytes;
+    private long backlogBytes;
     private @Nullable Merged merged;
     private @Nullable SqlError end;
     private boolean overflowed;
@@ -39,7 +41,8 @@ final class Mailbox {
     private record Merged(Moment moment, RowBag changes) {}
 
     /** Calls {@code onEmptied} on the reader's thread, once it has pulled all that came before a refused update. */
-    Mailbox(Runnable onReady, Runnable onEmptied) {
+    Mailbox(Backlog backlog, Runnable onReady, Runnable onEmptied) {
+        this.backlog = backlog;
         this.onReady = onReady;
         this.onEmptied = onEmptied;
     }
@@ -79,6 +82,7 @@ final class Mailbox {
             }
             sum = merged;
             merged = null;
+            account();
         }
         return new Update(sum.moment, sum.changes.snapshot().toList());
     }
@@ -90,6 +94,7 @@ final class Mailbox {
                 throw (SqlException) first.update.exceptionNow();
             }
             queuedBytes -= queue.removeFirst().bytes;
+            account();
             return first.update.resultNow();
         }
         if (first == null && end != null) {
@@ -104,9 +109,14 @@ final class Mailbox {
     }
 
     private synchronized boolean add(Entry entry) {
+        if ((!queue.isEmpty() || merged != null) && backlog.isFull()) {
+            overflowed = true;
+            return false;
+        }
         if (merged == null && queue.size() < MAX_QUEUED && queuedBytes < MAX_QUEUED_BYTES) {
             queue.addLast(entry);
             queuedBytes += entry.bytes;
+            account();
             return true;
         }
         RowBag sum = merged == null ? new RowBag() : merged.changes;
@@ -119,7 +129,25 @@ final class Mailbox {
         Update update = entry.update.resultNow();
         update.changes().forEach(sum::add);
         merged = new Merged(update.moment(), sum);
+        account();
         return true;
+    }
+
+    /** Forgets everything, once the reader has gone. */
+    synchronized void discard() {
+        queue.clear();
+        queuedBytes = 0;
+        merged = null;
+        account();
+    }
+
+    /** One waiting update is what every reader has in passing, and is not counted. */
+    private void account() {
+        long bytes = (queue.size() > 1 ? queuedBytes : 0) + (merged == null ? 0 : merged.changes.byteSize());
+        if (bytes != backlogBytes) {
+            backlog.add(bytes - backlogBytes);
+            backlogBytes = bytes;
+        }
     }
 
     private static boolean isComputed(Entry entry) {

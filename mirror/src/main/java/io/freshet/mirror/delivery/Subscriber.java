@@ -41,11 +41,12 @@ public final class Subscriber implements Subscription, Request {
     private boolean ended;
 
     /** A subscription that has yet to {@link #start}. {@code feed} is asked on the loop. */
-    public Subscriber(Env env, SubscriptionRequest request, Supplier<ShardFeed> feed, Runnable onReady) {
+    public Subscriber(
+            Env env, SubscriptionRequest request, Supplier<ShardFeed> feed, Backlog backlog, Runnable onReady) {
         this.env = env;
         this.request = request;
         this.feed = feed;
-        this.mailbox = new Mailbox(onReady, () -> env.execute(this::start));
+        this.mailbox = new Mailbox(backlog, onReady, () -> env.execute(this::start));
         this.intervalNanos = request.progressInterval().toNanos();
     }
 
@@ -73,7 +74,10 @@ public final class Subscriber implements Subscription, Request {
 
     @Override
     public void close() {
-        env.execute(this::stop);
+        env.execute(() -> {
+            stop();
+            mailbox.discard();
+        });
     }
 
     @Override
