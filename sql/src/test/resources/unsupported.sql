@@ -16,7 +16,7 @@ SELECT random()
 SELECT mode() WITHIN GROUP (ORDER BY a) FROM s.t
 SELECT sum(a) OVER (ORDER BY id ROWS 1 PRECEDING EXCLUDE TIES) FROM s.t
 SELECT lag(a, a) OVER () FROM s.t
-SELECT * FROM s.t, generate_series(1, a)
+SELECT * FROM s.t, generate_series(1, a, 2)
 SELECT (d, d) OVERLAPS (d, d) FROM s.t
 WITH gone AS (DELETE FROM s.t RETURNING id) SELECT * FROM gone
 WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT DISTINCT n FROM r) SELECT * FROM r

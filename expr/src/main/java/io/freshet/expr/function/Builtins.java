@@ -22,6 +22,7 @@ public final class Builtins {
     private static Map<String, Map<Signature, Body>> load() {
         Library library = new Library();
         GenericFunctions.define(library);
+        Identifiers.define(library);
         IntegerFunctions.define(library);
         NumericFunctions.define(library);
         FloatFunctions.define(library);

@@ -40,10 +40,7 @@ final class FreshetSchema {
     }
 
     private static CompletableFuture<List<ViewState>> views(Caller caller, Job job) {
-        return caller.cluster()
-                .catchUp(job)
-                .thenCompose(_ ->
-                        ViewState.fetch(caller.cluster(), job, caller.user().views(caller.catalog())));
+        return ViewState.fetch(caller.cluster(), job, caller.user().views(caller.catalog()));
     }
 
     private static CompletableFuture<List<Source>> sources(Caller caller, Job job) {

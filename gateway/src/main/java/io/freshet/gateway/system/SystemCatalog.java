@@ -3,6 +3,7 @@ package io.freshet.gateway.system;
 import io.freshet.core.Check;
 import io.freshet.gateway.query.SystemRows;
 import io.freshet.plan.ColumnDef;
+import io.freshet.sql.ast.Expression;
 import io.freshet.sql.bound.SystemObjects;
 import java.util.List;
 import java.util.Map;
@@ -14,16 +15,20 @@ import java.util.stream.Stream;
 public final class SystemCatalog implements SystemObjects {
     public static final SystemObjects OBJECTS = new SystemCatalog();
 
-    private static final Map<String, SystemRelation> RELATIONS = Stream.of(FreshetSchema.relations())
+    private static final Map<String, SystemRelation> RELATIONS = Stream.of(
+                    FreshetSchema.relations(), PgCatalog.relations(), InformationSchema.relations())
             .flatMap(List::stream)
             .collect(Collectors.toUnmodifiableMap(SystemRelation::name, relation -> relation));
 
     private SystemCatalog() {}
 
+    /** Each read starts from the newest catalog, so it shows what another gateway has just made. */
     public static SystemRows rowsFor(Caller caller) {
-        return (job, schema, name, arguments) -> Check.notNull(RELATIONS.get(schema + "." + name), name)
-                .contents()
-                .open(caller, job, arguments);
+        return (job, schema, name, arguments) -> caller.cluster()
+                .catchUp(job)
+                .thenCompose(_ -> Check.notNull(RELATIONS.get(schema + "." + name), name)
+                        .contents()
+                        .open(caller, job, arguments));
     }
 
     @Override
@@ -40,6 +45,11 @@ public final class SystemCatalog implements SystemObjects {
     @Override
     public Optional<SessionFunction> function(String schema, String name, int arguments) {
         return SystemFunctions.signature(schema, name, arguments);
+    }
+
+    @Override
+    public Optional<Expression> macro(String name, int arguments) {
+        return Macros.find(name, arguments);
     }
 
     private static Optional<SystemRelation> find(String schema, String name, int arguments) {

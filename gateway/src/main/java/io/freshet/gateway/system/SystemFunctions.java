@@ -76,12 +76,13 @@ public final class SystemFunctions {
             caller.settings().set(arguments.get(0).text(), arguments.get(1).text(), isTrue(arguments.get(2)));
             return setting(caller, arguments.get(0), false);
         });
+        CatalogFunctions.defineAll();
         FUNCTIONS.put("pg_sleep/1", new Function(new SessionFunction(List.of(FLOAT8), TEXT), SystemFunctions::sleep));
     }
 
     private SystemFunctions() {}
 
-    private static void define(
+    static void define(
             String name,
             List<SqlType> parameters,
             SqlType result,

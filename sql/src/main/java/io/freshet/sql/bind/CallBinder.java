@@ -60,6 +60,12 @@ final class CallBinder {
                     sessionArguments(function, call.arguments(), session.get().parameters());
             return context.sessionCall(
                     new SessionCall(schema, name, arguments, session.get().result()));
+        } else if (function.toString().equals("information_schema._pg_expandarray") && isOneInSelectList(call)) {
+            return scope.level()
+                    .series(
+                            call,
+                            () -> new Elements(context)
+                                    .numbered(expressions.bind(call.arguments().getFirst())));
         } else if (!schema.equals(Relations.SYSTEM_SCHEMA)) {
             throw new SqlException(SqlState.UNDEFINED_FUNCTION, "function " + function + " does not exist");
         } else if (call.options().over() != null) {
@@ -72,16 +78,32 @@ final class CallBinder {
         } else if (name.equals("generate_series") && scope.level().clause() == Clause.OUTPUT) {
             requirePlain(call);
             return scope.level().series(call, () -> new TableFunctions(context, scope).series(call.arguments()));
+        } else if (name.equals("unnest") && isOneInSelectList(call)) {
+            return scope.level()
+                    .series(
+                            call,
+                            () -> new Elements(context)
+                                    .of(expressions.bind(call.arguments().getFirst())));
         } else if (UNSUPPORTED.contains(name)) {
             throw SqlException.unsupported(name + "() in an expression");
         }
         List<Expr> arguments = expressions.bindAll(call.arguments());
+        Optional<Expression> macro = context.environment.system().macro(name, arguments.size());
+        if (macro.isPresent()) {
+            requirePlain(call);
+            return expressions.expand(name + "()", macro.get(), arguments);
+        }
         if (name.equals("nullif")) {
             arguments.forEach(argument -> context.repeated(argument, 2));
         }
         Expr result = name.equals("grouping") ? grouping(arguments) : context.resolver.function(name, arguments);
         requirePlain(call);
         return result;
+    }
+
+    private boolean isOneInSelectList(Call call) {
+        requirePlain(call);
+        return call.arguments().size() == 1 && scope.level().clause() == Clause.OUTPUT;
     }
 
     /** The arguments of a function that the session evaluates before the query runs. */

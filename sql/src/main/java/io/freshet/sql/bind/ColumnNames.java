@@ -27,6 +27,7 @@ final class ColumnNames {
         return switch (expression) {
             case Expression.Case _ -> "case";
             case Expression.Subscript subscript -> of(subscript.array());
+            case Expression.Cast(Expression _, TypeName type) when type.namesObjects() -> type.bareName();
             case Expression.Cast(Expression _, TypeName type) ->
                 SqlType.named(type.name(), type.modifiers()).kind().catalogName();
             default -> NAMELESS;

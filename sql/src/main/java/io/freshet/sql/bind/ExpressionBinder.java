@@ -23,12 +23,22 @@ import org.jspecify.annotations.Nullable;
 final class ExpressionBinder {
     static final Expr NULL = Exprs.nullOf(SqlType.UNKNOWN);
 
+    private static final int MAX_USES_IN_MACRO = 2;
+
     private final Context context;
     private final Resolver resolver;
     private final Scope scope;
     private final Comparisons comparisons;
 
+    /** What the parameters stand for, in a macro's body. */
+    private final List<Expr> macroArguments;
+
     ExpressionBinder(Context context, Scope scope) {
+        this(context, scope, List.of());
+    }
+
+    private ExpressionBinder(Context context, Scope scope, List<Expr> macroArguments) {
+        this.macroArguments = macroArguments;
         this.context = context;
         this.resolver = context.resolver;
         this.scope = scope;
@@ -64,6 +74,8 @@ final class ExpressionBinder {
             case Expression.ArrayOf(Query query) ->
                 scope.level().subquery(List.of(expression), () -> subqueries().array(query));
             case Expression.Case choice -> caseWhen(choice);
+            case Expression.Cast(Expression operand, TypeName type)
+            when type.namesObjects() -> castToName(operand, type.bareName());
             case Expression.Cast(Expression operand, TypeName type) -> cast(operand, type.resolve());
             case Expression.Array(List<Expression> elements) -> resolver.array(bindAll(elements));
             case Expression.Subscript(Expression array, Expression index) ->
@@ -136,7 +148,31 @@ final class ExpressionBinder {
         return new SubqueryBinder(context, scope);
     }
 
+    /** Binds a macro's body, with these for its parameters. */
+    Expr expand(String name, Expression body, List<Expr> arguments) {
+        context.requireSession(name);
+        arguments.forEach(argument -> context.repeated(argument, MAX_USES_IN_MACRO));
+        return new ExpressionBinder(context, scope, arguments).bind(body);
+    }
+
+    /** A cast to {@code regclass} or its like turns a name into an OID, and an OID into a name. */
+    private Expr castToName(Expression operand, String type) {
+        Expr value = bind(operand);
+        boolean isNumber = value.type().kind().category() == 'N';
+        String macro = (isNumber ? "oid::" : "text::") + type;
+        return expand(
+                type,
+                context.environment
+                        .system()
+                        .macro(macro, 1)
+                        .orElseThrow(() -> SqlException.unsupported("this cast to " + type)),
+                List.of(value));
+    }
+
     private Expr parameter(int number) {
+        if (number <= macroArguments.size()) {
+            return macroArguments.get(number - 1);
+        }
         context.requireSession("a parameter");
         return resolver.parameter(number - 1);
     }

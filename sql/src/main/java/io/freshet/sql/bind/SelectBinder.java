@@ -75,7 +75,7 @@ final class SelectBinder {
             if (grouping != null || !windows.windows().isEmpty()) {
                 throw SqlException.unsupported("generate_series() in a select list with grouping or windows");
             }
-            rel = rel.join(JoinKind.INNER, series, Exprs.TRUE);
+            rel = context.subqueries.join(JoinKind.INNER, rel, series, Exprs.TRUE);
         }
         if (grouping != null) {
             // PostgreSQL doesn't look at the rows if no group can pass, so nothing in them can fail.

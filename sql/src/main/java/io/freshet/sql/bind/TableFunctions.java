@@ -66,6 +66,10 @@ final class TableFunctions {
         Rel rel;
         if (schema.equals(Relations.SYSTEM_SCHEMA) && name.name().equals("generate_series")) {
             rel = series(call.arguments());
+        } else if (schema.equals(Relations.SYSTEM_SCHEMA)
+                && name.name().equals("unnest")
+                && call.arguments().size() == 1) {
+            rel = new Elements(context).of(expressions.bind(call.arguments().getFirst()));
         } else {
             Expr value = resolver.settle(
                     expressions.bind(new Expression.Call(name, call.arguments(), Expression.CallOptions.NONE)));
@@ -95,6 +99,9 @@ final class TableFunctions {
         }
         List<Expr> typed = new QueryBinder(context).cast(given, List.of(type, type, time ? SqlType.INTERVAL : type));
         if (!typed.stream().allMatch(Exprs::isConstant)) {
+            if (arguments.size() == 2) {
+                return new Elements(context).between(typed.get(0), typed.get(1));
+            }
             throw SqlException.unsupported("generate_series() with arguments that are not constant");
         }
         List<Datum> values =

@@ -2,6 +2,7 @@ package io.freshet.sql.bound;
 
 import io.freshet.expr.SqlType;
 import io.freshet.plan.ColumnDef;
+import io.freshet.sql.ast.Expression;
 import java.util.List;
 import java.util.Optional;
 
@@ -27,6 +28,14 @@ public interface SystemObjects {
      * {@code current_user} are functions without arguments. Each use becomes a {@link SessionCall}.
      */
     default Optional<SessionFunction> function(String schema, String name, int arguments) {
+        return Optional.empty();
+    }
+
+    /**
+     * A function that stands for an expression, in which {@code $1} is its first argument. A cast to a type such as
+     * {@code regclass} is looked up as {@code text::regclass} or {@code oid::regclass}, by the type of its operand.
+     */
+    default Optional<Expression> macro(String name, int arguments) {
         return Optional.empty();
     }
 

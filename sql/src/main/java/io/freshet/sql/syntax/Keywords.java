@@ -1,22 +1,11 @@
 package io.freshet.sql.syntax;
 
+import io.freshet.expr.function.Identifiers;
 import java.util.Set;
 
 /** The classes of PostgreSQL's keywords that restrict where a word can be a name. */
 final class Keywords {
-    private static final Set<String> RESERVED = words("""
-            all analyse analyze and any array as asc asymmetric both case cast check collate column constraint create
-            current_catalog current_date current_role current_time current_timestamp current_user default deferrable
-            desc distinct do else end except false fetch for foreign from grant group having in initially intersect
-            into lateral leading limit localtime localtimestamp not null offset on only or order placing primary
-            references returning select session_user some symmetric system_user table then to trailing true union
-            unique user using variadic when where window with""");
-
-    private static final Set<String> FUNCTIONS_ONLY = words("""
-            authorization binary collation concurrently cross current_schema freeze full ilike inner is isnull join
-            left like natural notnull outer overlaps right similar tablesample verbose""");
-
-    private static final Set<String> LABELS_AFTER_AS_ONLY = words("""
+    private static final Set<String> LABELS_AFTER_AS_ONLY = Identifiers.words("""
             array as char character create day except fetch filter for from grant group having hour intersect into
             isnull limit minute month notnull offset on order over overlaps precision returning second to union
             varying where window with within without year""");
@@ -24,18 +13,14 @@ final class Keywords {
     private Keywords() {}
 
     static boolean canBeName(String word) {
-        return !RESERVED.contains(word) && !FUNCTIONS_ONLY.contains(word);
+        return Identifiers.canBeName(word);
     }
 
     static boolean canBeFunction(String word) {
-        return !RESERVED.contains(word);
+        return Identifiers.canBeFunction(word);
     }
 
     static boolean canBeBareLabel(String word) {
         return !LABELS_AFTER_AS_ONLY.contains(word);
-    }
-
-    private static Set<String> words(String text) {
-        return Set.of(text.split("\\s+", -1));
     }
 }

@@ -100,6 +100,12 @@ final class OperandParser {
         List<Expression> fields = expressions.list();
         in.expect(")");
         in.refuse("overlaps");
+        if (fields.size() == 1 && (in.sees(".", "x") || in.sees(".", "n"))) {
+            // The only record there is comes from _pg_expandarray, and is an array of these two fields.
+            in.next();
+            return new Expression.Subscript(
+                    fields.getFirst(), new Expression.Numeral(in.next().is("x") ? "1" : "2"));
+        }
         if (in.sees(".")) {
             throw SqlException.unsupported("selecting a field of a composite value");
         }

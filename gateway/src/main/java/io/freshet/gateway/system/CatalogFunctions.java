@@ -1,0 +1,96 @@
+package io.freshet.gateway.system;
+
+import static io.freshet.expr.SqlType.OID;
+import static io.freshet.expr.SqlType.TEXT;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.function.Identifiers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The session's functions behind {@link Macros}, and those that find a relation or a type by its name. */
+final class CatalogFunctions {
+    private CatalogFunctions() {}
+
+    static void defineAll() {
+        perRelation("$oids", OID, (relation, _) -> relation.oid());
+        perRelation("$names", TEXT, (relation, _) -> relation.qualifiedName());
+        perRelation("$keys", TEXT, (_, table) -> table.keyList());
+        perRelation("$definitions", TEXT, CatalogFunctions::definition);
+        SystemFunctions.define("$schemas", List.of(), TEXT.array(), (caller, _) -> PgCatalog.schemas(caller));
+        SystemFunctions.define(
+                "$schema_oids",
+                List.of(),
+                OID.array(),
+                (caller, _) -> PgCatalog.schemas(caller).stream()
+                        .map(PgCatalog::schemaOid)
+                        .toList());
+        SystemFunctions.define(
+                "$regclass",
+                List.of(TEXT),
+                OID,
+                (caller, arguments) -> relationOid(caller, arguments.getFirst().text()));
+        SystemFunctions.define(
+                "to_regclass",
+                List.of(TEXT),
+                TEXT,
+                (caller, arguments) -> find(caller, arguments.getFirst().text())
+                        .map(Relation::qualifiedName)
+                        .orElse(null));
+        SystemFunctions.define(
+                "$regtype",
+                List.of(TEXT),
+                OID,
+                (_, arguments) -> SqlType.named(arguments.getFirst().text().toLowerCase(Locale.ROOT), List.of())
+                        .oid());
+    }
+
+    /** An array with a value for each table, index and view, given the relation and the one that it belongs to. */
+    private static void perRelation(String name, SqlType type, BiFunction<Relation, Relation, @Nullable Object> value) {
+        SystemFunctions.define(name, List.of(), type.array(), (caller, _) -> {
+            List<@Nullable Object> values = new ArrayList<>();
+            for (Relation relation : Relation.of(caller)) {
+                values.add(value.apply(relation, relation));
+                if (relation.kind() == Relation.TABLE) {
+                    values.add(value.apply(relation.index(), relation));
+                }
+            }
+            return values;
+        });
+    }
+
+    private static @Nullable String definition(Relation relation, Relation table) {
+        return relation.kind() != Relation.INDEX
+                ? relation.definition()
+                : "CREATE UNIQUE INDEX " + Identifiers.quote(relation.name()) + " ON " + table.qualifiedName()
+                        + " USING btree (" + table.keyList() + ")";
+    }
+
+    /** The catalog's own tables are not listed in it, and their OIDs match nothing. */
+    private static long relationOid(Caller caller, String name) {
+        if (name.matches("\\d{1,10}")) {
+            return Long.parseLong(name);
+        }
+        if (name.matches("(pg_catalog\\.)?pg_\\w+")) {
+            return 0;
+        }
+        return find(caller, name)
+                .orElseThrow(
+                        () -> new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"))
+                .oid();
+    }
+
+    private static Optional<Relation> find(Caller caller, String name) {
+        List<String> parts = Identifiers.parse(name);
+        return Relation.withIndexes(caller).stream()
+                .filter(relation -> parts.equals(List.of(relation.schema(), relation.name()))
+                        || (relation.kind() == Relation.VIEW && parts.equals(List.of(relation.name()))))
+                .findFirst();
+    }
+}

@@ -1,0 +1,309 @@
+package io.freshet.gateway.system;
+
+import static io.freshet.expr.SqlType.BOOLEAN;
+import static io.freshet.expr.SqlType.CHAR;
+import static io.freshet.expr.SqlType.FLOAT4;
+import static io.freshet.expr.SqlType.INT2;
+import static io.freshet.expr.SqlType.INT4;
+import static io.freshet.expr.SqlType.NAME;
+import static io.freshet.expr.SqlType.OID;
+import static io.freshet.expr.SqlType.TEXT;
+import static io.freshet.expr.SqlType.TIMESTAMPTZ;
+
+import io.freshet.expr.Datum;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.function.Identifiers;
+import io.freshet.gateway.settings.Setting;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.access.RoleDef;
+import io.freshet.plan.access.Roles;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** The tables of {@code pg_catalog}, with the columns that psql and the drivers read. */
+final class PgCatalog {
+    /** The OID of the first user, who owns everything. */
+    static final int OWNER = 10;
+
+    private static final int SYSTEM_SCHEMA = 11;
+    private static final int BTREE = 403;
+    private static final int UTF8 = 6;
+    private static final int FIRST_FREE_OID = 16_384;
+
+    /** Tables of things that Freshet doesn't have, each with its columns. */
+    private static final List<String> EMPTY = List.of(
+            "pg_collation: oid oid, collname name, collnamespace oid",
+            "pg_description: objoid oid, classoid oid, objsubid int4, description text",
+            "pg_enum: oid oid, enumtypid oid, enumsortorder float4, enumlabel name",
+            "pg_extension: oid oid, extname name, extnamespace oid, extversion text",
+            "pg_inherits: inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool",
+            "pg_policy: polname name, polrelid oid, polcmd text, polpermissive bool, polroles oid[], polqual text,"
+                    + " polwithcheck text",
+            "pg_publication: oid oid, pubname name, puballtables bool",
+            "pg_publication_namespace: pnpubid oid, pnnspid oid",
+            "pg_publication_rel: prpubid oid, prrelid oid, prqual text, prattrs int2[]",
+            "pg_range: rngtypid oid, rngsubtype oid, rngmultitypid oid",
+            "pg_rewrite: oid oid, rulename name, ev_class oid, ev_enabled text",
+            "pg_statistic_ext: oid oid, stxrelid oid, stxnamespace oid, stxname name, stxkind text[], stxstattarget int2",
+            "pg_views: schemaname name, viewname name, viewowner name, definition text");
+
+    private PgCatalog() {}
+
+    static List<SystemRelation> relations() {
+        Stream<SystemRelation.Builder<?>> filled = Stream.of(
+                namespaces(),
+                memberships(),
+                classes(),
+                attributes(),
+                defaults(),
+                indexes(),
+                constraints(),
+                types(),
+                roles(),
+                database(),
+                accessMethods(),
+                settings(),
+                keywords(),
+                tables(),
+                views());
+        return Stream.concat(filled, EMPTY.stream().map(PgCatalog::empty))
+                .map(SystemRelation.Builder::build)
+                .toList();
+    }
+
+    static List<String> schemas(Caller caller) {
+        return Stream.concat(
+                        Stream.of("pg_catalog", "information_schema", Catalog.VIEW_SCHEMA),
+                        caller.user().sources(caller.catalog()).stream())
+                .toList();
+    }
+
+    static long schemaOid(String schema) {
+        return schema.equals("pg_catalog") ? SYSTEM_SCHEMA : FIRST_FREE_OID + Math.floorMod(schema.hashCode(), 1 << 28);
+    }
+
+    private static SystemRelation.Builder<String> namespaces() {
+        return SystemRelation.of("pg_catalog.pg_namespace", PgCatalog::schemas)
+                .column("oid", OID, PgCatalog::schemaOid)
+                .column("nspname", NAME, schema -> schema)
+                .fixed(OID, OWNER, "nspowner")
+                .fixed(TEXT.array(), null, "nspacl");
+    }
+
+    private static SystemRelation.Builder<Relation> classes() {
+        return SystemRelation.of("pg_catalog.pg_class", Relation::withIndexes)
+                .column("oid", OID, Relation::oid)
+                .column("relname", NAME, Relation::name)
+                .column("relnamespace", OID, relation -> schemaOid(relation.schema()))
+                .column("relkind", CHAR, Relation::kind)
+                .column("relnatts", INT2, relation -> relation.columns().size())
+                .column("relhasindex", BOOLEAN, relation -> relation.kind() == Relation.TABLE)
+                .column("relam", OID, relation -> relation.kind() == Relation.INDEX ? BTREE : 0)
+                .fixed(OID, OWNER, "relowner")
+                .fixed(OID, 0, "reltype", "reloftype", "reltablespace", "reltoastrelid")
+                .fixed(INT2, 0, "relchecks")
+                .fixed(INT4, 0, "relpages")
+                .fixed(FLOAT4, Datum.ofDouble(-1), "reltuples")
+                .fixed(CHAR, 'p', "relpersistence")
+                .fixed(CHAR, 'd', "relreplident")
+                .fixed(BOOLEAN, true, "relispopulated")
+                .fixed(BOOLEAN, false, "relhasrules", "relhastriggers", "relhassubclass", "relispartition")
+                .fixed(BOOLEAN, false, "relrowsecurity", "relforcerowsecurity")
+                .fixed(TEXT.array(), null, "reloptions")
+                .fixed(TEXT, null, "relpartbound");
+    }
+
+    private static SystemRelation.Builder<Relation.Attribute> attributes() {
+        return SystemRelation.of("pg_catalog.pg_attribute", Relation::attributes)
+                .column("attrelid", OID, attribute -> attribute.relation().oid())
+                .column("attname", NAME, attribute -> attribute.column().name())
+                .column("attnum", INT2, Relation.Attribute::number)
+                .column("atttypid", OID, attribute -> attribute.column().type().oid())
+                .column(
+                        "atttypmod",
+                        INT4,
+                        attribute -> attribute.column().type().modifier())
+                .column(
+                        "attlen",
+                        INT2,
+                        attribute -> attribute.column().type().kind().length())
+                .column(
+                        "attstorage",
+                        CHAR,
+                        attribute -> Types.storage(attribute.column().type()))
+                .column("attnotnull", BOOLEAN, attribute -> attribute.column().notNull())
+                .column("atthasdef", BOOLEAN, attribute -> attribute.column().defaultValue() != null)
+                .fixed(OID, 0, "attcollation")
+                .fixed(INT2, null, "attstattarget")
+                .fixed(BOOLEAN, false, "attisdropped")
+                .fixed(CHAR, 0, "attidentity", "attgenerated", "attcompression");
+    }
+
+    private static SystemRelation.Builder<Relation.Attribute> defaults() {
+        return SystemRelation.of(
+                        "pg_catalog.pg_attrdef",
+                        caller -> Relation.attributes(caller).stream()
+                                .filter(attribute -> attribute.column().defaultValue() != null)
+                                .toList())
+                .column("adrelid", OID, attribute -> attribute.relation().oid())
+                .column("adnum", INT2, Relation.Attribute::number)
+                .column(
+                        "adbin",
+                        TEXT,
+                        attribute -> Types.describe(attribute.column().defaultValue()));
+    }
+
+    private static SystemRelation.Builder<Relation> indexes() {
+        return SystemRelation.of("pg_catalog.pg_index", Relation::tables)
+                .column("indexrelid", OID, table -> table.index().oid())
+                .column("indrelid", OID, Relation::oid)
+                .column("indnatts", INT2, table -> table.key().size())
+                .column("indnkeyatts", INT2, table -> table.key().size())
+                .column("indkey", INT2.array(), Relation::keyNumbers)
+                .column(
+                        "indoption",
+                        INT2.array(),
+                        table -> Collections.nCopies(table.key().size(), 0))
+                .fixed(BOOLEAN, true, "indisprimary", "indisunique", "indisvalid")
+                .fixed(BOOLEAN, false, "indisclustered", "indisreplident")
+                .fixed(TEXT, null, "indpred", "indexprs");
+    }
+
+    private static SystemRelation.Builder<Relation> constraints() {
+        return SystemRelation.of("pg_catalog.pg_constraint", Relation::tables)
+                .column("oid", OID, table -> table.index().oid())
+                .column("conname", NAME, table -> table.index().name())
+                .column("connamespace", OID, table -> schemaOid(table.schema()))
+                .column("conrelid", OID, Relation::oid)
+                .column("conindid", OID, table -> table.index().oid())
+                .column("conkey", INT2.array(), Relation::keyNumbers)
+                .fixed(CHAR, 'p', "contype")
+                .fixed(CHAR, ' ', "confupdtype", "confdeltype")
+                .fixed(OID, 0, "confrelid", "conparentid")
+                .fixed(INT2, 0, "coninhcount")
+                .fixed(INT2.array(), null, "confkey")
+                .fixed(BOOLEAN, true, "convalidated", "conislocal", "connoinherit")
+                .fixed(BOOLEAN, false, "condeferrable", "condeferred");
+    }
+
+    private static SystemRelation.Builder<SqlType> types() {
+        return SystemRelation.of("pg_catalog.pg_type", _ -> Types.ALL)
+                .column("oid", OID, SqlType::oid)
+                .column("typname", NAME, Types::name)
+                .column("typlen", INT2, type -> type.kind().length())
+                .column("typcategory", CHAR, type -> type.kind().category())
+                .column(
+                        "typelem",
+                        OID,
+                        type -> type.isArray() ? type.elementType().oid() : 0)
+                .column("typarray", OID, type -> type.kind().arrayOid())
+                .column("typinput", TEXT, type -> type.isArray() ? "array_in" : Types.name(type) + "in")
+                .fixed(OID, SYSTEM_SCHEMA, "typnamespace")
+                .fixed(OID, 0, "typrelid", "typbasetype", "typcollation")
+                .fixed(CHAR, 'b', "typtype")
+                .fixed(CHAR, ',', "typdelim")
+                .fixed(INT4, -1, "typtypmod")
+                .fixed(BOOLEAN, false, "typnotnull");
+    }
+
+    /** A superuser sees every role, and anyone else only itself. */
+    private static List<RoleDef> visibleRoles(Caller caller) {
+        return caller.catalog().roles().all().stream()
+                .filter(role -> role.id() != Roles.PUBLIC.id())
+                .filter(role ->
+                        role.id() == caller.user().role() || caller.user().isSuperuser(caller.catalog()))
+                .toList();
+    }
+
+    private static long roleOid(long id) {
+        return id == Roles.FIRST_USER.id() ? OWNER : FIRST_FREE_OID + id % (1 << 28);
+    }
+
+    private static SystemRelation.Builder<Map.Entry<Long, Long>> memberships() {
+        return SystemRelation.of(
+                        "pg_catalog.pg_auth_members",
+                        caller -> visibleRoles(caller).stream()
+                                .flatMap(role -> role.groups().stream().map(group -> Map.entry(role.id(), group)))
+                                .toList())
+                .column("roleid", OID, membership -> roleOid(membership.getValue()))
+                .column("member", OID, membership -> roleOid(membership.getKey()));
+    }
+
+    private static SystemRelation.Builder<RoleDef> roles() {
+        return SystemRelation.of("pg_catalog.pg_roles", PgCatalog::visibleRoles)
+                .column("oid", OID, role -> roleOid(role.id()))
+                .column("rolname", NAME, RoleDef::name)
+                .column("rolsuper", BOOLEAN, RoleDef::superuser)
+                .column("rolcanlogin", BOOLEAN, RoleDef::login)
+                .fixed(BOOLEAN, true, "rolinherit")
+                .fixed(BOOLEAN, false, "rolcreaterole", "rolcreatedb", "rolreplication", "rolbypassrls")
+                .fixed(INT4, -1, "rolconnlimit")
+                .fixed(TIMESTAMPTZ, null, "rolvaliduntil");
+    }
+
+    private static SystemRelation.Builder<String> database() {
+        return SystemRelation.of("pg_catalog.pg_database", _ -> List.of(Caller.DATABASE))
+                .fixed(OID, FIRST_FREE_OID, "oid")
+                .column("datname", NAME, name -> name)
+                .fixed(OID, OWNER, "datdba")
+                .fixed(INT4, UTF8, "encoding")
+                .fixed(CHAR, 'c', "datlocprovider")
+                .fixed(TEXT, "C", "datcollate", "datctype")
+                .fixed(TEXT, null, "datlocale", "daticulocale", "daticurules")
+                .fixed(BOOLEAN, true, "datallowconn")
+                .fixed(BOOLEAN, false, "datistemplate")
+                .fixed(TEXT.array(), null, "datacl");
+    }
+
+    /** Every key is shown as PostgreSQL would index it, since clients know no other kind of unique index. */
+    private static SystemRelation.Builder<String> accessMethods() {
+        return SystemRelation.of("pg_catalog.pg_am", _ -> List.of("btree"))
+                .fixed(OID, BTREE, "oid")
+                .column("amname", NAME, name -> name);
+    }
+
+    private static SystemRelation.Builder<Map.Entry<String, String>> settings() {
+        return SystemRelation.of(
+                        "pg_catalog.pg_settings",
+                        caller -> Stream.of(Setting.values())
+                                .map(setting -> Map.entry(
+                                        setting.sqlName(), caller.settings().get(setting)))
+                                .toList())
+                .column("name", TEXT, Map.Entry::getKey)
+                .column("setting", TEXT, Map.Entry::getValue);
+    }
+
+    private static SystemRelation.Builder<String> keywords() {
+        return SystemRelation.of("pg_catalog.pg_get_keywords", _ -> Identifiers.keywords())
+                .column("word", TEXT, word -> word);
+    }
+
+    private static SystemRelation.Builder<Relation> tables() {
+        return SystemRelation.of("pg_catalog.pg_tables", Relation::tables)
+                .column("schemaname", NAME, Relation::schema)
+                .column("tablename", NAME, Relation::name)
+                .fixed(NAME, Roles.FIRST_USER.name(), "tableowner");
+    }
+
+    private static SystemRelation.Builder<Relation> views() {
+        return SystemRelation.of("pg_catalog.pg_matviews", Relation::views)
+                .column("schemaname", NAME, Relation::schema)
+                .column("matviewname", NAME, Relation::name)
+                .fixed(NAME, Roles.FIRST_USER.name(), "matviewowner")
+                .fixed(BOOLEAN, true, "ispopulated")
+                .column("definition", TEXT, Relation::definition);
+    }
+
+    private static SystemRelation.Builder<?> empty(String declaration) {
+        String[] nameAndColumns = declaration.split(": ", 2);
+        SystemRelation.Builder<String> table = SystemRelation.of("pg_catalog." + nameAndColumns[0], _ -> List.of());
+        for (String column : nameAndColumns[1].split(", ", -1)) {
+            String[] nameAndType = column.split(" ", 2);
+            SqlType type = SqlType.named(nameAndType[1].replace("[]", ""), List.of());
+            table.fixed(column.endsWith("[]") ? type.array() : type, null, nameAndType[0]);
+        }
+        return table;
+    }
+}
