@@ -42,6 +42,7 @@ final class Clients implements Node {
     private final ControllerClient controller;
     private final Mirror mirror;
     private final Map<String, SourceWriter> writers = new TreeMap<>();
+    private final List<String> unanswered = new ArrayList<>();
     private Catalog catalog;
 
     Clients(Env env, Scenario scenario) {
@@ -67,6 +68,11 @@ final class Clients implements Node {
 
     ControllerClient controller() {
         return controller;
+    }
+
+    /** The requests that have had neither an answer nor a refusal. */
+    List<String> unanswered() {
+        return List.copyOf(unanswered);
     }
 
     CompletableFuture<ViewRows> read(ViewDef view, Frontier atLeast) {
@@ -101,7 +107,10 @@ final class Clients implements Node {
         }
         String source = env.random().nextBoolean() ? "a" : "b";
         Commit commit = history.send(source);
+        String request = "commit " + commit.id;
+        unanswered.add(request);
         writers.get(source).begin().commit(commit.operations(scenario), result -> {
+            unanswered.remove(request);
             switch (result) {
                 case TransactionResult.Done done -> history.acknowledge(commit, done.position());
                 case TransactionResult.Failed failed -> {
@@ -192,7 +201,9 @@ final class Clients implements Node {
 
     /** A future would swallow a failed check, so any failure but these refusals is thrown again on the loop. */
     private <T> void expect(String request, CompletableFuture<T> future, Set<SqlState> refusals, Consumer<T> then) {
+        unanswered.add(request);
         var _ = future.whenComplete((value, failure) -> env.execute(() -> {
+            unanswered.remove(request);
             Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
             if (cause == null) {
                 then.accept(value);

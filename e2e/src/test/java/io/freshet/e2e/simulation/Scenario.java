@@ -141,6 +141,7 @@ final class Scenario {
             assertThat(clients().controller().lagMillis(rows.moment())).isLessThan(2000);
         }
         sim.runFor(Duration.ofMillis(500));
+        checkThatEveryRequestIsAnswered();
         Map<String, List<Long>> ledgers = new TreeMap<>();
         SOURCES.forEach(source -> ledgers.put(source, readLedger(source)));
         history.check(ledgers);
@@ -159,6 +160,18 @@ final class Scenario {
         subscribers.forEach(clients()::takeOver);
         Frontier saved = history.acknowledged();
         sim.runUntil(() -> subscribers.stream().allMatch(subscriber -> subscriber.holds(saved)), FRESHNESS);
+    }
+
+    private void checkThatEveryRequestIsAnswered() {
+        Duration deadline = sim.elapsed().plus(RECOVERY);
+        sim.runUntil(() -> unanswered().isEmpty() || sim.elapsed().compareTo(deadline) > 0, RECOVERY.multipliedBy(2));
+        assertThat(unanswered()).as("unanswered requests").isEmpty();
+    }
+
+    private List<String> unanswered() {
+        return sim.config().names(Role.GATEWAY).stream()
+                .flatMap(name -> sim.node(name).instance(Clients.class).unanswered().stream())
+                .toList();
     }
 
     void lagReplicas(Duration lag) {
