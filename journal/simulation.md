@@ -16,7 +16,11 @@ In its first 2,000 seeds, four bugs. None was a wrong answer, and each lay betwe
 
 These seeds stay in `ClusterSimulationTest`. A seed replays only on the same code, so they are weaker than scripted tests.
 
-After those fixes, 100,000 seeds passed at commit eadfe16.
+After those fixes, 100,000 seeds passed at commit eadfe16. That run did not check that subscribers catch up, that a read
+at a moment fails only as documented, or that every request is answered.
+
+The last of those checks found a fifth bug, in 5 of 1,600 seeds (711, for one). A read that reached the mirror just after
+its view's drop waited for ever if the store had never heard of the view.
 
 ## Wrong guesses
 

@@ -53,7 +53,7 @@ class ClusterSimulationTest {
     /** Each found a bug once. What a seed does changes with the code, so journal/ says what they found. */
     @Test
     void keepsThePromisesOnSeedsThatOnceFailed() {
-        runAll(LongStream.of(422, 449, 1042, 1635));
+        runAll(LongStream.of(47, 156, 422, 449, 711, 1042, 1223, 1366, 1635));
     }
 
     /** Simulated time, so this counts round trips, and doesn't depend on the machine. */
