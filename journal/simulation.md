@@ -20,7 +20,8 @@ After those fixes, 100,000 seeds passed at commit eadfe16. That run did not chec
 at a moment fails only as documented, or that every request is answered.
 
 The last of those checks found a fifth bug, in 5 of 1,600 seeds (711, for one). A read that reached the mirror just after
-its view's drop waited for ever if the store had never heard of the view.
+its view's drop waited for ever if the store had never heard of the view. With that fixed, another 100,000 seeds passed
+all the checks at commit 8e86cea.
 
 ## Wrong guesses
 
