@@ -6,6 +6,7 @@ import io.freshet.plan.Catalog;
 import io.freshet.plan.ViewDef;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -66,8 +67,8 @@ public final class Planner {
     }
 
     /**
-     * A moment has been taken since these views were created. They will be filled at it, so that they hold every
-     * earlier commit, and have a version for every read-only transaction that begins from now on.
+     * A moment has been taken since these views were created. They will be filled at it or later, so that they hold
+     * every earlier commit. Unless more views follow, they have a version for any transaction that begins from now on.
      */
     public void born(List<ViewDef> views) {
         for (ViewDef view : views) {
@@ -112,7 +113,9 @@ public final class Planner {
                     placed.addAll(group.views());
                 }
             }
-            births.keySet().removeIf(view -> placed.contains(view) || isDropped(view));
+            births.keySet()
+                    .removeIf(
+                            view -> isDropped(view) || (placed.contains(view) && !Regrouping.mayRestart(waited(view))));
             List<Group> replaced = new ArrayList<>();
             waitingViews(placed)
                     .forEach((sources, views) ->
@@ -162,29 +165,39 @@ public final class Planner {
             return now.minus(birth == null ? Duration.ZERO : birth.at());
         }
 
+        private Duration waited(List<Long> views) {
+            return views.stream()
+                    .map(this::waited)
+                    .max(Comparator.naturalOrder())
+                    .orElse(Duration.ZERO);
+        }
+
         /** New views get a side group, which takes in any other that is young and still filling. */
         private void placeNew(List<String> sources, List<Long> views, List<Group> existing, List<Group> replaced) {
             Moment latest = moments.latest(sources);
             if (latest == null) {
                 return;
             }
-            Moment start = latest;
-            for (long view : views) {
-                Birth birth = births.get(view);
-                if (birth != null && waited(view).compareTo(BIRTH_KEPT) < 0) {
-                    start = earlier(start, birth.moment());
-                }
-            }
+            // No view may start before its own birth, so they all start at the last one's.
+            Moment start = views.stream()
+                    .map(view -> recentBirth(view, latest))
+                    .reduce(Round::later)
+                    .orElse(latest);
             List<Long> all = new ArrayList<>(views);
             for (Group group : existing) {
                 Run run = group.speaker().run();
-                if (group.isUnfilled() && !group.isBroken() && Regrouping.isYoung(run.start(), latest)) {
+                if (group.isUnfilled() && !group.isBroken() && Regrouping.mayRestart(waited(group.views()))) {
                     all.addAll(group.views());
-                    start = earlier(start, run.start());
+                    start = later(start, run.start());
                     replaced.add(group);
                 }
             }
             startGroup(all, start);
+        }
+
+        private Moment recentBirth(long view, Moment otherwise) {
+            Birth birth = births.get(view);
+            return birth != null && waited(view).compareTo(BIRTH_KEPT) < 0 ? birth.moment() : otherwise;
         }
 
         private void maintain(List<String> sources, List<Group> groups) {
@@ -269,8 +282,8 @@ public final class Planner {
             return now.minus(startedAt.getOrDefault(run.id(), BIRTH_KEPT.negated()));
         }
 
-        private static Moment earlier(Moment first, Moment second) {
-            return first.seq() <= second.seq() ? first : second;
+        private static Moment later(Moment first, Moment second) {
+            return first.seq() >= second.seq() ? first : second;
         }
     }
 }

@@ -1,6 +1,5 @@
 package io.freshet.controller.placement;
 
-import io.freshet.core.Moment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,9 +30,9 @@ final class Regrouping {
                 || longestWaited.compareTo(LONGEST_WAIT) >= 0;
     }
 
-    /** Whether a fill that started at this moment may be started again with more views. It can't be put off for ever. */
-    static boolean isYoung(Moment start, Moment latest) {
-        return latest.tickMicros() - start.tickMicros() < LONGEST_WAIT.toNanos() / 1000;
+    /** Whether a first fill may be started again with more views. It can't be put off for ever. */
+    static boolean mayRestart(Duration longestWaited) {
+        return longestWaited.compareTo(LONGEST_WAIT) < 0;
     }
 
     /** Which of the groups over one set of sources to merge: none, or at least two. */

@@ -150,6 +150,19 @@ class PlannerTest {
     }
 
     @Test
+    void aViewIsNeverFilledAtAMomentBeforeItWasCreated() {
+        createView(10);
+        run(3);
+        moments.append(Frontier.of("a", 5), 0, 0);
+        createView(11);
+        moments.append(Frontier.of("a", 7), 0, 0);
+        createView(12);
+        run(30);
+        assertOneSettledGroup();
+        assertThat(placement.runs()).allMatch(run -> run.start().frontier().equals(Frontier.of("a", 7)));
+    }
+
+    @Test
     void aBriefPauseRebuildsNothing() {
         createView(10);
         run(20);
