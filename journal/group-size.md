@@ -23,5 +23,9 @@ the view to blame stands alone.
 - Merging every side group after one quiet minute seemed harmless. On workers that were short of processors, the fills
   took freshness to 3 to 5 s, half a minute into a run with no fault. Regroupings now go one at a time, and the merge of
   unequal groups waits ten minutes.
+- Views that were placed together started at the moment of the first one's creation, so that every read-only transaction
+  would find a version. The first read of a later view could then lack commits made before its `CREATE`. Two client tests
+  caught it, and only on a quiet machine, where statements follow each other within one round of placement. They now
+  start at the last one's moment.
 - One rank for each group seemed enough to settle which run takes the leases. Two runs that were preferred in turn could
   each keep one shard for ever. The rank is now the latest moment.
