@@ -8,8 +8,8 @@ engine.
 
 ## Choices
 
-**Small tables of its own, beside Lumen.** Recomputing one Lumen view takes DuckDB tens of milliseconds, and there are
-24,000 view versions a second. Seven views over 60 rows a source can be recomputed at every frontier: one lateral query
+**Small tables of its own, beside Lumen.** Lumen has 24,000 view versions a second, far more than DuckDB can
+recompute. Seven views over 60 rows a source can be recomputed at every frontier: one lateral query
 covers two seconds of them. They share Lumen's sources, groups, workers and stores, so they fail with it. One run of 13
 minutes judged 1.4 million answers at 260,000 frontiers.
 
@@ -25,7 +25,7 @@ does its own part.
 
 - *Three seconds is enough to look at the cluster before a fault.* `status` over TLS took up to 7 s on a busy machine. That
   machine left its blow out, and the clients' machine reported a paused source leader that cost 121 ms. The figure was too
-  good, which is the only reason that we looked. Now the victim must be seen not to answer.
+  good, which is the only reason that we looked. Now a victim that still answers is reported.
 - *A commit that isn't in the log a second after its `40003` is lost.* Lumen's driver assumed so, and reported two commits
   at one position. The log showed one commit there, and the other's values already in its row: an attempt had landed
   unnoticed, and its repeat changed nothing. The contract allows that, so the driver now settles such a repeat again.
@@ -36,11 +36,11 @@ does its own part.
 
 ## What it found
 
-No wrong answer. The rest was time:
+No wrong row. One stale first read of a new view, which is listed in [faults](../docs/faults.md). The rest was time:
 
 | fault | found | cause | after the fix |
 | --- | --- | --- | --- |
 | none, workers on two machines 2 ms apart | views fell 40 s behind | a late run still took one step for each moment | 229 ms at worst |
 | both replicas 30 s late, then current | 12.8 s to catch up | the same | 1.2 s |
 | the same | other sources' writers waited 4.3 s, their views 8.9 s | the burst of frontiers swamped the gateways | 305 ms and 204 ms |
-| a source's leader cut off | writers waited 1.7 s | the new leader ran all resent writes at once, in cold code | SEE |
+| a source's leader cut off | writers waited 1.7 s | the new leader ran all resent writes at once, in cold code, after a 500 ms timeout | 0.5 to 0.8 s with 350 ms, and once 1.007 s |
