@@ -86,6 +86,8 @@ final class Leadership {
             planner.tick(TICK);
             reconcile();
         });
+        // The last leader may have created views and been lost before it had a moment for them.
+        awaitBirth(List.copyOf(state.catalog().views()), () -> {});
     }
 
     Watchers watchers() {
@@ -157,13 +159,18 @@ final class Leadership {
                 reply.accept(done);
                 return;
             }
-            planner.expect(created);
             sizes.refresh();
-            finder.takeFresh(_ -> {
-                planner.born(created);
-                reply.accept(done);
-            });
+            awaitBirth(created, () -> reply.accept(done));
         }
+    }
+
+    /** Keeps views from being placed until there is a moment that holds every commit made before now. */
+    private void awaitBirth(List<ViewDef> views, Runnable then) {
+        planner.expect(views);
+        finder.takeFresh(_ -> {
+            planner.born(views);
+            then.run();
+        });
     }
 
     private void reconcile() {

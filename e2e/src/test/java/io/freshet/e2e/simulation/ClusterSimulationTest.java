@@ -2,9 +2,15 @@ package io.freshet.e2e.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.core.Frontier;
+import io.freshet.mirror.ViewRows;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.CatalogChange;
+import io.freshet.plan.ViewDef;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -69,6 +75,30 @@ class ClusterSimulationTest {
         scenario.sim.runFor(Duration.ofSeconds(5));
         assertThat(scenario.worstLagMillis()).isLessThan(1000);
         scenario.check();
+    }
+
+    @Test
+    void aViewThatIsCreatedAsTheControllerFailsStillHoldsEarlierCommits() {
+        LongStream.range(0, 24).forEach(ClusterSimulationTest::createAViewAsTheControllerFails);
+    }
+
+    private static void createAViewAsTheControllerFails(long seed) {
+        Scenario scenario = new Scenario(seed, 1);
+        scenario.sim.runUntil(scenario::isSettled);
+        scenario.sim.runFor(Duration.ofMillis(500 + seed));
+        Frontier before = scenario.history.acknowledged();
+        List<CatalogChange> create = scenario.createPermanentView(ViewKind.PAIRS);
+        ViewDef view = ((CatalogChange.CreateView) create.getFirst()).view();
+        CompletableFuture<Catalog> created = scenario.clients().controller().changeCatalog(create);
+        scenario.sim.runUntil(
+                () -> scenario.clients().controller().catalog().view(view.id()).isPresent());
+        scenario.sim.network().isolate(scenario.controllerLeader());
+        // The next leader is slow to hear from one source, and from the gateway that asks again.
+        scenario.sim.network().cut((from, to) -> from.matches("(a|gateway)-.*") && to.startsWith("controller-"));
+        scenario.sim.after(Duration.ofMillis(900), scenario.sim.network()::heal);
+        CompletableFuture<ViewRows> first = scenario.clients().read(view, Frontier.EMPTY);
+        scenario.sim.runUntil(() -> created.isDone() && first.isDone());
+        assertThat(first.join().moment().frontier()).matches(frontier -> frontier.covers(before), "covers " + before);
     }
 
     @Test

@@ -189,6 +189,13 @@ final class Scenario {
                 .orElseThrow();
     }
 
+    String controllerLeader() {
+        return sim.config().names(Role.CONTROLLER).stream()
+                .filter(name -> sim.node(name).instance(Node.class).status().leader())
+                .findFirst()
+                .orElseThrow();
+    }
+
     boolean isSettled() {
         return clients().controller().isConnected()
                 && subscribers.stream()
@@ -208,6 +215,12 @@ final class Scenario {
     List<CatalogChange> createView(ViewKind kind) {
         List<CatalogChange> changes = define("CREATE MATERIALIZED VIEW v" + lastId + " AS " + kind.query);
         kinds.put(lastId, kind);
+        return changes;
+    }
+
+    List<CatalogChange> createPermanentView(ViewKind kind) {
+        List<CatalogChange> changes = createView(kind);
+        catalog = catalog.apply(changes);
         return changes;
     }
 
