@@ -36,7 +36,7 @@ does its own part.
 
 ## What it found
 
-No wrong row. One stale first read of a new view, which is listed in [faults](../docs/faults.md). The rest was time:
+No wrong row. Two stale first reads of a new view, which are listed in [faults](../docs/faults.md). The rest was time:
 
 | fault | found | cause | after the fix |
 | --- | --- | --- | --- |
