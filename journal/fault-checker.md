@@ -11,7 +11,7 @@ engine.
 **Small tables of its own, beside Lumen.** Lumen has 24,000 view versions a second, far more than DuckDB can
 recompute. Seven views over 60 rows a source can be recomputed at every frontier: one lateral query
 covers two seconds of them. They share Lumen's sources, groups, workers and stores, so they fail with it. One run of 13
-minutes judged 1.4 million answers at 260,000 frontiers.
+minutes judged 700,000 answers at 260,000 frontiers.
 
 **The log gives the order, the clients give the content.** Trusting `freshet.changes` for the rows would let a source that
 loses a commit agree with itself. So each transaction carries a ticket, the log only places it, and its effect is replayed
