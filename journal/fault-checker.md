@@ -36,7 +36,9 @@ does its own part.
 
 ## What it found
 
-No wrong row. Two stale first reads of a new view, which are listed in [faults](../docs/faults.md). The rest was time:
+No wrong row. Twice, while the controller's leader was cut off, a new view's first read lacked commits made just before its
+`CREATE`: the next leader filled it at the last logged moment. Commit `5e3e7df` fixed that, and three such faults then
+passed at scale 0.1. The rest was time:
 
 | fault | found | cause | after the fix |
 | --- | --- | --- | --- |
