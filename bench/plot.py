@@ -3,6 +3,7 @@
 
 Usage: bench/plot.py docs/figures/load.jsonl > docs/figures/freshness.svg
 """
+
 import fileinput
 import json
 import math
@@ -53,8 +54,11 @@ def draw(runs: list[dict]) -> list[str]:
 
 
 def main() -> None:
-    runs = sorted((json.loads(line) for line in fileinput.input()), key=lambda run: run["rate"])
-    print(f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {WIDTH} {HEIGHT}" font-family="sans-serif" font-size="13">')
+    with fileinput.input() as lines:
+        runs = sorted(map(json.loads, lines), key=lambda run: run["rate"])
+    print(
+        f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {WIDTH} {HEIGHT}" font-family="sans-serif" font-size="13">'
+    )
     print('<rect width="100%" height="100%" fill="white"/>', *draw(runs), "</svg>", sep="\n")
 
 

@@ -3,6 +3,7 @@
 
 They are drawn from a fixed seed. No two are the same query, even with their constants taken out.
 """
+
 import math
 import random
 import re
@@ -11,8 +12,23 @@ from dataclasses import dataclass, replace
 BASE_VIEWS, ALL_VIEWS, MAX_DEPTH = 60, 240, 10
 
 # About how many values each dimension has.
-SIZES = dict(country=20, genre=12, device=5, plan=4, age_band=7, play_hour=24, stars=5, method=4, decade=6, label=200,
-             length_band=8, band=30, artist_id=20_000, listener_id=200_000, track_id=300_000)
+SIZES = dict(
+    country=20,
+    genre=12,
+    device=5,
+    plan=4,
+    age_band=7,
+    play_hour=24,
+    stars=5,
+    method=4,
+    decade=6,
+    label=200,
+    length_band=8,
+    band=30,
+    artist_id=20_000,
+    listener_id=200_000,
+    track_id=300_000,
+)
 
 
 @dataclass(frozen=True)
@@ -23,22 +39,51 @@ class Table:
     numbers: list[str]
 
 
-PLAYS = Table("playback.plays p",
-              dict(device="p.device", country="p.country", track_id="p.track_id", listener_id="p.listener_id",
-                   play_hour="CAST(extract(HOUR FROM p.started_at) AS integer)"),
-              ["p.state = 'playing'", "p.state = 'skipped'", "p.state <> 'skipped'", "p.seconds >= 30",
-               "p.device IN ('car', 'speaker')", "p.seconds BETWEEN 60 AND 180", "p.device <> 'phone'"], ["p.seconds"])
-RATINGS = Table("playback.ratings r", dict(stars="r.stars", track_id="r.track_id", listener_id="r.listener_id"),
-                ["r.stars >= 4", "r.stars < 3", "r.stars <> 3"], ["r.stars"])
-PAYMENTS = Table("members.payments y", dict(method="y.method", listener_id="y.listener_id"),
-                 ["y.state = 'settled'", "y.state <> 'refused'", "y.cents > 1200", "y.method <> 'card'"], ["y.cents"])
-TRACKS = Table("library.tracks t",
-               dict(genre="t.genre", artist_id="t.artist_id", decade="t.year / 10", length_band="t.seconds / 60"),
-               ["t.explicit", "NOT t.explicit", "t.year >= 2015", "t.seconds > 240", "t.genre IN ('jazz', 'folk')"],
-               ["t.seconds", "t.year"])
+PLAYS = Table(
+    "playback.plays p",
+    dict(
+        device="p.device",
+        country="p.country",
+        track_id="p.track_id",
+        listener_id="p.listener_id",
+        play_hour="CAST(extract(HOUR FROM p.started_at) AS integer)",
+    ),
+    [
+        "p.state = 'playing'",
+        "p.state = 'skipped'",
+        "p.state <> 'skipped'",
+        "p.seconds >= 30",
+        "p.device IN ('car', 'speaker')",
+        "p.seconds BETWEEN 60 AND 180",
+        "p.device <> 'phone'",
+    ],
+    ["p.seconds"],
+)
+RATINGS = Table(
+    "playback.ratings r",
+    dict(stars="r.stars", track_id="r.track_id", listener_id="r.listener_id"),
+    ["r.stars >= 4", "r.stars < 3", "r.stars <> 3"],
+    ["r.stars"],
+)
+PAYMENTS = Table(
+    "members.payments y",
+    dict(method="y.method", listener_id="y.listener_id"),
+    ["y.state = 'settled'", "y.state <> 'refused'", "y.cents > 1200", "y.method <> 'card'"],
+    ["y.cents"],
+)
+TRACKS = Table(
+    "library.tracks t",
+    dict(genre="t.genre", artist_id="t.artist_id", decade="t.year / 10", length_band="t.seconds / 60"),
+    ["t.explicit", "NOT t.explicit", "t.year >= 2015", "t.seconds > 240", "t.genre IN ('jazz', 'folk')"],
+    ["t.seconds", "t.year"],
+)
 ARTISTS = Table("library.artists a", dict(label="a.label"), ["a.label <= 50", "a.name LIKE '%7'"], [])
-LISTENERS = Table("members.listeners l", dict(plan="l.plan", age_band="l.age / 10", country="l.country"),
-                  ["l.plan <> 'free'", "l.age < 30", "l.plan = 'family'"], ["l.age"])
+LISTENERS = Table(
+    "members.listeners l",
+    dict(plan="l.plan", age_band="l.age / 10", country="l.country"),
+    ["l.plan <> 'free'", "l.age < 30", "l.plan = 'family'"],
+    ["l.age"],
+)
 
 # A fact table, then each table that it is joined to, with the condition.
 OF_TRACK, OF_ARTIST, OF_LISTENER = "t.id = {}.track_id", "a.id = t.artist_id", "l.id = {}.listener_id"
@@ -64,6 +109,7 @@ LOOKUPS = dict(track_id=TRACKS, artist_id=ARTISTS, listener_id=LISTENERS)
 @dataclass(frozen=True)
 class View:
     """Every view has its keys, which are unique, and then two whole numbers, m1 and m2."""
+
     topic: str
     keys: tuple[str, ...]
     query: str
@@ -82,10 +128,18 @@ def measure(tables: list[Table], dice: random.Random) -> str:
     number = dice.choice([number for table in tables for number in table.numbers])
     condition = dice.choice(dice.choice(tables).conditions)
     small = [sql for table in tables for key, sql in table.dimensions.items() if SIZES[key] <= 200]
-    return dice.choice([
-        f"sum({number})", f"sum({number})", f"max({number})", f"min({number})", f"count(*) FILTER (WHERE {condition})",
-        f"sum(CASE WHEN {condition} THEN {number} ELSE 0 END)", f"count(DISTINCT {dice.choice(small)})",
-        f"sum({number}) / count(*)"])
+    return dice.choice(
+        [
+            f"sum({number})",
+            f"sum({number})",
+            f"max({number})",
+            f"min({number})",
+            f"count(*) FILTER (WHERE {condition})",
+            f"sum(CASE WHEN {condition} THEN {number} ELSE 0 END)",
+            f"count(DISTINCT {dice.choice(small)})",
+            f"sum({number}) / count(*)",
+        ]
+    )
 
 
 def over_tables(dice: random.Random) -> View | None:
@@ -99,22 +153,37 @@ def over_tables(dice: random.Random) -> View | None:
     source = " ".join([fact.scan] + [f"JOIN {table.scan} ON {on.format(fact.scan[-1])}" for table, on in joins])
     columns = [f"{dimensions[key]} AS {key}" for key in keys]
     where = f"\nWHERE {' AND '.join(conditions)}" if conditions else ""
-    view = View(topic, keys, f"SELECT {listed(columns, 'count(*) AS m1')}, {measure(tables, dice)} AS m2\n"
-                             f"FROM {source}{where}\nGROUP BY {listed(dimensions[key] for key in keys)}")
+    view = View(
+        topic,
+        keys,
+        f"SELECT {listed(columns, 'count(*) AS m1')}, {measure(tables, dice)} AS m2\n"
+        f"FROM {source}{where}\nGROUP BY {listed(dimensions[key] for key in keys)}",
+    )
     return view if view.size() <= 400_000 else None
 
 
 def fold(column: str, dice: random.Random) -> str:
-    return dice.choice([f"CAST(sum({column}) AS bigint)", f"CAST(sum({column}) AS bigint)", f"max({column})",
-                        f"min({column})", f"count(*) FILTER (WHERE {column} > 5)"])
+    return dice.choice(
+        [
+            f"CAST(sum({column}) AS bigint)",
+            f"CAST(sum({column}) AS bigint)",
+            f"max({column})",
+            f"min({column})",
+            f"count(*) FILTER (WHERE {column} > 5)",
+        ]
+    )
 
 
 def roll_up(v: View, _: View, dice: random.Random) -> View | None:
     if len(v.keys) < 2:
         return None
     keys = tuple(dice.sample(v.keys, len(v.keys) - 1))
-    return View("rollup", keys, f"SELECT {listed(keys)}, {fold('m1', dice)} AS m1, {fold('m2', dice)} AS m2\n"
-                                f"FROM {v.name} GROUP BY {listed(keys)}")
+    return View(
+        "rollup",
+        keys,
+        f"SELECT {listed(keys)}, {fold('m1', dice)} AS m1, {fold('m2', dice)} AS m2\n"
+        f"FROM {v.name} GROUP BY {listed(keys)}",
+    )
 
 
 def look_up(v: View, _: View, dice: random.Random) -> View | None:
@@ -125,9 +194,12 @@ def look_up(v: View, _: View, dice: random.Random) -> View | None:
     added, sql = dice.choice(sorted(table.dimensions.items()))
     kept = [other for other in v.keys if other not in (key, added)]
     groups = [f"v.{other}" for other in kept] + [sql]
-    return View("by_" + added, (*kept, added),
-                f"SELECT {listed(groups)} AS {added}, {fold('v.m1', dice)} AS m1, {fold('v.m2', dice)} AS m2\n"
-                f"FROM {v.name} v JOIN {table.scan} ON {table.scan[-1]}.id = v.{key} GROUP BY {listed(groups)}")
+    return View(
+        "by_" + added,
+        (*kept, added),
+        f"SELECT {listed(groups)} AS {added}, {fold('v.m1', dice)} AS m1, {fold('v.m2', dice)} AS m2\n"
+        f"FROM {v.name} v JOIN {table.scan} ON {table.scan[-1]}.id = v.{key} GROUP BY {listed(groups)}",
+    )
 
 
 def top(v: View, _: View, dice: random.Random) -> View | None:
@@ -137,10 +209,13 @@ def top(v: View, _: View, dice: random.Random) -> View | None:
     others = [key for key in v.keys if key != ranked]
     partition = f"PARTITION BY {listed(others)} " if others else ""
     order = dice.choice(["m1 DESC", "m2 DESC", "m2 DESC, m1", "m1 + m2 DESC"])
-    return View("top", v.keys,
-                f"SELECT {listed(v.keys)}, m1, m2 FROM (\n"
-                f"  SELECT {listed(v.keys)}, m1, m2, row_number() OVER ({partition}ORDER BY {order}, {ranked}) AS place\n"
-                f"  FROM {v.name}) ranked\nWHERE place <= {8 if SIZES[ranked] < 100 else 100}")
+    return View(
+        "top",
+        v.keys,
+        f"SELECT {listed(v.keys)}, m1, m2 FROM (\n"
+        f"  SELECT {listed(v.keys)}, m1, m2, row_number() OVER ({partition}ORDER BY {order}, {ranked}) AS place\n"
+        f"  FROM {v.name}) ranked\nWHERE place <= {8 if SIZES[ranked] < 100 else 100}",
+    )
 
 
 def histogram(v: View, _: View, dice: random.Random) -> View | None:
@@ -148,19 +223,25 @@ def histogram(v: View, _: View, dice: random.Random) -> View | None:
         return None
     kept = tuple(key for key in v.keys if SIZES[key] < 100)[:1]
     band = dice.choice(["least(m1 / 5, 30)", "least(m2 / 50, 30)", "length(CAST(m1 + m2 AS text))"])
-    return View("spread", (*kept, "band"),
-                f"SELECT {listed(kept, band)} AS band, count(*) AS m1, {fold('m2', dice)} AS m2\n"
-                f"FROM {v.name} GROUP BY {listed(kept, band)}")
+    return View(
+        "spread",
+        (*kept, "band"),
+        f"SELECT {listed(kept, band)} AS band, count(*) AS m1, {fold('m2', dice)} AS m2\n"
+        f"FROM {v.name} GROUP BY {listed(kept, band)}",
+    )
 
 
 def share(v: View, _: View, dice: random.Random) -> View | None:
     if len(v.keys) < 2 or v.size() > 300:
         return None
     key, column = dice.choice(v.keys), dice.choice(["m1", "m2"])
-    return View("share", v.keys,
-                f"SELECT {listed(f'v.{each}' for each in v.keys)}, v.m1, 100 * v.{column} / (t.total + 1) AS m2\n"
-                f"FROM {v.name} v JOIN (SELECT {key}, CAST(sum({column}) AS bigint) AS total FROM {v.name} "
-                f"GROUP BY {key}) t ON t.{key} = v.{key}")
+    return View(
+        "share",
+        v.keys,
+        f"SELECT {listed(f'v.{each}' for each in v.keys)}, v.m1, 100 * v.{column} / (t.total + 1) AS m2\n"
+        f"FROM {v.name} v JOIN (SELECT {key}, CAST(sum({column}) AS bigint) AS total FROM {v.name} "
+        f"GROUP BY {key}) t ON t.{key} = v.{key}",
+    )
 
 
 def compare(v: View, w: View, dice: random.Random) -> View | None:
@@ -168,11 +249,15 @@ def compare(v: View, w: View, dice: random.Random) -> View | None:
     if not set(w.keys) <= set(v.keys) or v.size() > 25 * w.size():
         return None
     kind = dice.choice(["JOIN", "LEFT JOIN"])
-    number = dice.choice(["abs(v.m2 - coalesce(w.m2, 0))", "v.m2 / (coalesce(w.m1, 0) + 1)",
-                          "greatest(v.m2, coalesce(w.m1, 0))"])
-    return View("versus", v.keys,
-                f"SELECT {listed(f'v.{key}' for key in v.keys)}, v.m1, {number} AS m2\n"
-                f"FROM {v.name} v {kind} {w.name} w ON {' AND '.join(f'w.{key} = v.{key}' for key in w.keys)}")
+    number = dice.choice(
+        ["abs(v.m2 - coalesce(w.m2, 0))", "v.m2 / (coalesce(w.m1, 0) + 1)", "greatest(v.m2, coalesce(w.m1, 0))"]
+    )
+    return View(
+        "versus",
+        v.keys,
+        f"SELECT {listed(f'v.{key}' for key in v.keys)}, v.m1, {number} AS m2\n"
+        f"FROM {v.name} v {kind} {w.name} w ON {' AND '.join(f'w.{key} = v.{key}' for key in w.keys)}",
+    )
 
 
 def among(v: View, w: View, dice: random.Random) -> View | None:
@@ -181,19 +266,25 @@ def among(v: View, w: View, dice: random.Random) -> View | None:
         return None
     key = max(shared, key=SIZES.get)
     test = dice.choice(["EXISTS", "NOT EXISTS"]) if SIZES[key] > 1000 else "EXISTS"
-    return View("among", v.keys,
-                f"SELECT {listed(v.keys)}, m1, m2 FROM {v.name} v\n"
-                f"WHERE {test} (SELECT 1 FROM {w.name} w WHERE w.{key} = v.{key} AND w.m1 > {2 if 'NOT' in test else 0})")
+    return View(
+        "among",
+        v.keys,
+        f"SELECT {listed(v.keys)}, m1, m2 FROM {v.name} v\n"
+        f"WHERE {test} (SELECT 1 FROM {w.name} w WHERE w.{key} = v.{key} AND w.m1 > {2 if 'NOT' in test else 0})",
+    )
 
 
 def combine(v: View, w: View, dice: random.Random) -> View | None:
     keys = tuple(key for key in v.keys if key in w.keys)
     if not keys:
         return None
-    return View("combined", keys,
-                f"SELECT {listed(keys)}, {fold('m1', dice)} AS m1, {fold('m2', dice)} AS m2 FROM (\n"
-                f"  SELECT {listed(keys)}, m1, m2 FROM {v.name}\n"
-                f"  UNION ALL SELECT {listed(keys)}, m1, m2 FROM {w.name}) both_sides\nGROUP BY {listed(keys)}")
+    return View(
+        "combined",
+        keys,
+        f"SELECT {listed(keys)}, {fold('m1', dice)} AS m1, {fold('m2', dice)} AS m2 FROM (\n"
+        f"  SELECT {listed(keys)}, m1, m2 FROM {v.name}\n"
+        f"  UNION ALL SELECT {listed(keys)}, m1, m2 FROM {w.name}) both_sides\nGROUP BY {listed(keys)}",
+    )
 
 
 ON_TWO = [compare, among, combine]

@@ -41,6 +41,14 @@ from_debian() {
   { "${apt[@]}" update && "${apt[@]}" install "$1"; } >"$tools/apt.log" 2>&1
 }
 
+# unpack_from_debian PACKAGE: puts its files into .tools/PACKAGE, without installing it or what it depends on.
+unpack_from_debian() (
+  command -v apt-get >/dev/null && mkdir -p "$tools/$1" && cd "$tools/$1" || return
+  echo "Fetching $1 with apt-get into .tools/$1" >&2
+  { { apt-get download "$1" || { apt-get update && apt-get download "$1"; }; } && dpkg --extract ./*.deb . && rm ./*.deb; } \
+    >"$tools/apt.log" 2>&1
+)
+
 # Sets JAVA_HOME to a Java 25 that has the named program: javac to build, or java only to run.
 find_java() {
   local home on_path
