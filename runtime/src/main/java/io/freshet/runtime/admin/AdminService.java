@@ -11,10 +11,14 @@ import io.freshet.runtime.net.CallClient;
 import io.freshet.runtime.net.Calls;
 import io.freshet.runtime.net.Calls.Responder;
 import io.freshet.runtime.net.Outcome;
+import io.freshet.runtime.roll.Heartbeat;
+import io.freshet.runtime.roll.Vitals;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +51,7 @@ public final class AdminService {
     private final MeterRegistry meters = Readings.newRegistry();
     private @Nullable Node node;
     private NodeStatus lastStatus = new NodeStatus(false, false, 0, "starting");
+    private List<Vitals.Meter> lastMeters = List.of();
     private Cuts cuts = Cuts.NONE;
     private Timer gossip = () -> {};
 
@@ -57,6 +62,7 @@ public final class AdminService {
         this.nodeLoop = nodeLoop;
         this.controls = controls;
         env.execute(() -> Calls.serve(env.network(), AdminMessages.PROTOCOL, this::handle));
+        env.execute(() -> Heartbeat.start(env, this::examine));
     }
 
     /** Called on the node's loop once it has started. */
@@ -90,20 +96,29 @@ public final class AdminService {
         }
     }
 
-    // If the node is late, both answers are sent, and the caller takes the first.
     private void reportStatus(Responder<Reply> responder) {
-        long pid = ProcessHandle.current().pid();
+        examine((status, _) -> responder.accept(
+                new AdminMessages.Status(ProcessHandle.current().pid(), status)));
+    }
+
+    /** Answers once: with what the node says on its own loop or, if that is late, with what it last said. */
+    private void examine(BiConsumer<NodeStatus, List<Vitals.Meter>> done) {
+        AtomicBoolean answered = new AtomicBoolean();
         Timer busy = env.schedule(BUSY_AFTER, () -> {
-            NodeStatus stale = new NodeStatus(false, lastStatus.leader(), lastStatus.position(), "busy");
-            responder.accept(new AdminMessages.Status(pid, stale));
+            answered.set(true);
+            done.accept(new NodeStatus(false, lastStatus.leader(), lastStatus.position(), "busy"), lastMeters);
         });
         nodeLoop.execute(() -> {
             if (node != null) {
                 NodeStatus status = node.status();
+                List<Vitals.Meter> values = Readings.values(meters);
                 env.execute(() -> {
                     busy.cancel();
                     lastStatus = status;
-                    responder.accept(new AdminMessages.Status(pid, status));
+                    lastMeters = values;
+                    if (!answered.get()) {
+                        done.accept(status, values);
+                    }
                 });
             }
         });

@@ -1,6 +1,7 @@
 package io.freshet.runtime.admin;
 
 import io.freshet.runtime.Stage;
+import io.freshet.runtime.roll.Vitals;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -10,9 +11,12 @@ import io.micrometer.core.instrument.distribution.CountAtBucket;
 import io.micrometer.core.instrument.distribution.DistributionStatisticConfig;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
@@ -32,12 +36,13 @@ public record Readings(long pid, Map<String, long[]> stages, Map<String, Long> r
         return Math.round(20_000 * Math.pow(1.15, bucket));
     }
 
-    /** A registry that keeps only what {@link #of} reads, and never forgets it. */
+    /** A registry that keeps only what {@link #of} and {@link #values} read, and never forgets it. */
     static MeterRegistry newRegistry() {
         MeterRegistry registry = new SimpleMeterRegistry();
         registry.config()
-                .meterFilter(MeterFilter.denyUnless(
-                        id -> id.getName().equals(Stage.METER) || id.getName().equals(REFUSED_DELTAS)))
+                .meterFilter(MeterFilter.denyUnless(id -> id.getName().equals(Stage.METER)
+                        || id.getType() == Meter.Type.GAUGE
+                        || id.getType() == Meter.Type.COUNTER))
                 .meterFilter(new MeterFilter() {
                     @Override
                     public DistributionStatisticConfig configure(Meter.Id id, DistributionStatisticConfig usual) {
@@ -52,6 +57,37 @@ public record Readings(long pid, Map<String, long[]> stages, Map<String, Long> r
                     }
                 });
         return registry;
+    }
+
+    /** The present value of each gauge and counter. A timer gives two counters: of its durations, and their number. */
+    static List<Vitals.Meter> values(MeterRegistry registry) {
+        List<Vitals.Meter> values = new ArrayList<>();
+        registry.forEachMeter(meter -> {
+            Meter.Id id = meter.getId();
+            if (meter instanceof Timer timer) {
+                values.add(value(id, ".busy.seconds", timer.totalTime(TimeUnit.SECONDS)));
+                values.add(value(id, ".runs", (double) timer.count()));
+            } else {
+                values.add(value(id, "", meter.measure().iterator().next().getValue()));
+            }
+        });
+        return values;
+    }
+
+    private static Vitals.Meter value(Meter.Id id, String suffix, double value) {
+        Map<String, String> tags = new TreeMap<>();
+        id.getTags().forEach(tag -> tags.put(tag.getKey(), tag.getValue()));
+        String unit = id.getType() == Meter.Type.TIMER
+                        || id.getBaseUnit() == null
+                        || id.getName().endsWith(id.getBaseUnit())
+                ? ""
+                : "." + id.getBaseUnit();
+        return new Vitals.Meter(
+                id.getName() + unit + suffix,
+                Objects.requireNonNullElse(id.getDescription(), ""),
+                id.getType() != Meter.Type.GAUGE,
+                tags,
+                value);
     }
 
     static Readings of(MeterRegistry registry) {

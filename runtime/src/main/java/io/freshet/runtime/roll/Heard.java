@@ -1,0 +1,21 @@
+package io.freshet.runtime.roll;
+
+import java.time.Duration;
+
+/**
+ * A node's last heartbeat.
+ *
+ * @param atNanos when it was sent, near enough, on this process's monotonic clock
+ */
+public record Heard(long atNanos, Vitals vitals) {
+    /** Long enough for a node to give up on a silent keeper and reach the next. */
+    private static final Duration SILENT_AFTER = Duration.ofSeconds(4);
+
+    public boolean isRecent(long nowNanos) {
+        return nowNanos - atNanos < SILENT_AFTER.toNanos();
+    }
+
+    Heard later(Heard other) {
+        return other.atNanos - atNanos > 0 ? other : this;
+    }
+}
