@@ -51,7 +51,7 @@ public record ClusterStatus(List<Node> nodes, List<Source> sources, List<ViewSta
     public static ClusterStatus of(LocalCluster cluster, Admin admin, Duration timeLeft) {
         ClusterConfig config = cluster.config();
         CompletableFuture<Optional<List<ViewStatus>>> asking =
-                ViewStatus.ask(Logins.gateways(config).values(), Admin.PATIENCE);
+                ViewStatus.ask(Logins.gateways(config).values(), timeLeft);
         Map<String, NodeStatus> answers = admin.statuses(timeLeft);
         List<Node> nodes = config.nodes().stream()
                 .map(node -> node(cluster, node, answers.get(node.name())))

@@ -26,6 +26,8 @@ public record ViewStatus(
         List<String> workers,
         @Nullable String waitingFor) {
     private static final Pattern NODE_NAME = Pattern.compile("[\\w.-]+");
+    /** How long the other gateways get once one has answered. */
+    private static final Duration AFTER_FIRST = Duration.ofMillis(400);
 
     /**
      * Asks all the gateways, since one may be dead, paused or cut off, and takes the answer in which the fewest views
@@ -37,10 +39,14 @@ public record ViewStatus(
                                 () -> query(gateway), Thread.ofPlatform().daemon()::start)
                         .completeOnTimeout(Optional.empty(), limit.toMillis(), TimeUnit.MILLISECONDS))
                 .toList();
-        return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
-                .thenApply(_ -> answers.stream()
-                        .flatMap(answer -> answer.join().stream())
-                        .min(Comparator.comparingLong(ViewStatus::countWaiting)));
+        CompletableFuture<Void> enough = CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new));
+        for (CompletableFuture<Optional<List<ViewStatus>>> answer : answers) {
+            var _ = answer.thenAccept(views -> views.ifPresent(
+                    _ -> enough.completeOnTimeout(null, AFTER_FIRST.toMillis(), TimeUnit.MILLISECONDS)));
+        }
+        return enough.thenApply(_ -> answers.stream()
+                .flatMap(answer -> answer.getNow(Optional.empty()).stream())
+                .min(Comparator.comparingLong(ViewStatus::countWaiting)));
     }
 
     private static long countWaiting(List<ViewStatus> views) {

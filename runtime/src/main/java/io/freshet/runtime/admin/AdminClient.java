@@ -22,7 +22,7 @@ import java.util.concurrent.TimeUnit;
 public final class AdminClient {
     private static final Duration ORDER_TIMEOUT = Duration.ofMillis(1500);
 
-    private static final Duration LULL = Duration.ofMillis(400);
+    private static final Duration LULL = Duration.ofMillis(250);
 
     /** A node that has answered. */
     public record Report(long pid, NodeStatus status) {}
@@ -35,7 +35,7 @@ public final class AdminClient {
         this.env = env;
     }
 
-    /** Asks every node at once, and leaves out those that do not answer in time. A busy node takes 0.7 s to say so. */
+    /** Asks every node at once, and leaves out those that do not answer in time. A busy node takes 0.5 s to say so. */
     public Map<String, Report> status(Duration timeout) {
         return reports(ask(allNodes(), new AdminMessages.GetStatus(), timeout));
     }

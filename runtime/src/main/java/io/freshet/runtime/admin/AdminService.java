@@ -29,7 +29,7 @@ public final class AdminService {
     public static final String PROTOCOL_NAME = "admin";
 
     private static final Logger LOG = LoggerFactory.getLogger(AdminService.class);
-    private static final Duration BUSY_AFTER = Duration.ofMillis(700);
+    private static final Duration BUSY_AFTER = Duration.ofMillis(500);
     private static final Duration GOSSIP_PERIOD = Duration.ofMillis(100);
     private static final Duration GOSSIP_TIMEOUT = Duration.ofSeconds(1);
 

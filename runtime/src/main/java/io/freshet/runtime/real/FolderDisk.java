@@ -16,12 +16,17 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A folder of the machine's file system. */
 final class FolderDisk implements Disk {
     // The JDK copies each transfer through a direct buffer of its size, and each thread keeps its largest.
     private static final int TRANSFER_BYTES = 256 << 10;
+    private static final long SLOW_MILLIS = 250;
+    private static final Logger LOG = LoggerFactory.getLogger(FolderDisk.class);
 
     private interface Query<T> {
         T run() throws IOException;
@@ -116,8 +121,14 @@ final class FolderDisk implements Disk {
     }
 
     private static <T> T query(String verb, Path path, Query<T> query) {
+        long start = System.nanoTime();
         try {
-            return query.run();
+            T result = query.run();
+            long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start);
+            if (millis >= SLOW_MILLIS) {
+                LOG.warn("It took {} ms to {} {}. Check the disk, and what else is using it.", millis, verb, path);
+            }
+            return result;
         } catch (IOException e) {
             String problem = e.getClass() == IOException.class ? e.getMessage() : e.toString();
             throw new DiskException("cannot " + verb + " " + path + ": " + problem, e);

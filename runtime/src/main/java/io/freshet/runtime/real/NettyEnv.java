@@ -4,6 +4,7 @@ import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.config.Role;
 import io.freshet.runtime.disk.Disk;
 import io.freshet.runtime.net.Network;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
@@ -45,6 +46,9 @@ public final class NettyEnv implements Env {
         this.loop = new MultiThreadIoEventLoopGroup(1, threads, Sockets.ioHandler()).next();
         this.network = new NettyNetwork(this, host);
         host.loops.add(this);
+        if (host.self.role() != Role.TOOL) {
+            execute(new StallWatch(this));
+        }
     }
 
     /**
