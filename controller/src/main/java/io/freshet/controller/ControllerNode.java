@@ -30,7 +30,7 @@ public final class ControllerNode implements Node {
 
     private ControllerNode(Env env) {
         this.env = env;
-        this.state = new ControllerState(env.config().sources());
+        this.state = new ControllerState(env.config().foundingSources(), env.current()::adopt);
         this.clocks = new VoterClocks(env);
         this.tickOffsetMicros = -env.nanoTime() / 1000;
         this.group = ReplicatedGroup.start(env, new Machine());

@@ -11,9 +11,11 @@ import io.freshet.core.SqlException;
 import io.freshet.core.codec.Codec;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
+import io.freshet.runtime.config.Membership;
 import java.util.List;
+import java.util.function.Consumer;
 
-/** What the controller's voters agree on: the catalog, the log of moments and the placement. */
+/** What the controller's voters agree on: the catalog, the log of moments, the placement and the membership. */
 final class ControllerState {
     /** An entry of the replicated log. */
     sealed interface Command {
@@ -24,6 +26,9 @@ final class ControllerState {
         record ChangeCatalog(List<CatalogChange> changes) implements Command {}
 
         record Place(Placement.Change change) implements Command {}
+
+        /** Does nothing unless the epoch is later than the logged one. */
+        record SetMembership(Membership membership) implements Command {}
     }
 
     /** What a command did. */
@@ -35,20 +40,28 @@ final class ControllerState {
         record CatalogRefused(SqlError error) implements Effect {}
 
         record Placed() implements Effect {}
+
+        record MembershipSet() implements Effect {}
     }
 
     /** A checkpoint. Each version of the format is a case of its own. */
     private sealed interface Image {
         Codec<Image> CODEC = Codec.of(Image.class);
 
-        record V1(Catalog.Snapshot catalog, MomentLog.Image moments, Placement placement) implements Image {}
+        record V1(Catalog.Snapshot catalog, MomentLog.Image moments, Placement placement, Membership membership)
+                implements Image {}
     }
 
+    private final Consumer<Membership> onMembership;
     private Catalog catalog;
     private MomentLog moments = new MomentLog();
     private Placement placement = Placement.EMPTY;
 
-    ControllerState(List<String> sources) {
+    /** Until the first change, the cluster file says who the members are. */
+    private Membership membership = new Membership(0, List.of());
+
+    ControllerState(List<String> sources, Consumer<Membership> onMembership) {
+        this.onMembership = onMembership;
         catalog = Catalog.empty(sources);
     }
 
@@ -64,11 +77,20 @@ final class ControllerState {
         return placement;
     }
 
+    Membership membership() {
+        return membership;
+    }
+
     Effect apply(Command command) {
         return switch (command) {
             case Command.AddMoment add ->
                 new Effect.MomentAdded(moments.append(add.frontier(), add.timeMicros(), add.tickMicros()));
             case Command.ChangeCatalog change -> changeCatalog(change.changes());
+            case Command.SetMembership set -> {
+                membership = set.membership().epoch() > membership.epoch() ? set.membership() : membership;
+                onMembership.accept(membership);
+                yield new Effect.MembershipSet();
+            }
             case Command.Place place -> {
                 placement = placement.apply(place.change());
                 yield new Effect.Placed();
@@ -86,7 +108,8 @@ final class ControllerState {
     }
 
     Checkpoint checkpoint() {
-        return Checkpoint.of(Image.CODEC.encode(new Image.V1(catalog.snapshot(), moments.image(), placement)));
+        return Checkpoint.of(
+                Image.CODEC.encode(new Image.V1(catalog.snapshot(), moments.image(), placement, membership)));
     }
 
     Restore restore() {
@@ -96,6 +119,8 @@ final class ControllerState {
                     catalog = Catalog.of(image.catalog());
                     moments = new MomentLog(image.moments());
                     placement = image.placement();
+                    membership = image.membership();
+                    onMembership.accept(membership);
                 }
             }
         };

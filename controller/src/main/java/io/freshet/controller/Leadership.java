@@ -17,6 +17,7 @@ import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
+import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.net.Calls;
 import io.freshet.runtime.net.Outcome;
@@ -57,6 +58,7 @@ final class Leadership {
     private final Dispatcher dispatcher;
     private final Watchers watchers;
     private final StoreAdmin stores;
+    private final Admissions admissions;
     private final Timer ticker;
     private long declaredVersion = -1;
     private boolean placing;
@@ -81,7 +83,10 @@ final class Leadership {
         dispatcher = new Dispatcher(workers);
         watchers = new Watchers(env, state, finder, tick);
         stores = new StoreAdmin(env, this::confirmLastSeq);
+        admissions = new Admissions(
+                env, state, (members, then) -> propose(new Command.SetMembership(members), _ -> then.run()));
         ticker = env.every(TICK, () -> {
+            admissions.removeDrained(this::hasWork);
             workers.tick(TICK);
             planner.tick(TICK);
             reconcile();
@@ -114,7 +119,7 @@ final class Leadership {
                 placing = false;
                 dispatcher.dispatch(groups(), state.catalog(), state.moments().lastSeq());
             }
-            case Effect.CatalogRefused _ -> {}
+            case Effect.CatalogRefused _, Effect.MembershipSet _ -> {}
         }
     }
 
@@ -123,6 +128,7 @@ final class Leadership {
         switch (request) {
             case ControllerCalls.ChangeCatalog change ->
                 propose(new Command.ChangeCatalog(change.changes()), effect -> catalogChanged(effect, reply));
+            case ControllerCalls.ChangeMembership change -> admissions.change(change.change(), reply);
             case ControllerCalls.GetCatalogVersion _ ->
                 confirmed(() -> reply.accept(
                         new ControllerCalls.CatalogVersion(state.catalog().version())));
@@ -205,6 +211,18 @@ final class Leadership {
             placing = true;
             propose(new Command.Place(change), _ -> {});
         }
+    }
+
+    private boolean hasWork(NodeSpec node) {
+        return switch (node.role()) {
+            case WORKER ->
+                placing
+                        || state.placement().runs().stream()
+                                .anyMatch(run -> run.workerNames().contains(node.name()));
+            case SOURCE -> state.catalog().sources().contains(node.source());
+            case STORE, CONTROLLER -> true;
+            case REPLICA, GATEWAY, TOOL -> false;
+        };
     }
 
     private List<Group> groups() {

@@ -1,6 +1,7 @@
 package io.freshet.runtime;
 
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.CurrentConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.disk.Disk;
 import io.freshet.runtime.net.Network;
@@ -19,10 +20,20 @@ import org.jspecify.annotations.Nullable;
  * the plain getters may be called from any thread, and the rest only on the loop.
  */
 public interface Env extends Executor {
-    /** The cluster that this node belongs to. */
-    ClusterConfig config();
+    /** Where the process keeps its cluster file and membership. */
+    CurrentConfig current();
 
-    /** This node. */
+    /** The cluster that this node belongs to, with the latest membership that it has heard of. */
+    default ClusterConfig config() {
+        return current().get();
+    }
+
+    /** Runs the task on this loop after each change of {@link #config}'s nodes. Cancel it before closing the loop. */
+    default Timer onMembership(Runnable task) {
+        return new MembershipWatch(this, task);
+    }
+
+    /** This node, as it was when it started. */
     NodeSpec self();
 
     /** Nanoseconds on a monotonic clock. Only differences within one process mean anything. */

@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
-/** Cluster files for simulations, in which hosts and ports mean nothing. */
+/** Cluster files for simulations, in which every node has a machine of its own, and ports mean nothing. */
 public final class SimClusters {
     private static final String HOST = "simulated";
     private static final int PORT = 1;
@@ -36,8 +36,14 @@ public final class SimClusters {
             nodes.add(NodeSpec.worker(worker, HOST, PORT));
         }
         for (int gateway = 1; gateway <= gateways; gateway++) {
-            nodes.add(NodeSpec.gateway(gateway, HOST, PORT, PORT, PORT));
+            nodes.add(NodeSpec.gateway(gateway, HOST, PORT, PORT + 1, PORT + 2));
         }
-        return new ClusterConfig(ClusterConfig.VERSION, "simulated", true, Map.of(), nodes);
+        nodes.replaceAll(SimClusters::alone);
+        return new ClusterConfig(ClusterConfig.VERSION, "simulated", true, Map.of(), 0, nodes);
+    }
+
+    /** The node on a machine of its own name. */
+    public static NodeSpec alone(NodeSpec node) {
+        return node.at(node.name(), node.port());
     }
 }

@@ -3,7 +3,7 @@ package io.freshet.sim;
 import io.freshet.core.Check;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
-import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.CurrentConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.disk.Disk;
 import io.freshet.runtime.net.Link;
@@ -41,7 +41,7 @@ final class SimEnv implements Env, Network {
     }
 
     @Override
-    public ClusterConfig config() {
+    public CurrentConfig current() {
         return process.config;
     }
 

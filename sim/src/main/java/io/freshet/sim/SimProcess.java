@@ -1,6 +1,6 @@
 package io.freshet.sim;
 
-import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.CurrentConfig;
 import io.freshet.runtime.disk.DiskException;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
@@ -21,7 +21,7 @@ final class SimProcess {
 
     final Simulation simulation;
     final SimNode node;
-    final ClusterConfig config;
+    final CurrentConfig config;
     final MeterRegistry metrics = new CompositeMeterRegistry();
     final Map<String, SimEnv.Server<?, ?>> servers = new LinkedHashMap<>();
     // Each process has its own origin, so that code which compares two nodes' monotonic clocks fails.
@@ -37,7 +37,7 @@ final class SimProcess {
         this.simulation = simulation;
         this.node = node;
         this.random = random;
-        this.config = simulation.config();
+        this.config = new CurrentConfig(simulation.config());
         this.nanoOrigin = random.nextLong(1L << 50);
     }
 

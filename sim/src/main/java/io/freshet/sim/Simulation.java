@@ -52,7 +52,7 @@ public final class Simulation {
         return config;
     }
 
-    /** Changes the cluster file. Running nodes keep the one that they started with. */
+    /** Changes the cluster file. Running nodes don't read it again. */
     public void setConfig(ClusterConfig newConfig) {
         config = newConfig;
     }

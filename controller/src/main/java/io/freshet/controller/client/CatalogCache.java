@@ -113,7 +113,7 @@ final class CatalogCache {
                 LOG.warn("Ignoring the saved copy of the catalog: {}", e.getMessage());
             }
         }
-        return Catalog.empty(env.config().sources());
+        return Catalog.empty(env.config().foundingSources());
     }
 
     private static long checksum(byte[] bytes) {

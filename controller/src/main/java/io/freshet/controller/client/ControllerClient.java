@@ -13,6 +13,7 @@ import io.freshet.core.SqlState;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.net.Outcome;
 import java.time.Duration;
@@ -82,6 +83,19 @@ public final class ControllerClient {
                 new ControllerCalls.TakeMoment(),
                 READ_TIMEOUT,
                 (reply, result) -> result.complete(((ControllerCalls.FreshMoment) reply).moment()));
+    }
+
+    /** Commits a change of the nodes, and gives the membership that has it. A refusal is 22023, with the reason. */
+    public CompletableFuture<Membership> changeMembership(Membership.Change change) {
+        return call(new ControllerCalls.ChangeMembership(change), CHANGE_TIMEOUT, (reply, result) -> {
+            if (reply instanceof ControllerCalls.Members(Membership membership)) {
+                env.current().adopt(membership);
+                result.complete(membership);
+            } else {
+                result.completeExceptionally(
+                        ((ControllerCalls.Rejected) reply).error().toException());
+            }
+        });
     }
 
     /** How long ago the moment was taken. */

@@ -3,6 +3,7 @@ package io.freshet.controller.protocol;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
 import io.freshet.plan.CatalogChange;
+import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.net.Protocol;
 import java.util.List;
 
@@ -23,7 +24,12 @@ public final class ControllerCalls {
     /** Asks for a {@link FreshMoment}. */
     public record TakeMoment() implements Request {}
 
+    /** Answered with {@link Members} or {@link Rejected}. A change of nothing asks for the current membership. */
+    public record ChangeMembership(Membership.Change change) implements Request {}
+
     public sealed interface Reply {}
+
+    public record Members(Membership membership) implements Reply {}
 
     public record CatalogVersion(long version) implements Reply {}
 

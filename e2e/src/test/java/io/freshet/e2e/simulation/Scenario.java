@@ -15,6 +15,7 @@ import io.freshet.plan.ViewDef;
 import io.freshet.plan.Write;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
+import io.freshet.runtime.admin.Grapevine;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
 import io.freshet.sim.FaultInjector;
@@ -110,6 +111,7 @@ final class Scenario {
     }
 
     private Node startNode(Env env) {
+        Grapevine.join(env);
         return switch (env.self().role()) {
             case SOURCE -> SourceVoterNode.start(env);
             case REPLICA -> ReplicaNode.start(env);

@@ -26,15 +26,21 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
- * The cluster file, {@code cluster.json}.
+ * The cluster file, {@code cluster.json}, with the latest {@link Membership} that has been heard of.
  *
  * @param version the file's format, {@link #VERSION}
  * @param secret what nodes prove to each other before they talk
  * @param allowFaults whether nodes obey {@code freshet fault}
  * @param settings named values that override defaults; each module documents its own
+ * @param epoch how many times the nodes have changed since the cluster began
  */
 public record ClusterConfig(
-        int version, String secret, boolean allowFaults, Map<String, String> settings, List<NodeSpec> nodes) {
+        int version,
+        String secret,
+        boolean allowFaults,
+        Map<String, String> settings,
+        long epoch,
+        List<NodeSpec> nodes) {
     /** The format that this build reads and writes. */
     public static final int VERSION = 1;
 
@@ -58,7 +64,7 @@ public record ClusterConfig(
     public static ClusterConfig of(List<NodeSpec> nodes) {
         byte[] secret = new byte[32];
         Secrets.RANDOM.nextBytes(secret);
-        return new ClusterConfig(VERSION, HexFormat.of().formatHex(secret), false, Map.of(), nodes);
+        return new ClusterConfig(VERSION, HexFormat.of().formatHex(secret), false, Map.of(), 0, nodes);
     }
 
     /** Reads a cluster file. The exception's message is one line that says what is wrong with it. */
@@ -88,12 +94,22 @@ public record ClusterConfig(
 
     /** This cluster with faults allowed or forbidden. */
     public ClusterConfig withAllowFaults(boolean allowed) {
-        return new ClusterConfig(version, secret, allowed, settings, nodes);
+        return new ClusterConfig(version, secret, allowed, settings, epoch, nodes);
     }
 
     /** This cluster with other nodes. */
     public ClusterConfig withNodes(List<NodeSpec> newNodes) {
-        return new ClusterConfig(version, secret, allowFaults, settings, newNodes);
+        return new ClusterConfig(version, secret, allowFaults, settings, epoch, newNodes);
+    }
+
+    /** This cluster with the nodes of another epoch. */
+    public ClusterConfig with(Membership membership) {
+        return new ClusterConfig(version, secret, allowFaults, settings, membership.epoch(), membership.nodes());
+    }
+
+    /** The nodes and their epoch. */
+    public Membership membership() {
+        return new Membership(epoch, nodes);
     }
 
     /** This cluster with the given node in place of the one of the same name. */
@@ -107,7 +123,7 @@ public record ClusterConfig(
     public ClusterConfig withSetting(String name, Object value) {
         Map<String, String> changed = new TreeMap<>(settings);
         changed.put(name, value.toString());
-        return new ClusterConfig(version, secret, allowFaults, changed, nodes);
+        return new ClusterConfig(version, secret, allowFaults, changed, epoch, nodes);
     }
 
     /** A setting that is a whole number. */
@@ -135,7 +151,25 @@ public record ClusterConfig(
         return find(name).orElseThrow(() -> new IllegalArgumentException("the cluster has no node named " + name));
     }
 
-    /** The names of the nodes with this role, in the file's order. */
+    /** Whether the node is a member that is not draining, and so may be given new work. */
+    public boolean isActive(String name) {
+        return find(name).filter(node -> !node.draining()).isPresent();
+    }
+
+    /** The nodes with this role that may be given new work. */
+    public List<NodeSpec> active(Role role) {
+        return nodes.stream()
+                .filter(node -> node.role() == role && !node.draining())
+                .toList();
+    }
+
+    /** The sources that the cluster began with. Unlike {@link #sources}, they are the same in every epoch. */
+    public List<String> foundingSources() {
+        return withNodes(nodes.stream().filter(node -> node.joined() == 0).toList())
+                .sources();
+    }
+
+    /** The names of the nodes with this role, in the file's order, draining ones too. */
     public List<String> names(Role role) {
         return namesWhere(node -> node.role() == role);
     }

@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param port where other nodes reach it
  * @param sqlPort where a gateway serves SQL, and otherwise 0
  * @param httpPort where a gateway serves HTTP, and otherwise 0
+ * @param machine what fails together with it; by default, its host
+ * @param zone the machine's failure zone, or empty if the cluster has none
+ * @param joined the epoch of the first membership that had it, which is 0 for the nodes that the cluster began with
+ * @param draining whether it is handing its work over, after which it leaves the membership
  */
 public record NodeSpec(
         String name,
@@ -21,7 +25,11 @@ public record NodeSpec(
         String host,
         int port,
         @JsonInclude(Include.NON_DEFAULT) int sqlPort,
-        @JsonInclude(Include.NON_DEFAULT) int httpPort) {
+        @JsonInclude(Include.NON_DEFAULT) int httpPort,
+        String machine,
+        @JsonInclude(Include.NON_EMPTY) String zone,
+        @JsonInclude(Include.NON_DEFAULT) long joined,
+        @JsonInclude(Include.NON_DEFAULT) boolean draining) {
 
     /** Checks what a hand-written cluster file can get wrong. */
     public NodeSpec {
@@ -34,6 +42,20 @@ public record NodeSpec(
                 name,
                 "must name a source if, and only if, it is a source voter or a replica");
         require((shard > 0) == (role == Role.STORE), name, "must name a shard if, and only if, it is a store");
+        machine = machine == null ? host : machine;
+        zone = zone == null ? "" : zone;
+    }
+
+    private NodeSpec(
+            String name,
+            Role role,
+            @Nullable String source,
+            int shard,
+            String host,
+            int port,
+            int sqlPort,
+            int httpPort) {
+        this(name, role, source, shard, host, port, sqlPort, httpPort, host, "", 0, false);
     }
 
     /** The {@code number}th voter of a source, such as {@code shipments-1}. */
@@ -76,9 +98,27 @@ public record NodeSpec(
         return role.label() + (source != null ? " " + source : shard > 0 ? " " + shard : "");
     }
 
-    /** This node at another address. */
+    /** This node at another address. A new host is a new machine, in the same zone. */
     public NodeSpec at(String newHost, int newPort) {
-        return new NodeSpec(name, role, source, shard, newHost, newPort, sqlPort, httpPort);
+        String newMachine = newHost.equals(host) ? machine : newHost;
+        return new NodeSpec(
+                name, role, source, shard, newHost, newPort, sqlPort, httpPort, newMachine, zone, joined, draining);
+    }
+
+    /** This node on the named machine, in that zone. */
+    public NodeSpec on(String newMachine, String newZone) {
+        return new NodeSpec(
+                name, role, source, shard, host, port, sqlPort, httpPort, newMachine, newZone, joined, draining);
+    }
+
+    /** How far away the other node is: 0 on the same machine, 1 in the same zone, and otherwise 2. */
+    public int distanceTo(NodeSpec other) {
+        return machine.equals(other.machine) ? 0 : zone.equals(other.zone) ? 1 : 2;
+    }
+
+    NodeSpec withStanding(long newJoined, boolean newDraining) {
+        return new NodeSpec(
+                name, role, source, shard, host, port, sqlPort, httpPort, machine, zone, newJoined, newDraining);
     }
 
     /** Where other nodes reach it, as {@code host:port}. */

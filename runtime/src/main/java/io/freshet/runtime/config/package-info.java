@@ -1,5 +1,5 @@
 /**
- * The cluster file: which nodes exist and where they listen. Immutable, and safe to share between threads.
+ * The cluster file: which nodes exist and where they listen. All of it is safe to share between threads.
  */
 @NullMarked
 package io.freshet.runtime.config;

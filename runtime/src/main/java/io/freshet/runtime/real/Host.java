@@ -3,6 +3,7 @@ package io.freshet.runtime.real;
 import io.freshet.runtime.admin.AdminService;
 import io.freshet.runtime.admin.Cuts;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.CurrentConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.disk.Disk;
 import io.freshet.runtime.net.Network;
@@ -28,7 +29,10 @@ final class Host implements AdminService.Controls {
     /** A protocol, and the loop that serves it. */
     record Server<Q, R>(NettyEnv env, Protocol<Q, R> protocol, Network.Acceptor<Q, R> acceptor) {}
 
+    /** The cluster file as it was read, for its secret and settings. */
     final ClusterConfig config;
+
+    final CurrentConfig current;
     final NodeSpec self;
     final Disk disk;
     final CompositeMeterRegistry metrics = new CompositeMeterRegistry();
@@ -47,7 +51,9 @@ final class Host implements AdminService.Controls {
         this.self = self;
         this.disk = disk;
         this.onFailure = onFailure;
-        config.nodes().forEach(node -> addresses.put(node.name(), node));
+        this.current = new CurrentConfig(config);
+        config.nodes().forEach(this::relocate);
+        var _ = current.listen(() -> current.get().nodes().forEach(this::relocate));
         this.offloaded = Executors.newCachedThreadPool(
                 Thread.ofPlatform().daemon().name(self.name() + "/offload-", 1).factory());
     }
@@ -96,7 +102,7 @@ final class Host implements AdminService.Controls {
         return due;
     }
 
-    /** Where a node of the cluster is now, or null if the name is a tool's. */
+    /** Where a node is or last was, or null if the name is a tool's or that of a node not yet heard of. */
     @Nullable
     NodeSpec locate(String name) {
         return addresses.get(name);
@@ -104,7 +110,8 @@ final class Host implements AdminService.Controls {
 
     @Override
     public void relocate(NodeSpec node) {
-        if (!node.equals(addresses.replace(node.name(), node))) {
+        NodeSpec old = addresses.put(node.name(), node);
+        if (old != null && !old.address().equals(node.address())) {
             loops.forEach(loop -> loop.execute(() -> loop.links().breakLinksTo(node.name())));
         }
     }

@@ -3,6 +3,7 @@ package io.freshet.runtime.real;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.CurrentConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.disk.Disk;
@@ -66,8 +67,8 @@ public final class NettyEnv implements Env {
     }
 
     @Override
-    public ClusterConfig config() {
-        return host.config;
+    public CurrentConfig current() {
+        return host.current;
     }
 
     @Override

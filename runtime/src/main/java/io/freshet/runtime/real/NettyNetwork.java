@@ -8,6 +8,7 @@ import io.freshet.runtime.net.Network;
 import io.freshet.runtime.net.Protocol;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelInitializer;
 import java.util.LinkedHashSet;
@@ -35,26 +36,27 @@ final class NettyNetwork implements Network {
     @Override
     public <Q, R> Link<Q> connect(String node, Protocol<Q, R> protocol, Link.Listener<R> listener) {
         Check.that(env.inLoop(), "a link to %s was opened off its loop", node);
-        NodeSpec target = Check.notNull(host.locate(node), "the node " + node);
+        NodeSpec target = host.locate(node);
         NettyLink<Q, R> link = new NettyLink<>(env, node, protocol.requests(), protocol.replies(), isAdmin(protocol));
         link.listen(listener);
-        Channel channel = new Bootstrap()
+        Bootstrap bootstrap = new Bootstrap()
                 .group(env.eventLoop())
                 .channel(Sockets.clientChannel())
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel opened) {
                         Sockets.configureLink(opened);
-                        if (LinkEncryption.isUsedBy(target, host.config)) {
+                        if (target != null && LinkEncryption.isUsedBy(target, host.config)) {
                             opened.pipeline().addLast(LinkEncryption.newCallerHandler(opened));
                         }
                         opened.pipeline().addLast(new Frames(), new Caller(host, link, protocol.id()));
                     }
-                })
-                .connect(target.host(), target.port())
-                .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
-                .channel();
-        adopt(link, channel);
+                });
+        // A node that has just joined may not have been heard of yet. The link fails, as if the node were down.
+        ChannelFuture opening = target == null
+                ? bootstrap.register().addListener(ChannelFutureListener.CLOSE)
+                : bootstrap.connect(target.host(), target.port()).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+        adopt(link, opening.channel());
         return link;
     }
 

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.admin.AdminService;
+import io.freshet.runtime.admin.Grapevine;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.disk.DiskException;
@@ -72,6 +73,7 @@ public final class NodeProcess implements AutoCloseable {
             process.close();
             throw e;
         }
+        door.execute(() -> Grapevine.join(door));
         main.execute(() -> admin.setNode(program.apply(main)));
         return process;
     }

@@ -48,4 +48,27 @@ class ClusterConfigTest {
                 \uFEFF{"version": 1, "secret": "s", "nodes": [{"name": "w", "role": "worker", "host": "a"}]}""");
         assertThatThrownBy(() -> ClusterConfig.load(file)).hasMessageEndingWith("node w needs a port from 1 to 65535");
     }
+
+    @Test
+    void nodesJoinDrainAndLeaveOnceHoweverOftenTheyAreAsked() {
+        Membership.Change join = Membership.Change.joining(List.of(NodeSpec.replica("orders", 2, "d", 1)));
+        Membership joined = config.membership().apply(join);
+        assertThat(joined.epoch()).isEqualTo(1);
+        assertThat(joined.apply(join)).isEqualTo(joined);
+
+        ClusterConfig draining = config.with(joined.apply(Membership.Change.draining(List.of("orders-r1"))));
+        assertThat(draining.active(Role.REPLICA)).extracting(NodeSpec::name).containsExactly("orders-r2");
+        assertThat(draining.replicas("orders")).containsExactly("orders-r1", "orders-r2");
+    }
+
+    @Test
+    void refusesAChangeThatTheClusterCouldNotWorkAfter() {
+        Membership members = config.membership();
+        assertThatThrownBy(() -> members.apply(Membership.Change.draining(List.of("orders-r1"))))
+                .hasMessage("the cluster can't do without orders-r1");
+        assertThatThrownBy(() -> members.apply(Membership.Change.removing(List.of("orders-2"))))
+                .hasMessage("the voters of source orders join and leave only all together");
+        assertThatThrownBy(() -> members.apply(Membership.Change.joining(List.of(NodeSpec.worker(1, "a", 5)))))
+                .hasMessage("gateway-1 and worker-1 would both use port 5 of a");
+    }
 }

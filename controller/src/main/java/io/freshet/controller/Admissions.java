@@ -1,0 +1,114 @@
+package io.freshet.controller;
+
+import io.freshet.controller.protocol.ControllerCalls;
+import io.freshet.controller.protocol.ControllerCalls.Reply;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.config.Membership;
+import io.freshet.runtime.config.NodeSpec;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** The leader's changes to the membership, made one at a time, and its removal of nodes that have drained. */
+final class Admissions {
+    /** Long enough for every reader to have heard, and moved to another replica. */
+    private static final Duration REPLICA_GRACE = Duration.ofSeconds(5);
+
+    /** A draining gateway lets its clients go over ten seconds. */
+    private static final Duration GATEWAY_GRACE = Duration.ofSeconds(15);
+
+    private record Request(Membership.Change change, Consumer<Reply> reply) {}
+
+    private final Env env;
+    private final ControllerState state;
+    private final BiConsumer<Membership, Runnable> log;
+    private final Queue<Request> waiting = new ArrayDeque<>();
+    private final Map<String, Long> drainingSinceNanos = new HashMap<>();
+    private boolean logging;
+
+    /** {@code log} proposes a membership, and calls back once it has been applied. */
+    Admissions(Env env, ControllerState state, BiConsumer<Membership, Runnable> log) {
+        this.env = env;
+        this.state = state;
+        this.log = log;
+    }
+
+    void change(Membership.Change change, Consumer<Reply> reply) {
+        waiting.add(new Request(change, reply));
+        proceed();
+    }
+
+    /** Removes the draining nodes that nothing depends on any more. */
+    void removeDrained(Predicate<NodeSpec> hasWork) {
+        List<NodeSpec> draining =
+                env.config().nodes().stream().filter(NodeSpec::draining).toList();
+        drainingSinceNanos
+                .keySet()
+                .retainAll(draining.stream().map(NodeSpec::name).collect(Collectors.toSet()));
+        draining.forEach(node -> drainingSinceNanos.putIfAbsent(node.name(), env.nanoTime()));
+        List<String> drained = draining.stream()
+                .filter(node -> hasHadGrace(node) && !hasWork.test(node))
+                .map(NodeSpec::name)
+                .toList();
+        if (!drained.isEmpty() && !logging) {
+            waiting.add(new Request(Membership.Change.removing(drained), _ -> {}));
+        }
+        proceed();
+    }
+
+    private boolean hasHadGrace(NodeSpec node) {
+        Duration grace = switch (node.role()) {
+            case GATEWAY -> GATEWAY_GRACE;
+            case REPLICA, SOURCE -> REPLICA_GRACE;
+            case WORKER, STORE, CONTROLLER, TOOL -> Duration.ZERO;
+        };
+        return env.nanoTime() - drainingSinceNanos.getOrDefault(node.name(), env.nanoTime()) >= grace.toNanos();
+    }
+
+    private void proceed() {
+        while (!logging) {
+            Membership current = env.config().membership();
+            if (current.epoch() > state.membership().epoch()) {
+                // An operator has raised the epoch in the cluster file, as when the controller itself had to be moved.
+                record(current, () -> {});
+            } else if (waiting.isEmpty()) {
+                return;
+            } else {
+                decide(waiting.remove(), current);
+            }
+        }
+    }
+
+    private void decide(Request request, Membership current) {
+        Membership next;
+        try {
+            next = current.apply(request.change());
+        } catch (IllegalArgumentException e) {
+            request.reply()
+                    .accept(new ControllerCalls.Rejected(
+                            new SqlException(SqlState.INVALID_PARAMETER_VALUE, String.valueOf(e.getMessage()))
+                                    .error()));
+            return;
+        }
+        // Even an unchanged membership is logged, which proves that this is still the leader.
+        record(next, () -> request.reply().accept(new ControllerCalls.Members(next)));
+    }
+
+    private void record(Membership membership, Runnable then) {
+        logging = true;
+        log.accept(membership, () -> {
+            logging = false;
+            then.run();
+            proceed();
+        });
+    }
+}

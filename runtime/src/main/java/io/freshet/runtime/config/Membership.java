@@ -1,0 +1,121 @@
+package io.freshet.runtime.config;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The nodes of a cluster at one point in its life. The controller's log orders memberships, and of two the one with the
+ * higher epoch is the later.
+ */
+public record Membership(long epoch, List<NodeSpec> nodes) {
+    /**
+     * A change that is safe to make twice.
+     *
+     * @param join new nodes, or members with a new address or machine, or members that are to stop draining
+     * @param drain members that are to hand their work over, after which the controller removes them
+     * @param remove members that leave at once
+     */
+    public record Change(List<NodeSpec> join, List<String> drain, List<String> remove) {
+        public static Change joining(List<NodeSpec> nodes) {
+            return new Change(nodes, List.of(), List.of());
+        }
+
+        public static Change draining(List<String> names) {
+            return new Change(List.of(), names, List.of());
+        }
+
+        public static Change removing(List<String> names) {
+            return new Change(List.of(), List.of(), names);
+        }
+    }
+
+    public Membership {
+        nodes = List.copyOf(nodes);
+    }
+
+    /**
+     * The next membership, or this one if the change has been made already.
+     *
+     * @throws IllegalArgumentException with the reason, if the cluster could not work after the change
+     */
+    public Membership apply(Change change) {
+        Map<String, NodeSpec> next = new LinkedHashMap<>();
+        nodes.forEach(node -> next.put(node.name(), node));
+        for (NodeSpec node : change.join()) {
+            NodeSpec old = next.get(node.name());
+            require(node.role() != Role.TOOL, node.name() + " needs a role");
+            require(old == null || old.group().equals(node.group()), node.name() + " is a member with another role");
+            next.put(node.name(), node.withStanding(old == null ? epoch + 1 : old.joined(), false));
+        }
+        change.drain()
+                .forEach(name -> next.computeIfPresent(name, (_, node) -> node.withStanding(node.joined(), true)));
+        change.remove().forEach(next::remove);
+        List<NodeSpec> after = List.copyOf(next.values());
+        if (after.equals(nodes)) {
+            return this;
+        }
+        requireOwnAddresses(after);
+        requireWholeGroups(after);
+        return new Membership(epoch + 1, after);
+    }
+
+    private static void requireOwnAddresses(List<NodeSpec> after) {
+        Map<String, String> users = new HashMap<>();
+        for (NodeSpec node : after) {
+            for (int port : new int[] {node.port(), node.sqlPort(), node.httpPort()}) {
+                String other = port == 0 ? null : users.put(node.host() + ":" + port, node.name());
+                require(
+                        other == null,
+                        other + " and " + node.name() + " would both use port " + port + " of " + node.host());
+            }
+        }
+    }
+
+    /** A replicated group's members never change, so its voters join, drain and leave together. */
+    private void requireWholeGroups(List<NodeSpec> after) {
+        Map<String, List<NodeSpec>> groups = byGroup(after);
+        byGroup(nodes).forEach((group, members) -> {
+            NodeSpec first = members.getFirst();
+            List<NodeSpec> kept = groups.getOrDefault(group, List.of());
+            long active = kept.stream().filter(node -> !node.draining()).count();
+            if (first.role().isVoter()) {
+                boolean same = names(kept).equals(names(members)) && (active == 0 || active == kept.size());
+                require(same || kept.isEmpty(), "the voters of " + group + " join and leave only all together");
+            }
+            require(
+                    active > 0 || mayLeave(first, after),
+                    "the cluster can't do without " + String.join(", ", names(members)));
+        });
+    }
+
+    /** Whether the cluster can do without this node's whole group. */
+    private static boolean mayLeave(NodeSpec node, List<NodeSpec> after) {
+        Stream<NodeSpec> active = after.stream().filter(other -> !other.draining());
+        return switch (node.role()) {
+            case STORE -> active.anyMatch(other -> other.role() == Role.STORE);
+            case SOURCE, REPLICA ->
+                node.joined() > 0 && active.noneMatch(other -> Objects.equals(other.source(), node.source()));
+            case CONTROLLER, WORKER, GATEWAY, TOOL -> false;
+        };
+    }
+
+    private static Map<String, List<NodeSpec>> byGroup(List<NodeSpec> all) {
+        return all.stream().collect(Collectors.groupingBy(NodeSpec::group, TreeMap::new, Collectors.toList()));
+    }
+
+    private static List<String> names(List<NodeSpec> some) {
+        return some.stream().map(NodeSpec::name).toList();
+    }
+
+    private static void require(boolean condition, String problem) {
+        if (!condition) {
+            throw new IllegalArgumentException(problem);
+        }
+    }
+}
