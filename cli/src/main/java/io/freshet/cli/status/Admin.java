@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 /** A command's links to the nodes, on a loop of their own. */
 public final class Admin implements AutoCloseable {
     /** Twice the time after which a busy node says that it is busy. */
-    static final Duration PATIENCE = Duration.ofMillis(1000);
+    static final Duration PATIENCE = Duration.ofSeconds(1);
 
     private final NettyEnv env;
     private final AdminClient client;
