@@ -41,6 +41,9 @@ public interface ReplicatedGroup<R> {
     /** The size of the commands that have been proposed here and are still undecided. */
     long backlogBytes();
 
+    /** Whether, as far as the leader has heard, a majority of the members have disk space to spare. */
+    boolean hasDiskRoom();
+
     /**
      * Confirms with a majority that this member still led at some instant after this call. On {@code true}, its state
      * holds every command that anyone had applied before the call, and the leadership is the one that held at the call.

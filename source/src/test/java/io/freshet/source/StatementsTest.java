@@ -5,9 +5,11 @@ import static io.freshet.source.SimulatedSource.position;
 import static io.freshet.source.SimulatedSource.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.ObjLongConsumer;
 import org.junit.jupiter.api.Test;
 
 /** What single statements do. */
@@ -120,6 +122,24 @@ class StatementsTest {
                 .isEqualTo(2);
         source.sim.node(source.primary()).kill();
         assertThat(state(source.commit("INSERT INTO s.t (id) VALUES (2)"))).isEqualTo("42P01");
+    }
+
+    @Test
+    void writesAreRefusedWhileMostDisksAreNearlyFull() {
+        SimulatedSource cramped = new SimulatedSource(1, SCHEMA);
+        cramped.load("accounts", 1, 10, id -> new long[] {id, id, id});
+        ObjLongConsumer<String> resize = (voter, bytes) -> {
+            cramped.sim.node(voter).disk().setCapacity(bytes);
+            cramped.sim.runFor(Duration.ofSeconds(1));
+        };
+
+        resize.accept("s-1", 100 << 20);
+        assertThat(count(cramped.commit("DELETE FROM s.accounts WHERE id = 1"))).isEqualTo(1);
+        resize.accept("s-2", 100 << 20);
+        assertThat(state(cramped.commit("DELETE FROM s.accounts WHERE id = 2"))).isEqualTo("53100");
+        assertThat(cramped.select("SELECT * FROM s.accounts")).hasSize(9);
+        resize.accept("s-1", 1 << 30);
+        assertThat(count(cramped.commit("DELETE FROM s.accounts WHERE id = 2"))).isEqualTo(1);
     }
 
     @Test

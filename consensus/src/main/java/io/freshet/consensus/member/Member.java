@@ -55,6 +55,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
     private final Peers peers;
     private final Rejoin rejoin;
     private final LeaderSessions sessions;
+    private final DiskRoom diskRoom;
     private Phase phase = Phase.RECOVERING;
     private @Nullable RaftEngine engine;
     private @Nullable Leadership<R> leadership;
@@ -74,6 +75,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
         this.peers = new Peers(env, members, events);
         this.rejoin = new Rejoin(env, ledger, peers);
         this.sessions = new LeaderSessions(env);
+        this.diskRoom = new DiskRoom(env, members.size(), settings.diskReserveBytes());
         Calls.serve(env.network(), Transfer.PROTOCOL, new TransferServer(ledger, checkpoints, checkpointer));
         Calls.serve(env.network(), GoOnWithout.PROTOCOL, this::goOnWithout);
         env.every(RaftEngine.BEAT, this::beat);
@@ -95,6 +97,11 @@ public final class Member<R> implements ReplicatedGroup<R> {
     @Override
     public long backlogBytes() {
         return leadership == null ? 0 : leadership.proposals.backlogBytes();
+    }
+
+    @Override
+    public boolean hasDiskRoom() {
+        return diskRoom.hasRoomOnMajority();
     }
 
     @Override
@@ -218,7 +225,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
     private void onPulse(String leader, PeerMessage.Pulse pulse) {
         if (rejoin.isAdmitted() && pulse.term() >= ledger.term()) {
             boolean neglected = engine != null && !engine.heardFromLeader(leader, pulse.term());
-            peers.send(leader, new PeerMessage.Echo(pulse.term(), pulse.round(), neglected));
+            peers.send(leader, new PeerMessage.Echo(pulse.term(), pulse.round(), neglected, diskRoom.hasRoomHere()));
         }
     }
 
@@ -226,6 +233,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
         Leadership<R> current = leadership;
         if (current != null && engine != null && echo.term() == current.term) {
             engine.heardFromFollower(follower);
+            diskRoom.heard(follower, echo.hasDiskRoom());
             if (peers.takeInterruption(follower) || echo.neglected()) {
                 engine.resend(follower);
             }

@@ -16,7 +16,7 @@ sealed interface PeerMessage {
      *
      * @param neglected whether it is waiting to hear from the leader's engine
      */
-    record Echo(int term, long round, boolean neglected) implements PeerMessage {}
+    record Echo(int term, long round, boolean neglected, boolean hasDiskRoom) implements PeerMessage {}
 
     /** A member that has restarted asks where the others are. */
     record Survey(long id) implements PeerMessage {}

@@ -8,21 +8,23 @@ import io.freshet.source.state.Database;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** Refuses writes before they exhaust a voter's memory. Deleting is always allowed, so a full source can be mended. */
+/** Refuses writes before they exhaust the voters' disks or memory. Deleting needs no memory, so that can be mended. */
 final class Capacity {
     private static final long MEASURE_NANOS = Duration.ofMillis(100).toNanos();
 
     private final Env env;
     private final Database database;
     private final KeptWorkspaces kept;
+    private final Proposer proposer;
     private final long maxBytes;
     private long tableBytes;
     private long measuredNanos;
 
-    Capacity(Env env, Database database, KeptWorkspaces kept) {
+    Capacity(Env env, Database database, KeptWorkspaces kept, Proposer proposer) {
         this.env = env;
         this.database = database;
         this.kept = kept;
+        this.proposer = proposer;
         // Pages take about half as much again as their rows.
         this.maxBytes =
                 env.config().setting("source.data_bytes", Runtime.getRuntime().maxMemory() / 2);
@@ -32,6 +34,12 @@ final class Capacity {
     /** Why the transaction can't go on, or null if there is room for it. */
     @Nullable
     SqlError refusalOf(Workspace workspace) {
+        if (!proposer.hasDiskRoom() && workspace.hasWrites()) {
+            return new SqlError(
+                    SqlState.DISK_FULL,
+                    "the source's disks are nearly full",
+                    "Free some space on its voters' machines. Writes then resume by themselves.");
+        }
         boolean small = workspace.isSmall();
         long addedRows = workspace.addedRows();
         if (addedRows < 0 || (small && addedRows == 0)) {

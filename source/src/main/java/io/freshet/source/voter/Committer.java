@@ -45,7 +45,7 @@ final class Committer {
         this.proposer = proposer;
         this.acknowledgements = acknowledgements;
         this.kept = kept;
-        this.capacity = new Capacity(env, context.database(), kept);
+        this.capacity = new Capacity(env, context.database(), kept, proposer);
     }
 
     /** Answers a job that failed, or that has written what the source has no room for. Returns false otherwise. */

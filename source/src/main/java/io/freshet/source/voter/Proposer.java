@@ -65,6 +65,10 @@ final class Proposer {
         return group.backlogBytes() > MAX_BACKLOG_BYTES;
     }
 
+    boolean hasDiskRoom() {
+        return group.hasDiskRoom();
+    }
+
     /** Gives the next position to a transaction whose changes the caller has made in the tables. */
     long append(RowBuilder transaction, Receipt receipt) {
         changes.addEncoded(transaction.data(), 0, transaction.length());
