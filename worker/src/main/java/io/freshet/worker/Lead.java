@@ -12,6 +12,7 @@ import io.freshet.runtime.config.Role;
 import io.freshet.store.ViewRef;
 import io.freshet.store.publish.Publisher;
 import io.freshet.store.publish.RangeOutput;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -27,12 +28,17 @@ final class Lead {
     private static final int LEAP = 16;
     /** A run that has no more steps than this left to do is level with the schedule. */
     private static final int LEVEL = 4;
+    /** How long a standby leaves a moment to the holder. It must outlast a step and the stores' next report of it. */
+    private static final Duration REST = Duration.ofMillis(300);
 
+    private record Pending(Moment moment, boolean awaited, long arrivedNanos) {}
+
+    private final Env env;
     private final Moment start;
     private final Publisher publisher;
     private final LeaderLink<Schedule.Follow, Schedule.Event> schedule;
     private final Runnable onProgress;
-    private final ArrayDeque<Schedule.Entry> backlog = new ArrayDeque<>();
+    private final ArrayDeque<Pending> backlog = new ArrayDeque<>();
     private final Set<Long> dropped = new HashSet<>();
     /** How many steps each range has yet to deliver, of those released. The fill is the first. */
     private final int[] owed;
@@ -42,8 +48,10 @@ final class Lead {
     private Phase phase = Phase.FILLING;
     private boolean outOfLog;
     private long rank;
+    private boolean alarmIsSet;
 
     Lead(Env env, Run run, List<ViewDef> views, Runnable onProgress) {
+        this.env = env;
         this.onProgress = onProgress;
         this.scheduled = run.start();
         this.owed = run.workers().stream().mapToInt(_ -> 1).toArray();
@@ -59,8 +67,13 @@ final class Lead {
             return List.of();
         }
         List<Moment> released = new ArrayList<>();
+        boolean standsBy =
+                rank == 0 && phase == Phase.READY && publisher.status().leased() == 0;
         for (int room = WINDOW - mostOwed(); room > 0 && !backlog.isEmpty(); room--) {
-            released.add(nextStep());
+            if (standsBy && rests()) {
+                break;
+            }
+            released.add(standsBy ? leapOverPublished() : nextStep());
         }
         for (int range = 0; range < owed.length; range++) {
             owed[range] += released.size();
@@ -68,15 +81,40 @@ final class Lead {
         return released;
     }
 
+    /** Whether the oldest moment is still the holder's to publish. If so, the run wakes when it no longer is. */
+    private boolean rests() {
+        Duration left = REST.minusNanos(env.nanoTime() - backlog.getFirst().arrivedNanos());
+        if (left.isPositive() && !alarmIsSet) {
+            alarmIsSet = true;
+            env.schedule(left, () -> {
+                alarmIsSet = false;
+                onProgress.run();
+            });
+        }
+        return left.isPositive();
+    }
+
+    /** Nobody will ask a standby for versions that the stores have, so one step does for all of them. */
+    private Moment leapOverPublished() {
+        long published = publisher.leapLimit();
+        Pending end = backlog.remove();
+        for (int taken = 1; taken < LEAP && nextIsWithin(published); taken++) {
+            end = backlog.remove();
+        }
+        return end.moment();
+    }
+
+    private boolean nextIsWithin(long seq) {
+        return !backlog.isEmpty() && backlog.getFirst().moment().seq() <= seq;
+    }
+
     /** Leaps end on multiples of {@link #LEAP}, so that two runs that both leap mostly stop at the same moments. */
     private Moment nextStep() {
-        Schedule.Entry end = backlog.remove();
+        Pending end = backlog.remove();
         long limit = backlog.isEmpty()
                 ? 0
                 : Math.min(publisher.leapLimit(), Math.ceilDiv(end.moment().seq(), LEAP) * LEAP);
-        while (!end.awaited()
-                && !backlog.isEmpty()
-                && backlog.getFirst().moment().seq() <= limit) {
+        while (!end.awaited() && nextIsWithin(limit)) {
             end = backlog.remove();
         }
         return end.moment();
@@ -101,6 +139,7 @@ final class Lead {
             } else {
                 publisher.standBy();
             }
+            onProgress.run();
         }
     }
 
@@ -158,7 +197,8 @@ final class Lead {
         public void onMessage(Schedule.Event event) {
             switch (event) {
                 case Schedule.Moments next -> {
-                    backlog.addAll(next.entries());
+                    long now = env.nanoTime();
+                    next.entries().forEach(entry -> backlog.add(new Pending(entry.moment(), entry.awaited(), now)));
                     scheduled = backlog.getLast().moment();
                     onProgress.run();
                 }
