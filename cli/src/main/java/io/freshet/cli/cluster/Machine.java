@@ -36,7 +36,7 @@ public record Machine(int cores, long memoryMb) {
     }
 
     int workers() {
-        return Math.clamp(Math.min(cores / 4, memoryMb / 6000), 2, 8);
+        return Math.clamp(Math.min(cores / 4, memoryMb / 6000), 2, 4);
     }
 
     int storeShards() {

@@ -27,7 +27,7 @@ import java.util.function.LongSupplier;
  * <p>The setting {@code moments.interval_ms} is the time between attempts.
  */
 public final class MomentFinder {
-    private static final long DEFAULT_INTERVAL_MILLIS = 25;
+    private static final long DEFAULT_INTERVAL_MILLIS = 40;
     /** While nothing is committed, moments only keep the reported lag honest, so fewer will do. */
     private static final long IDLE_INTERVAL_MICROS = 200_000;
     /** How long a request for a fresh moment waits for one that has every source that isn't silent. */

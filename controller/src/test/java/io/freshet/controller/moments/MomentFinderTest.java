@@ -26,7 +26,7 @@ class MomentFinderTest {
     private Env env;
 
     private void start(long seed) {
-        simulation = new Simulation(seed, SimClusters.of(ALL, 1, 1, 1));
+        simulation = new Simulation(seed, SimClusters.of(ALL, 1, 1, 1).withSetting("moments.interval_ms", 25));
         simulation.node("controller-2").start(VoterClocks::new);
         simulation.node("controller-3").start(VoterClocks::new);
         finder = simulation.node("controller-1").start(node -> {
