@@ -1,48 +1,68 @@
 package io.freshet.cli.command;
 
 import static io.freshet.cli.CommandException.require;
-import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.freshet.runtime.real.SelfSigned;
+import io.freshet.runtime.tls.Identity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.security.cert.CertificateEncodingException;
-import java.util.Base64;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "certificate", description = "Make a key and a self-signed certificate for the gateways' clients.")
+@Command(
+        name = "certificate",
+        description = "Make a certificate authority, and a key and a certificate for each machine.")
 final class CertificateCommand extends BaseCommand {
-    @Parameters(arity = "1..*", paramLabel = "HOST", description = "Each name or address that clients connect to.")
-    private List<String> hosts = List.of();
+    @Parameters(
+            arity = "1..*",
+            paramLabel = "HOST[,ALIAS...]",
+            description =
+                    "A machine's host as the cluster file has it, and any other names or addresses that clients use.")
+    private List<String> machines = List.of();
 
-    @Option(names = "--out", paramLabel = "FOLDER", description = "Where to write tls.crt and tls.key.")
+    @Option(
+            names = "--out",
+            paramLabel = "FOLDER",
+            required = true,
+            description =
+                    "Gets ca.crt, ca.key and a folder for each machine. An authority that is there already is used again.")
     private Path folder = Path.of("");
 
     @Override
     void run() throws IOException {
-        Path certificate = folder.toAbsolutePath().resolve("tls.crt");
-        Path key = folder.toAbsolutePath().resolve("tls.key");
-        require(!Files.exists(certificate) && !Files.exists(key), certificate + " or its key exists already");
-        SelfSigned made = SelfSigned.create(hosts);
-        Files.createDirectories(folder.toAbsolutePath());
-        Files.createFile(key, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        try {
-            Files.writeString(key, pem("PRIVATE KEY", made.key().getEncoded()));
-            Files.writeString(certificate, pem("CERTIFICATE", made.certificate().getEncoded()));
-        } catch (CertificateEncodingException e) {
-            throw new IOException(e);
+        List<List<String>> names = machines.stream()
+                .map(machine -> List.of(machine.split(",", -1)))
+                .toList();
+        for (List<String> hosts : names) {
+            hosts.forEach(host ->
+                    require(host.matches("[\\w*:][\\w.:-]*"), "\"" + host + "\" is not a host name or an address"));
+            require(
+                    !Files.exists(folder.resolve(hosts.getFirst())),
+                    folder.resolve(hosts.getFirst()) + " exists already");
         }
-        out().printf("Give the cluster these settings, and give clients the certificate:%n");
-        out().printf("  tls.certificate=%s%n  tls.key=%s%n", certificate, key);
+        Identity authority = authority();
+        for (List<String> hosts : names) {
+            Path own = Files.createDirectory(folder.resolve(hosts.getFirst()));
+            authority.issue(hosts).save(own.resolve("tls.crt"), own.resolve("tls.key"));
+            Files.copy(folder.resolve("ca.crt"), own.resolve("ca.crt"));
+            out().printf("Made %s%n", own);
+        }
+        out().printf(
+                        "Copy each folder to its machine, and name its files in the settings tls.ca, tls.certificate and tls.key.%n");
+        out().printf("Give clients ca.crt. Keep ca.key off the machines: it is needed only to add one.%n");
     }
 
-    private static String pem(String label, byte[] der) {
-        String lines = Base64.getMimeEncoder(64, "\n".getBytes(US_ASCII)).encodeToString(der);
-        return "-----BEGIN " + label + "-----\n" + lines + "\n-----END " + label + "-----\n";
+    private Identity authority() throws IOException {
+        Path certificate = Files.createDirectories(folder).resolve("ca.crt");
+        Path key = folder.resolve("ca.key");
+        if (Files.exists(certificate)) {
+            require(Files.exists(key), certificate + " is there without its key, ca.key");
+            return Identity.load(certificate, key);
+        }
+        Identity made = Identity.authority();
+        made.save(certificate, key);
+        return made;
     }
 }

@@ -32,14 +32,16 @@ class TlsTest {
 
     @BeforeAll
     static void start(@TempDir Path folder) {
-        Program.freshet("certificate", "localhost", "127.0.0.1", "--out", folder)
-                .succeeded();
-        certificate = folder.resolve("tls.crt");
+        Program.freshet("certificate", "127.0.0.1,localhost", "--out", folder).succeeded();
+        Path own = folder.resolve("127.0.0.1");
+        certificate = own.resolve("ca.crt");
         cluster = TestCluster.start(
                 List.of("a"),
                 "--set=client_tls=on",
-                "--set=tls.certificate=" + certificate,
-                "--set=tls.key=" + folder.resolve("tls.key"));
+                "--set=link_tls=on",
+                "--set=tls.ca=" + certificate,
+                "--set=tls.certificate=" + own.resolve("tls.crt"),
+                "--set=tls.key=" + own.resolve("tls.key"));
     }
 
     @AfterAll

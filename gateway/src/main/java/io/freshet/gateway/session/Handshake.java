@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a connection from its first byte through authentication, and then hands it to a {@link Connection}. */
@@ -122,8 +123,7 @@ final class Handshake extends SimpleChannelInboundHandler<Frontend.Greeting> {
                     account = found;
                     Backend.offerSasl(
                             output.buffer(),
-                            ScramExchange.mechanisms(
-                                    ClientTls.channelBinding(channel).isPresent()));
+                            ScramExchange.mechanisms(channelBinding().isPresent()));
                     output.flush();
                 });
     }
@@ -158,9 +158,13 @@ final class Handshake extends SimpleChannelInboundHandler<Frontend.Greeting> {
         return server.users()
                 .startExchange(
                         claimed,
-                        ClientTls.channelBinding(channel).orElse(null),
+                        channelBinding().orElse(null),
                         new String(body, 0, nameLength, UTF_8),
                         new String(body, start, body.length - start, UTF_8));
+    }
+
+    private Optional<byte[]> channelBinding() {
+        return server.tls().flatMap(ClientTls::channelBinding);
     }
 
     private Settings settings(User client) {

@@ -7,6 +7,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
+import java.util.Objects;
+import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,7 +55,15 @@ final class Caller extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        fail(context, cause.toString(), cause instanceof IOException);
+        if (cause.getCause() instanceof SSLException tls) {
+            String reason = Objects.requireNonNullElse(tls.getCause(), tls).getMessage();
+            fail(
+                    context,
+                    "the TLS handshake failed (" + reason + "): check both ends' link_tls and tls.* settings",
+                    false);
+        } else {
+            fail(context, cause.toString(), cause instanceof IOException);
+        }
     }
 
     private void fail(ChannelHandlerContext context, String reason, boolean routine) {

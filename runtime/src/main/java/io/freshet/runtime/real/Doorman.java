@@ -12,6 +12,7 @@ import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,7 +74,12 @@ final class Doorman extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        if (!(cause instanceof IOException)) {
+        if (cause.getCause() instanceof SSLException tls) {
+            warn(
+                    context.channel(),
+                    "its TLS handshake failed (" + tls.getMessage()
+                            + "): check both ends' link_tls and tls.* settings");
+        } else if (!(cause instanceof IOException)) {
             warn(context.channel(), "it is not a Freshet node (" + cause.getMessage() + ")");
         }
         context.close();

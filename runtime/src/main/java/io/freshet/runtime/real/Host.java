@@ -35,6 +35,7 @@ final class Host implements AdminService.Controls {
     final CurrentConfig current;
     final NodeSpec self;
     final Disk disk;
+    final LinkEncryption encryption;
     final CompositeMeterRegistry metrics = new CompositeMeterRegistry();
     final Map<String, Server<?, ?>> servers = new ConcurrentHashMap<>();
     final List<NettyEnv> loops = new CopyOnWriteArrayList<>();
@@ -50,6 +51,7 @@ final class Host implements AdminService.Controls {
         this.config = config;
         this.self = self;
         this.disk = disk;
+        this.encryption = new LinkEncryption(config);
         this.onFailure = onFailure;
         this.current = new CurrentConfig(config);
         config.nodes().forEach(this::relocate);

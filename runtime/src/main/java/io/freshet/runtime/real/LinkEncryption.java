@@ -2,59 +2,84 @@ package io.freshet.runtime.real;
 
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.tls.Identity;
+import io.freshet.runtime.tls.Tls;
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
-import io.netty.util.NetUtil;
-import java.io.IOException;
-import java.net.InetAddress;
+import java.io.File;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateEncodingException;
-import javax.net.ssl.SSLException;
+import java.util.Optional;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
 
 /**
- * TLS between nodes, with no certificates to manage. Each process makes up its own, and the caller takes any. What
- * authenticates it is the {@link Handshake}, whose proofs of the secret cover the certificate that each side saw: a man
- * in the middle has to show a different one, and then neither proof holds.
+ * TLS between nodes. Any thread may use it.
+ *
+ * <p>With the setting {@code tls.ca}, each end shows its machine's certificate and checks the other's against that
+ * authority, and the caller checks the host's name too. Without it, each process makes up a certificate and the caller
+ * takes any. Either way the {@link Handshake}'s proofs of the secret cover the certificate that each side saw: a man in
+ * the middle has to show a different one, and then neither proof holds.
  */
-public final class LinkEncryption {
+final class LinkEncryption {
     /** The setting: {@code on}, {@code off}, or {@code auto} to encrypt links to any address but loopback. */
     static final String SETTING = "link_tls";
 
     private static final String PROTOCOL = "TLSv1.3";
 
-    private LinkEncryption() {}
+    private record Issued(File authority, Tls.Pair own) {}
 
-    /** Whether links to this node are encrypted. Both ends work it out from the cluster file. */
-    static boolean isUsedBy(NodeSpec listener, ClusterConfig config) {
-        return isOn(SETTING, listener, config);
+    private final ClusterConfig config;
+    private final @Nullable Issued issued;
+
+    /** Made on first use, so that a cluster on loopback never loads TLS. */
+    private @Nullable SslContext callers;
+
+    LinkEncryption(ClusterConfig config) {
+        this.config = config;
+        this.issued = Tls.file(config, "tls.ca")
+                .map(authority -> new Issued(
+                        authority,
+                        Tls.Pair.of(config, "tls")
+                                .orElseThrow(() -> new IllegalArgumentException(
+                                        "the setting tls.ca needs tls.certificate and tls.key too"))))
+                .orElse(null);
+        if (issued != null) {
+            // A bad file is reported now, rather than by each link.
+            var _ = issued.own.leaf();
+            var _ = callers();
+        }
     }
 
-    /** Whether a setting like {@code link_tls} calls for encryption of what this node listens to. */
-    public static boolean isOn(String name, NodeSpec listener, ClusterConfig config) {
-        String setting = config.setting(name, "auto");
-        return switch (setting) {
-            case "on" -> true;
-            case "off" -> false;
-            case "auto" -> !isLoopback(listener.host());
-            default ->
-                throw new IllegalArgumentException("setting " + name + " must be auto, on or off, not " + setting);
-        };
+    /** What this node accepts links with, if they are encrypted. Both ends work that out from the cluster file. */
+    Optional<SslContext> forListener(NodeSpec self) {
+        if (!Tls.isOn(SETTING, self, config)) {
+            return Optional.empty();
+        }
+        SslContextBuilder builder;
+        if (issued == null) {
+            Identity own = Identity.selfSigned(self.host());
+            builder = SslContextBuilder.forServer(own.key(), own.certificate());
+        } else {
+            builder = issued.own.forServer().trustManager(issued.authority).clientAuth(ClientAuth.REQUIRE);
+        }
+        return Optional.of(Tls.build(builder.protocols(PROTOCOL)));
     }
 
-    static SslContext newListenerContext(String name) throws IOException {
-        SelfSigned identity = SelfSigned.create(name);
-        return SslContextBuilder.forServer(identity.key(), identity.certificate())
-                .protocols(PROTOCOL)
-                .build();
-    }
-
-    static SslHandler newCallerHandler(Channel channel) {
-        return Callers.CONTEXT.newHandler(channel.alloc());
+    /** Encrypts a new link, if the node that it goes to expects that. */
+    void addTo(Channel channel, NodeSpec target) {
+        if (Tls.isOn(SETTING, target, config)) {
+            channel.pipeline()
+                    .addLast(
+                            issued == null
+                                    ? callers().newHandler(channel.alloc())
+                                    : callers().newHandler(channel.alloc(), target.host(), target.port()));
+        }
     }
 
     /** The listener's certificate as this end knows it, or nothing on a link without TLS. */
@@ -69,25 +94,17 @@ public final class LinkEncryption {
         return chain[0].getEncoded();
     }
 
-    private static boolean isLoopback(String host) {
-        InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
-        return literal == null ? host.equalsIgnoreCase("localhost") : literal.isLoopbackAddress();
-    }
-
-    /** Made on first use, so that a cluster on loopback never loads TLS. */
-    private static final class Callers {
-        static final SslContext CONTEXT = create();
-
-        private static SslContext create() {
-            try {
-                return SslContextBuilder.forClient()
-                        .protocols(PROTOCOL)
-                        .trustManager(InsecureTrustManagerFactory.INSTANCE)
-                        .endpointIdentificationAlgorithm(null)
-                        .build();
-            } catch (SSLException e) {
-                throw new IllegalStateException("every JDK has " + PROTOCOL, e);
-            }
+    private synchronized SslContext callers() {
+        if (callers == null) {
+            SslContextBuilder builder = SslContextBuilder.forClient().protocols(PROTOCOL);
+            callers = Tls.build(
+                    issued == null
+                            ? builder.trustManager(InsecureTrustManagerFactory.INSTANCE)
+                                    .endpointIdentificationAlgorithm(null)
+                            : builder.trustManager(issued.authority)
+                                    .keyManager(issued.own.certificate(), issued.own.key())
+                                    .endpointIdentificationAlgorithm("HTTPS"));
         }
+        return callers;
     }
 }

@@ -46,8 +46,8 @@ final class NettyNetwork implements Network {
                     @Override
                     protected void initChannel(Channel opened) {
                         Sockets.configureLink(opened);
-                        if (target != null && LinkEncryption.isUsedBy(target, host.config)) {
-                            opened.pipeline().addLast(LinkEncryption.newCallerHandler(opened));
+if (target != null) {
+                            host.encryption.addTo(opened, target);
                         }
                         opened.pipeline().addLast(new Frames(), new Caller(host, link, protocol.id()));
                     }

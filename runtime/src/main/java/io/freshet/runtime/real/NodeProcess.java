@@ -106,8 +106,7 @@ public final class NodeProcess implements AutoCloseable {
 
     private static void listen(Host host, NettyEnv door) throws IOException {
         NodeSpec self = host.self;
-        SslContext tls =
-                LinkEncryption.isUsedBy(self, host.config) ? LinkEncryption.newListenerContext(self.name()) : null;
+        SslContext tls = host.encryption.forListener(self).orElse(null);
         ChannelFuture bound = new ServerBootstrap()
                 .group(door.eventLoop())
                 .channel(Sockets.serverChannel())

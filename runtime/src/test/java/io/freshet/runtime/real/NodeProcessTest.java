@@ -13,11 +13,14 @@ import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.net.Link;
 import io.freshet.runtime.net.Protocol;
+import io.freshet.runtime.tls.Identity;
+import io.freshet.runtime.tls.Tls;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -113,6 +116,45 @@ class NodeProcessTest {
         assertThat(client.next()).isEqualTo(CLOSED);
     }
 
+    private ClusterConfig withCertificate(Identity trusted, Identity own) throws IOException {
+        Path files = Files.createTempDirectory(folder, "tls");
+        trusted.save(files.resolve("ca.crt"), files.resolve("ca.key"));
+        own.save(files.resolve("tls.crt"), files.resolve("tls.key"));
+        return config.withSetting(LinkEncryption.SETTING, "on")
+                .withSetting("tls.ca", files.resolve("ca.crt"))
+                .withSetting("tls.certificate", files.resolve("tls.crt"))
+                .withSetting("tls.key", files.resolve("tls.key"));
+    }
+
+    private int echoTo(ClusterConfig caller) throws InterruptedException {
+        Client client = new Client(tool(caller), ECHO);
+        client.send(1, 0);
+        return client.next();
+    }
+
+    @Test
+    void withAnAuthorityTheSecretAloneOpensNoLink() throws Exception {
+        Identity authority = Identity.authority();
+        Identity other = Identity.authority();
+        config = withCertificate(authority, authority.issue(List.of("127.0.0.1")));
+        start("worker-1");
+        assertThat(echoTo(withCertificate(authority, authority.issue(List.of("laptop")))))
+                .isOne();
+        assertThat(echoTo(withCertificate(authority, other.issue(List.of("laptop")))))
+                .isEqualTo(CLOSED);
+        assertThat(echoTo(withCertificate(other, authority.issue(List.of("laptop")))))
+                .isEqualTo(CLOSED);
+        assertThat(echoTo(config.withSetting("tls.ca", ""))).isEqualTo(CLOSED);
+    }
+
+    @Test
+    void aCertificateForAnotherHostIsRefused() throws Exception {
+        Identity authority = Identity.authority();
+        config = withCertificate(authority, authority.issue(List.of("elsewhere")));
+        start("worker-1");
+        assertThat(echoTo(config)).isEqualTo(CLOSED);
+    }
+
     @Test
     void aListenerThatStopsReadingHearsNothingUntilItResumes() throws Exception {
         start("worker-1");
@@ -153,7 +195,7 @@ class NodeProcessTest {
     @Test
     void linksAreEncryptedByDefaultBeyondLoopback() {
         assertThat(List.of("127.0.0.1", "::1", "localhost", "192.0.2.7", "db.example"))
-                .map(host -> LinkEncryption.isUsedBy(NodeSpec.worker(1, host, 1), config))
+                .map(host -> Tls.isOn(LinkEncryption.SETTING, NodeSpec.worker(1, host, 1), config))
                 .containsExactly(false, false, false, true, true);
     }
 
