@@ -5,9 +5,9 @@ import io.freshet.controller.placement.RangeReport;
 import io.freshet.controller.placement.Run;
 import io.freshet.controller.placement.WorkerId;
 import io.freshet.controller.placement.Workers;
+import io.freshet.controller.protocol.PackedViews;
 import io.freshet.controller.protocol.Work;
 import io.freshet.plan.Catalog;
-import io.freshet.plan.ViewDef;
 import io.freshet.runtime.net.Link;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,6 +24,8 @@ final class Dispatcher {
 
     private final Workers workers;
     private final Set<Session> sessions = new LinkedHashSet<>();
+    /** The definitions that one round of orders needs, by the views of a run. */
+    private final Map<List<Long>, PackedViews> packed = new HashMap<>();
 
     Dispatcher(Workers workers) {
         this.workers = workers;
@@ -41,11 +43,13 @@ final class Dispatcher {
         for (Group group : groups) {
             for (Group.Member member : group.members()) {
                 Run run = member.run();
-                Duty duty = new Duty(
-                        run, new Work.Standing(run.id(), shouldTakeLeases(group, run) ? rank : 0, dropped(group, run)));
-                run.workers()
-                        .forEach(worker -> duties.computeIfAbsent(worker, _ -> new ArrayList<>())
-                                .add(duty));
+                // Only range 0 publishes, so the others' orders don't change while their run lasts.
+                Work.Standing standing =
+                        new Work.Standing(run.id(), shouldTakeLeases(group, run) ? rank : 0, dropped(group, run));
+                for (WorkerId worker : run.workers()) {
+                    duties.computeIfAbsent(worker, _ -> new ArrayList<>()).add(new Duty(run, standing));
+                    standing = new Work.Standing(run.id(), 0, List.of());
+                }
             }
         }
         for (Session session : sessions) {
@@ -53,6 +57,7 @@ final class Dispatcher {
                 session.order(duties.getOrDefault(session.worker, List.of()), catalog);
             }
         }
+        packed.clear();
     }
 
     /**
@@ -63,6 +68,13 @@ final class Dispatcher {
         return !group.superseded()
                 && !group.isPublishing()
                 && group.speaker().run().id() == run.id();
+    }
+
+    private PackedViews definitions(Run run, Catalog catalog) {
+        return packed.computeIfAbsent(
+                run.views(),
+                ids -> PackedViews.of(catalog.withDependencies(
+                        ids.stream().flatMap(id -> catalog.view(id).stream()).toList())));
     }
 
     private static List<Long> dropped(Group group, Run run) {
@@ -89,7 +101,7 @@ final class Dispatcher {
                 report.ranges().stream().map(RangeReport::run).forEach(built::add);
             }
             worker = report.worker();
-            workers.heard(worker, report.ranges());
+            workers.heard(worker, report.ranges(), report.loads());
         }
 
         @Override
@@ -108,10 +120,7 @@ final class Dispatcher {
             List<Work.Build> builds = new ArrayList<>();
             for (Duty duty : duties) {
                 if (!built.contains(duty.run().id())) {
-                    List<ViewDef> views = duty.run().views().stream()
-                            .flatMap(id -> catalog.view(id).stream())
-                            .toList();
-                    builds.add(new Work.Build(duty.run(), catalog.withDependencies(views)));
+                    builds.add(new Work.Build(duty.run(), definitions(duty.run(), catalog)));
                 }
             }
             built.clear();

@@ -132,6 +132,10 @@ final class Leadership {
             case ControllerCalls.GetCatalogVersion _ ->
                 confirmed(() -> reply.accept(
                         new ControllerCalls.CatalogVersion(state.catalog().version())));
+            case ControllerCalls.GetLoad _ ->
+                reply.accept(new ControllerCalls.Load(groups().stream()
+                        .flatMap(each -> each.members().stream().map(Group.Member::load))
+                        .toList()));
             case ControllerCalls.TakeMoment _ ->
                 finder.takeFresh(moment -> {
                     schedules.markAwaited(moment);
@@ -192,7 +196,7 @@ final class Leadership {
         List<Group> groups = groups();
         dispatcher.dispatch(groups, state.catalog(), state.moments().lastSeq());
         watchers.describe(groups);
-        finder.observeLoad(groups.stream().anyMatch(Group::isOverloaded));
+        finder.observeLoad(groups.stream().mapToLong(Group::stepMicros).max().orElse(0));
         if (placing) {
             return;
         }

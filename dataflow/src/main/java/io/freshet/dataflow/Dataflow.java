@@ -82,6 +82,11 @@ public final class Dataflow {
         return new RunningRange(program, viewIds, new KeyRange(range, ranges), limits);
     }
 
+    /** Something to find the hot keys in what one range is fed. */
+    public KeySampler newKeySampler() {
+        return new KeySampler(program, inputs());
+    }
+
     /** One line for each operator, inputs first. */
     public List<String> explain() {
         return Explanation.of(program);

@@ -48,7 +48,7 @@ public interface RangeDataflow {
     /**
      * Runs the next stage.
      *
-     * @param received the message that each range, in order, made for this one in the stage before
+     * @param received the message that each range made for this one in the stage before; empty ones may be left out
      * @return as {@link #beginPass}
      */
     List<byte[]> nextStage(List<byte[]> received);

@@ -73,7 +73,7 @@ final class RunningRange implements RangeDataflow {
         Check.that(nextStage > 0, "no pass is running");
         List<Parcel> parcels = new ArrayList<>();
         for (byte[] bytes : received) {
-            StageMessage message = StageMessage.CODEC.decode(bytes);
+            StageMessage message = StageMessage.decode(bytes);
             unfinished |= message.unfinished();
             parcels.addAll(message.parcels());
         }
@@ -125,7 +125,7 @@ final class RunningRange implements RangeDataflow {
         List<List<Parcel>> messages = stage.outbox().take();
         unfinished |= stage.outbox().bytes() > 0;
         return messages.stream()
-                .map(parcels -> StageMessage.CODEC.encode(new StageMessage(unfinished, parcels)))
+                .map(parcels -> new StageMessage(unfinished, parcels).encode())
                 .toList();
     }
 

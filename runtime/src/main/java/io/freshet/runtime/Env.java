@@ -39,6 +39,9 @@ public interface Env extends Executor {
     /** Nanoseconds on a monotonic clock. Only differences within one process mean anything. */
     long nanoTime();
 
+    /** The CPU time that this loop has used so far. Ask only on the loop, and not for each message. */
+    long cpuNanos();
+
     /** Microseconds since 1970 on the machine's clock, which may jump either way. */
     long wallMicros();
 

@@ -28,6 +28,7 @@ final class SimEnv implements Env, Network {
     private final String name;
     private final SplittableRandom random;
     private final Scheduler scheduler;
+    private final Usage usage = new Usage();
     private boolean closed;
 
     /** A protocol, and the loop that serves it. */
@@ -56,6 +57,11 @@ final class SimEnv implements Env, Network {
     }
 
     @Override
+    public long cpuNanos() {
+        return usage.counts().cpuNanos(process.node.prices());
+    }
+
+    @Override
     public long wallMicros() {
         return process.node.wallMicros();
     }
@@ -79,6 +85,9 @@ final class SimEnv implements Env, Network {
     @Override
     public Timer schedule(Duration delay, Runnable task) {
         checkThread();
+        if (delay.isPositive()) {
+            account(Usage::timerSet);
+        }
         return new LoopTimer(delay, task);
     }
 
@@ -145,6 +154,12 @@ final class SimEnv implements Env, Network {
                 code.run();
             }
         });
+    }
+
+    /** Counts something against this loop and its node. */
+    void account(Consumer<Usage> event) {
+        event.accept(usage);
+        event.accept(process.node.usage());
     }
 
     void abort() {

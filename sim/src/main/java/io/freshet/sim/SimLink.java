@@ -56,6 +56,7 @@ final class SimLink<O, I> implements Link<O> {
         if (open) {
             byte[] bytes = outgoing.encode(message);
             Check.that(bytes.length <= MAX_MESSAGE_BYTES, "a message of %d bytes is too big", bytes.length);
+            env.account(usage -> usage.sent(bytes.length));
             out.send(bytes);
         }
     }
@@ -99,6 +100,7 @@ final class SimLink<O, I> implements Link<O> {
     }
 
     void receive(byte[] message) {
+        env.account(usage -> usage.received(message.length));
         arrived.add(() -> listener.onMessage(incoming.decode(message)));
         env.run(this::drain);
     }

@@ -20,9 +20,11 @@ public final class SimNode {
     private final NodeSpec spec;
     private final SplittableRandom random;
     private final SimDisk disk;
+    private final Usage usage = new Usage();
     private @Nullable Function<Env, ?> program;
     private @Nullable SimProcess process;
     private @Nullable Object instance;
+    private Usage.Prices prices = Usage.Prices.USUAL;
     private boolean powered = true;
     private long clockErrorMicros;
     private long longestOffloadNanos = 1_000_000;
@@ -113,6 +115,25 @@ public final class SimNode {
     /** Makes offloaded work, and so every sync, take up to this long. It starts at 1 ms. */
     public void setOffloadTime(Duration longest) {
         longestOffloadNanos = longest.toNanos();
+    }
+
+    /** What all of this node's processes have done. */
+    public Usage usage() {
+        return usage;
+    }
+
+    /** Sets what the node's loops take their CPU time to be. It doesn't slow them down. */
+    public void setPrices(Usage.Prices newPrices) {
+        prices = newPrices;
+    }
+
+    public Usage.Prices prices() {
+        return prices;
+    }
+
+    /** How many links the node has open. */
+    public int links() {
+        return process == null ? 0 : process.links();
     }
 
     NodeSpec spec() {

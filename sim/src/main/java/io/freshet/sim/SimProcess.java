@@ -51,6 +51,10 @@ final class SimProcess {
         loops.remove(loop);
     }
 
+    int links() {
+        return loops.stream().mapToInt(loop -> loop.links.size()).sum();
+    }
+
     boolean isPaused() {
         return paused;
     }

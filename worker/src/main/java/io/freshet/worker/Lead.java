@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What range 0 does for the whole run: it follows the schedule, sets the pace, and publishes every range's output. */
@@ -40,21 +41,21 @@ final class Lead {
     private final Runnable onProgress;
     private final ArrayDeque<Pending> backlog = new ArrayDeque<>();
     private final Set<Long> dropped = new HashSet<>();
-    /** How many steps each range has yet to deliver, of those released. The fill is the first. */
+    /** How many steps each branch of the ranges has yet to deliver, of those released. The fill is the first. */
     private final int[] owed;
 
     private Moment scheduled;
-    private int filledRanges;
+    private int filledBranches;
     private Phase phase = Phase.FILLING;
     private boolean outOfLog;
     private long rank;
     private boolean alarmIsSet;
 
-    Lead(Env env, Run run, List<ViewDef> views, Runnable onProgress) {
+    Lead(Env env, Run run, List<ViewDef> views, int branches, Runnable onProgress) {
         this.env = env;
         this.onProgress = onProgress;
         this.scheduled = run.start();
-        this.owed = run.workers().stream().mapToInt(_ -> 1).toArray();
+        this.owed = IntStream.range(0, branches).map(_ -> 1).toArray();
         this.publisher =
                 new Publisher(env, run.id(), views.stream().map(ViewRef::of).toList(), owed.length, onProgress);
         this.start = run.start();
@@ -75,8 +76,8 @@ final class Lead {
             }
             released.add(standsBy ? leapOverPublished() : nextStep());
         }
-        for (int range = 0; range < owed.length; range++) {
-            owed[range] += released.size();
+        for (int branch = 0; branch < owed.length; branch++) {
+            owed[branch] += released.size();
         }
         return released;
     }
@@ -120,11 +121,11 @@ final class Lead {
         return end.moment();
     }
 
-    void deliver(int range, RangeOutput piece) {
-        publisher.offer(range, piece);
+    void deliver(int branch, RangeOutput piece) {
+        publisher.offer(branch, piece);
         if (piece.last()) {
-            owed[range]--;
-            if (piece.moment().seq() == start.seq() && ++filledRanges == owed.length) {
+            owed[branch]--;
+            if (piece.moment().seq() == start.seq() && ++filledBranches == owed.length) {
                 phase = Phase.CATCHING_UP;
             }
         }
@@ -153,7 +154,7 @@ final class Lead {
     }
 
     /** How many of the scheduled steps some range has yet to deliver. */
-    int pending() {
+    private int pending() {
         return backlog.size() + mostOwed();
     }
 

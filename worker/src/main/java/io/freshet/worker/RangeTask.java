@@ -1,5 +1,6 @@
 package io.freshet.worker;
 
+import io.freshet.controller.load.RangeLoad;
 import io.freshet.controller.placement.RangeReport;
 import io.freshet.controller.placement.RangeReport.Phase;
 import io.freshet.controller.placement.Run;
@@ -24,6 +25,7 @@ final class RangeTask implements Refresh.Ending {
     private final Run run;
     private final KeyRange range;
     private volatile RangeReport report;
+    private volatile RangeLoad load = RangeLoad.UNKNOWN;
     private volatile long computed;
     private volatile boolean stopping;
     private @Nullable Refresh refresh;
@@ -33,11 +35,15 @@ final class RangeTask implements Refresh.Ending {
         this.range = new KeyRange(index, run.workers().size());
         this.report = RangeReport.of(run.id(), Phase.FILLING, null);
         this.loop = worker.fork("group-" + run.group() + "-range-" + index);
-        loop.execute(() -> start(build.definitions()));
+        loop.execute(() -> start(build.definitions().unpack()));
     }
 
     RangeReport report() {
         return report;
+    }
+
+    RangeLoad load() {
+        return load;
     }
 
     /** The seq of the last moment that the range has computed. */
@@ -84,6 +90,11 @@ final class RangeTask implements Refresh.Ending {
         }
         refresh = new Refresh(loop, run, range, views, dataflow, this);
         loop.every(Work.REPORT_PERIOD, this::takeStock);
+        loop.every(Work.LOAD_PERIOD, this::measure);
+    }
+
+    private void measure() {
+        load = refresh == null ? RangeLoad.UNKNOWN : refresh.measure();
     }
 
     private void takeStock() {

@@ -1,5 +1,6 @@
 package io.freshet.worker;
 
+import io.freshet.controller.load.RangeLoad;
 import io.freshet.controller.placement.RangeReport;
 import io.freshet.controller.placement.RangeReport.Phase;
 import io.freshet.controller.placement.Run;
@@ -12,7 +13,10 @@ import io.freshet.dataflow.Limits;
 import io.freshet.dataflow.RangeDataflow;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.admin.Readings;
 import io.freshet.store.publish.RangeOutput;
+import io.freshet.worker.exchange.Exchange;
+import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -60,10 +64,12 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
     private final Exchange exchange;
     private final @Nullable Lead lead;
     private final StepTimes times;
-    private final Strain strain = new Strain();
+    private final LoadMeter meter;
+    private final Counter leasedSteps;
     private State state = State.READING;
     private Moment step;
     private boolean idle;
+    private boolean leased;
     private boolean moreInput;
     private boolean turnScheduled;
     private long computed;
@@ -74,10 +80,15 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
         this.ending = ending;
         this.step = run.start();
         this.times = new StepTimes(env);
-        this.dataflow = group.open(range.index(), limits(env, ending));
+        this.leasedSteps = Counter.builder(Readings.LEASED_STEPS)
+                .description("Steps that key ranges computed while their run held its leases")
+                .register(env.metrics());
+        Limits limits = limits(env, ending);
+        this.dataflow = group.open(range.index(), limits);
+        this.meter = new LoadMeter(env, group.newKeySampler(), limits.stateBytes());
         this.gate = new Gate(env, group.inputs(), range, run.start(), this);
         this.exchange = new Exchange(env, run, range, this);
-        this.lead = range.index() == 0 ? new Lead(env, run, views, this::onProgress) : null;
+        this.lead = range.index() == 0 ? new Lead(env, run, views, exchange.branches(), this::onProgress) : null;
         onProgress();
     }
 
@@ -101,16 +112,16 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
         String waitingFor = gate.waitingFor();
         String peer = state == State.EXCHANGING || !exchange.isConnected() ? exchange.overduePeer() : null;
         if (lead == null) {
-            return new RangeReport(
-                    run.id(), computed == 0 ? Phase.FILLING : Phase.READY, false, false, waitingFor, peer);
+            return new RangeReport(run.id(), computed == 0 ? Phase.FILLING : Phase.READY, false, waitingFor, peer);
         }
+        leased = lead.holdsLeases();
         return new RangeReport(
-                run.id(),
-                lead.phase(),
-                lead.holdsLeases(),
-                strain.isOverloaded(lead.pending()),
-                waitingFor == null ? lead.waitingFor() : waitingFor,
-                peer);
+                run.id(), lead.phase(), leased, waitingFor == null ? lead.waitingFor() : waitingFor, peer);
+    }
+
+    /** What the range has cost since the last call. */
+    RangeLoad measure() {
+        return meter.read(dataflow.stateBytes(), times.takeMedianNanos());
     }
 
     @Nullable
@@ -144,15 +155,16 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
     }
 
     @Override
-    public void onSteps(List<Moment> moments) {
+    public void onSteps(List<Moment> moments, boolean nowLeased) {
+        leased = nowLeased;
         moments.forEach(gate::add);
         onProgress();
     }
 
     @Override
-    public void onOutput(int range, RangeOutput piece) {
+    public void onOutput(int branch, RangeOutput piece) {
         if (lead != null) {
-            lead.deliver(range, piece);
+            lead.deliver(branch, piece);
             onProgress();
         }
     }
@@ -192,10 +204,11 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
     }
 
     private void releaseSteps() {
-        List<Moment> released = lead == null ? List.of() : lead.release();
-        if (!released.isEmpty()) {
-            exchange.sendSteps(released);
-            onSteps(released);
+        if (lead != null) {
+            List<Moment> released = lead.release();
+            if (!released.isEmpty()) {
+                exchange.releaseSteps(released, leased);
+            }
         }
     }
 
@@ -213,7 +226,6 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
     private boolean read() {
         Gate.Portion portion = gate.poll();
         if (portion == null) {
-            strain.waitedForInput();
             return false;
         }
         step = portion.moment();
@@ -226,7 +238,10 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
         if (step.frontier().has(Frontier.TIME)) {
             dataflow.setTime(step.frontier().position(Frontier.TIME));
         }
-        portion.chunks().forEach(chunk -> dataflow.feed(chunk.input(), chunk.rows()));
+        for (Gate.Chunk chunk : portion.chunks()) {
+            meter.fed(chunk.input(), chunk.rows(), computed == 0);
+            dataflow.feed(chunk.input(), chunk.rows());
+        }
         moreInput = portion.more();
         return afterStage(dataflow.beginPass(moreInput));
     }
@@ -254,7 +269,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
     }
 
     private boolean deliver() {
-        if (lead == null && !exchange.canSendOutput()) {
+        if (!exchange.canSendOutput()) {
             return false;
         }
         List<RangeOutput.ViewChanges> changes = !dataflow.hasOutput()
@@ -263,15 +278,11 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
                         .map(delta -> new RangeOutput.ViewChanges(delta.viewId(), delta.rows(), delta.errors()))
                         .toList();
         RangeOutput piece = new RangeOutput(step, changes, !dataflow.hasOutput());
-        if (lead == null) {
-            exchange.sendOutput(piece);
-        } else {
-            lead.deliver(0, piece);
-        }
+        exchange.sendOutput(piece);
         if (piece.last()) {
             times.computed();
             times.endStep(computed > 0 && !idle);
-            strain.stepFinished();
+            leasedSteps.increment(leased && !idle ? 1 : 0);
             computed = step.seq();
             state = State.READING;
         }

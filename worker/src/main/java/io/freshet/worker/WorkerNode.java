@@ -1,6 +1,7 @@
 package io.freshet.worker;
 
 import io.freshet.consensus.client.LeaderLink;
+import io.freshet.controller.load.RangeLoad;
 import io.freshet.controller.placement.RangeReport;
 import io.freshet.controller.placement.WorkerId;
 import io.freshet.controller.protocol.Work;
@@ -18,13 +19,17 @@ public final class WorkerNode implements Node {
     private final WorkerId id;
     private final LeaderLink<Work.Report, Work.Orders> controller;
     private final Map<Long, RangeTask> tasks = new LinkedHashMap<>();
+    private List<RangeReport> reported = List.of();
+    private long reportedAt;
+    private long loadReportedAt;
     private boolean enlisted;
 
     private WorkerNode(Env env) {
         this.env = env;
         this.id = new WorkerId(env.self().name(), env.random().nextLong());
         this.controller = new LeaderLink<>(env, env.config().names(Role.CONTROLLER), Work.PROTOCOL, new Session());
-        env.every(Work.REPORT_PERIOD, this::report);
+        this.loadReportedAt = env.nanoTime();
+        env.every(Work.REPORT_PERIOD, () -> report(false));
     }
 
     public static Node start(Env env) {
@@ -39,12 +44,23 @@ public final class WorkerNode implements Node {
                 enlisted, false, moment, enlisted ? tasks.size() + " key ranges" : "waiting for the controller");
     }
 
-    private void report() {
-        if (controller.isWritable()) {
-            List<RangeReport> ranges =
-                    tasks.values().stream().map(RangeTask::report).toList();
-            controller.send(new Work.Report(id, ranges));
+    /** Changes are reported at once. Otherwise the controller, which hears every worker, needs only a sign of life. */
+    private void report(boolean always) {
+        long now = env.nanoTime();
+        List<RangeReport> ranges =
+                tasks.values().stream().map(RangeTask::report).toList();
+        boolean due = always || !ranges.equals(reported) || now - reportedAt >= Work.KEEP_ALIVE.toNanos();
+        if (!due || !controller.isWritable()) {
+            return;
         }
+        Map<Long, RangeLoad> loads = new LinkedHashMap<>();
+        if (now - loadReportedAt >= Work.LOAD_PERIOD.toNanos() / 2) {
+            tasks.forEach((run, task) -> loads.put(run, task.load()));
+            loadReportedAt = now;
+        }
+        controller.send(new Work.Report(id, ranges, loads));
+        reported = ranges;
+        reportedAt = now;
     }
 
     private void obey(Work.Orders orders) {
@@ -69,7 +85,7 @@ public final class WorkerNode implements Node {
     private final class Session implements LeaderLink.Listener<Work.Orders> {
         @Override
         public void onConnected(String leader) {
-            report();
+            report(true);
         }
 
         @Override

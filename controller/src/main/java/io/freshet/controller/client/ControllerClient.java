@@ -2,6 +2,7 @@ package io.freshet.controller.client;
 
 import io.freshet.consensus.client.LeaderClient;
 import io.freshet.consensus.client.LeaderLink;
+import io.freshet.controller.load.RunLoad;
 import io.freshet.controller.protocol.ControllerCalls;
 import io.freshet.controller.protocol.ControllerCalls.Reply;
 import io.freshet.controller.protocol.ControllerCalls.Request;
@@ -96,6 +97,17 @@ public final class ControllerClient {
                         ((ControllerCalls.Rejected) reply).error().toException());
             }
         });
+    }
+
+    /**
+     * Gives what every run cost a second or two ago, standbys and runs that are being built included. Each call asks
+     * the leader. It fails with 57P03 if that can't be reached.
+     */
+    public CompletableFuture<List<RunLoad>> load() {
+        return call(
+                new ControllerCalls.GetLoad(),
+                READ_TIMEOUT,
+                (reply, result) -> result.complete(((ControllerCalls.Load) reply).runs()));
     }
 
     /** How long ago the moment was taken. */

@@ -55,7 +55,7 @@ public final class MomentFinder {
 
     private final List<Request> requests = new ArrayList<>();
     private final Map<String, Long> loggedAt = new HashMap<>();
-    private final Pacing pacing = new Pacing();
+    private final Pacing pacing;
     private final Timer ticker;
     private final LongConsumer delays;
     private Frontier heads = Frontier.EMPTY;
@@ -84,6 +84,7 @@ public final class MomentFinder {
         });
         loggedAt.put(Frontier.TIME, tickMicros.getAsLong());
         long interval = env.config().setting("moments.interval_ms", DEFAULT_INTERVAL_MILLIS);
+        this.pacing = new Pacing(interval * 1000);
         this.ticker = env.every(Duration.ofMillis(interval), this::tick);
     }
 
@@ -128,9 +129,9 @@ public final class MomentFinder {
         return tickMicros.getAsLong() - loggedAt.getOrDefault(source, 0L);
     }
 
-    /** Tells the finder, every now and then, whether some run is failing to keep up with the moments. */
-    public void observeLoad(boolean overloaded) {
-        pacing.observe(overloaded, tickMicros.getAsLong());
+    /** Tells the finder, every now and then, how long the slowest run takes for a step. */
+    public void observeLoad(long stepMicros) {
+        pacing.observe(stepMicros, tickMicros.getAsLong());
     }
 
     public void close() {

@@ -1,21 +1,40 @@
 package io.freshet.controller.moments;
 
 /**
- * Skips some of the ticks at which moments are taken, while a run can't keep up. Each step costs it a few rounds of
- * exchange however little changed, so on a crowded machine only fewer, bigger steps stop its lag from growing for ever.
+ * Skips some of the ticks at which moments are taken, so that the slowest run spends at most about 60% of its time in
+ * steps. Each step costs a run its rounds of exchange however little changed. So where runs are wide, or their machines
+ * crowded or far apart, fewer and bigger steps are both cheaper and fresher than a queue of small ones.
  */
 final class Pacing {
-    private static final int MOST_TICKS_A_MOMENT = 6;
-    private static final long SLOW_DOWN_MICROS = 600_000;
-    private static final long SPEED_UP_MICROS = 3_000_000;
+    private static final int MOST_TICKS_A_MOMENT = 8;
+    private static final double SLOW_DOWN_ABOVE = 0.6;
+    /** The share that the steps, as they are now, would take of the next shorter interval. */
+    private static final double SPEED_UP_BELOW = 0.5;
+    /** Long enough for the workers to have measured steps at the new pace. */
+    private static final long SETTLE_MICROS = 1_500_000;
 
+    private final long tickMicros;
     private int ticksAMoment = 1;
     private int ticks;
     private long changedAtMicros;
 
-    void observe(boolean overloaded, long nowMicros) {
-        if (nowMicros - changedAtMicros >= (overloaded ? SLOW_DOWN_MICROS : SPEED_UP_MICROS)) {
-            ticksAMoment = Math.clamp(ticksAMoment + (overloaded ? 1L : -1L), 1, MOST_TICKS_A_MOMENT);
+    Pacing(long tickMicros) {
+        this.tickMicros = tickMicros;
+    }
+
+    /** Takes the time that the slowest run needs for a step. */
+    void observe(long stepMicros, long nowMicros) {
+        if (nowMicros - changedAtMicros < SETTLE_MICROS) {
+            return;
+        }
+        int wanted = ticksAMoment;
+        if (stepMicros > SLOW_DOWN_ABOVE * ticksAMoment * tickMicros) {
+            wanted = Math.min(ticksFor(stepMicros, SLOW_DOWN_ABOVE), Math.min(2 * ticksAMoment, MOST_TICKS_A_MOMENT));
+        } else if (ticksFor(stepMicros, SPEED_UP_BELOW) < ticksAMoment) {
+            wanted = Math.max(ticksFor(stepMicros, SPEED_UP_BELOW), ticksAMoment / 2);
+        }
+        if (wanted != ticksAMoment) {
+            ticksAMoment = wanted;
             changedAtMicros = nowMicros;
         }
     }
@@ -28,5 +47,9 @@ final class Pacing {
     boolean isDue() {
         ticks = (ticks + 1) % ticksAMoment;
         return ticks == 0;
+    }
+
+    private int ticksFor(long stepMicros, double share) {
+        return Math.clamp((long) Math.ceil(stepMicros / share / tickMicros), 1, MOST_TICKS_A_MOMENT);
     }
 }

@@ -1,5 +1,6 @@
 package io.freshet.controller.placement;
 
+import io.freshet.controller.load.RunLoad;
 import io.freshet.controller.placement.RangeReport.Phase;
 import io.freshet.plan.Catalog;
 import java.util.ArrayList;
@@ -19,14 +20,16 @@ import java.util.function.Predicate;
  * @param superseded whether newer groups have all of its views
  */
 public record Group(long id, List<Long> views, List<Member> members, boolean superseded) {
-    /** A run and its health. */
-    public record Member(Run run, RunHealth health) {}
+    /** A run, its health and its load. */
+    public record Member(Run run, RunHealth health, RunLoad load) {}
 
     /** The groups of a placement, oldest first. */
     public static List<Group> all(Placement placement, Catalog catalog, Workers workers) {
         Map<Long, List<Member>> byId = new LinkedHashMap<>();
         for (Run run : placement.runs()) {
-            byId.computeIfAbsent(run.group(), _ -> new ArrayList<>()).add(new Member(run, workers.health(run)));
+            RunHealth health = workers.health(run);
+            byId.computeIfAbsent(run.group(), _ -> new ArrayList<>())
+                    .add(new Member(run, health, workers.load(run, health)));
         }
         List<Group> groups = new ArrayList<>();
         Set<Long> inNewerGroups = new HashSet<>();
@@ -58,8 +61,13 @@ public record Group(long id, List<Long> views, List<Member> members, boolean sup
         return any(health -> health.isSound() && health.leased());
     }
 
-    public boolean isOverloaded() {
-        return any(health -> health.isSound() && health.overloaded());
+    /** How long a step takes in the run that publishes. A standby that is slower takes fewer and bigger steps. */
+    public long stepMicros() {
+        return members.stream()
+                .filter(member -> member.health().isReady() && member.health().leased())
+                .mapToLong(member -> member.load().ranges().getFirst().load().stepMicros())
+                .max()
+                .orElse(0);
     }
 
     /** Whether every run is built, and one of them publishes. */

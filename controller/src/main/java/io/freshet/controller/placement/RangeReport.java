@@ -6,7 +6,6 @@ import org.jspecify.annotations.Nullable;
  * What a worker says about the key range that it computes for a run. Range 0 speaks for the whole run's progress.
  *
  * @param leased whether the run holds the leases of all its views
- * @param overloaded whether steps come faster than the run can take them
  * @param waitingFor why the range is stalled, in words for the operator
  * @param awaitedPeer the worker whose rows are overdue, which may itself be waiting for something
  */
@@ -14,12 +13,11 @@ public record RangeReport(
         long run,
         Phase phase,
         boolean leased,
-        boolean overloaded,
         @Nullable String waitingFor,
         @Nullable String awaitedPeer) {
-    /** A report that says nothing of leases, load or peers. */
+    /** A report that says nothing of leases or peers. */
     public static RangeReport of(long run, Phase phase, @Nullable String waitingFor) {
-        return new RangeReport(run, phase, false, false, waitingFor, null);
+        return new RangeReport(run, phase, false, waitingFor, null);
     }
 
     /** How far a run has come. */

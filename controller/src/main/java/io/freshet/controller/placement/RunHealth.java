@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 public record RunHealth(
         Phase phase,
         boolean leased,
-        boolean overloaded,
         @Nullable String silentWorker,
         @Nullable String waitingFor) {
     /** Whether the run is working, or on its way to. */

@@ -1,7 +1,10 @@
 package io.freshet.controller.placement;
 
+import io.freshet.controller.load.RangeLoad;
+import io.freshet.controller.load.RunLoad;
 import io.freshet.controller.placement.RangeReport.Phase;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -23,6 +26,7 @@ public final class Workers {
     private static final class Worker {
         final WorkerId id;
         final Map<Long, RangeReport> ranges = new HashMap<>();
+        final Map<Long, RangeLoad> loads = new HashMap<>();
         Duration silentAt = Duration.ZERO;
         boolean connected = true;
 
@@ -46,11 +50,15 @@ public final class Workers {
         now = now.plus(elapsed);
     }
 
-    public void heard(WorkerId id, Collection<RangeReport> reports) {
-        Worker worker = new Worker(id);
+    /** Files a report. A range whose load isn't given keeps the last. */
+    public void heard(WorkerId id, Collection<RangeReport> reports, Map<Long, RangeLoad> loads) {
+        Worker worker = byName.compute(id.name(), (_, old) -> old != null && old.id.equals(id) ? old : new Worker(id));
         worker.silentAt = now.plus(patience);
+        worker.connected = true;
+        worker.ranges.clear();
         reports.forEach(report -> worker.ranges.put(report.run(), report));
-        byName.put(id.name(), worker);
+        worker.loads.putAll(loads);
+        worker.loads.keySet().retainAll(worker.ranges.keySet());
     }
 
     public void disconnected(WorkerId id) {
@@ -77,7 +85,6 @@ public final class Workers {
     public RunHealth health(Run run) {
         Phase phase = Phase.FILLING;
         boolean leased = false;
-        boolean overloaded = false;
         boolean failed = false;
         String silent = null;
         String waitingFor = null;
@@ -91,7 +98,7 @@ public final class Workers {
             RangeReport report = report(worker, run);
             if (report != null) {
                 if (report.phase() == Phase.BROKEN) {
-                    return new RunHealth(Phase.BROKEN, false, false, null, report.waitingFor());
+                    return new RunHealth(Phase.BROKEN, false, null, report.waitingFor());
                 }
                 failed |= report.phase() == Phase.FAILED;
                 waitingFor = waitingFor == null ? report.waitingFor() : waitingFor;
@@ -99,14 +106,26 @@ public final class Workers {
                 if (id.equals(run.workers().getFirst())) {
                     phase = report.phase();
                     leased = report.leased();
-                    overloaded = report.overloaded();
                 }
             }
         }
         if (waitingFor == null && peer != null) {
             waitingFor = "rows from " + peer;
         }
-        return new RunHealth(failed ? Phase.FAILED : phase, leased && !failed, overloaded, silent, waitingFor);
+        return new RunHealth(failed ? Phase.FAILED : phase, leased && !failed, silent, waitingFor);
+    }
+
+    /** What each range of the run last said that it costs. */
+    public RunLoad load(Run run, RunHealth health) {
+        List<RunLoad.Range> ranges = new ArrayList<>();
+        for (WorkerId id : run.workers()) {
+            Worker worker = byName.get(id.name());
+            ranges.add(new RunLoad.Range(
+                    id.name(),
+                    worker == null ? RangeLoad.UNKNOWN : worker.loads.getOrDefault(run.id(), RangeLoad.UNKNOWN)));
+        }
+        return new RunLoad(
+                run.id(), run.group(), run.views(), health.leased(), health.isReady(), run.tableRows(), ranges);
     }
 
     private static @Nullable RangeReport report(@Nullable Worker worker, Run run) {

@@ -1,5 +1,6 @@
 package io.freshet.controller.protocol;
 
+import io.freshet.controller.load.RunLoad;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
 import io.freshet.plan.CatalogChange;
@@ -27,7 +28,13 @@ public final class ControllerCalls {
     /** Answered with {@link Members} or {@link Rejected}. A change of nothing asks for the current membership. */
     public record ChangeMembership(Membership.Change change) implements Request {}
 
+    /** Asks for the {@link Load}. */
+    public record GetLoad() implements Request {}
+
     public sealed interface Reply {}
+
+    /** Every run, with the oldest groups first. */
+    public record Load(List<RunLoad> runs) implements Reply {}
 
     public record Members(Membership membership) implements Reply {}
 

@@ -1,23 +1,33 @@
 package io.freshet.controller.protocol;
 
+import io.freshet.controller.load.RangeLoad;
 import io.freshet.controller.placement.RangeReport;
 import io.freshet.controller.placement.Run;
 import io.freshet.controller.placement.WorkerId;
-import io.freshet.plan.ViewDef;
 import io.freshet.runtime.net.Protocol;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 
 /** A worker's session with the controller's leader: reports go up, and orders come down. */
 public final class Work {
     public static final Protocol<Report, Orders> PROTOCOL =
-            Protocol.of("controller/work", 1, Report.class, Orders.class);
+            Protocol.of("controller/work", 2, Report.class, Orders.class);
+    /** How often a worker looks for changes to report. */
     public static final Duration REPORT_PERIOD = Duration.ofMillis(100);
+    /** A worker that has been quiet for this long reports anyway, when it next looks. */
+    public static final Duration KEEP_ALIVE = Duration.ofMillis(250);
+    /** How often a range measures its load. */
+    public static final Duration LOAD_PERIOD = Duration.ofSeconds(1);
 
     private Work() {}
 
-    /** Every key range that the worker has, the failed ones too. */
-    public record Report(WorkerId worker, List<RangeReport> ranges) {}
+    /**
+     * Every key range that the worker has, the failed ones too.
+     *
+     * @param loads by run; most reports have none
+     */
+    public record Report(WorkerId worker, List<RangeReport> ranges, Map<Long, RangeLoad> loads) {}
 
     /**
      * Sent at the start of a session and whenever it changes.
@@ -28,7 +38,7 @@ public final class Work {
     public record Orders(List<Build> start, List<Standing> keep) {}
 
     /** A run, with the definitions of its views and of every view that they read. */
-    public record Build(Run run, List<ViewDef> definitions) {}
+    public record Build(Run run, PackedViews definitions) {}
 
     /**
      * What is asked of a run right now.

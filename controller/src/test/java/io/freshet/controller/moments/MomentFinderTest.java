@@ -117,15 +117,18 @@ class MomentFinderTest {
     }
 
     @Test
-    void momentsThinOutWhileARunIsOverloadedAndThenComeBack() {
+    void momentsThinOutAsFarAsTheStepsNeedAndThenComeBack() {
         start(5);
-        assertThat(stepsInASecondAfterLoad(true)).isBetween(5, 8);
-        assertThat(stepsInASecondAfterLoad(false)).isBetween(38, 41);
+        int usual = stepsInASecondAfterLoad(0);
+        assertThat(usual).isGreaterThan(20);
+        assertThat(stepsInASecondAfterLoad(1_000_000)).isBetween(3, 6);
+        assertThat(stepsInASecondAfterLoad(50_000)).isBetween(7, 11);
+        assertThat(stepsInASecondAfterLoad(5_000)).isBetween(usual - 1, usual + 1);
     }
 
-    private int stepsInASecondAfterLoad(boolean overloaded) {
+    private int stepsInASecondAfterLoad(long stepMicros) {
         for (int report = 0; report < 200; report++) {
-            finder.observeLoad(overloaded);
+            finder.observeLoad(stepMicros);
             simulation.runFor(Duration.ofMillis(100));
         }
         int before = stepsOf("a");

@@ -57,7 +57,7 @@ class PlannerTest {
             workers.tick(TICK);
             planner.tick(TICK);
             placement.runs().forEach(run -> ages.merge(run.id(), 1, Integer::sum));
-            alive.forEach(worker -> workers.heard(worker, reports()));
+            alive.forEach(worker -> workers.heard(worker, reports(), Map.of()));
             Placement.Change change = planner.plan(
                     new Planner.Situation(catalog, groups(), placement.nextGroup(), workers.live(), tableRows));
             runsStarted += change.started().size();
@@ -72,7 +72,7 @@ class PlannerTest {
                         return RangeReport.of(run.id(), Phase.BROKEN, "memory");
                     }
                     boolean filled = ages.get(run.id()) > FILL_TICKS;
-                    return new RangeReport(run.id(), filled ? Phase.READY : Phase.FILLING, filled, false, null, null);
+                    return new RangeReport(run.id(), filled ? Phase.READY : Phase.FILLING, filled, null, null);
                 })
                 .toList();
     }

@@ -29,6 +29,9 @@ public record Readings(long pid, Map<String, long[]> stages, Map<String, Long> r
     /** From 20 microseconds to over 4 minutes, each bucket 15% wider than the last. */
     private static final int BUCKETS = 120;
 
+    /** A worker's counter of the steps that it computed for a lease that it holds or shares. */
+    public static final String LEASED_STEPS = "freshet.worker.leased.steps";
+
     private static final String REFUSED_DELTAS = "freshet.store.refused.deltas";
 
     /** The longest duration in a bucket. */

@@ -26,7 +26,7 @@ public final class Publisher {
      * Connects to the shards of these views.
      *
      * @param run an id that no other live run has
-     * @param ranges how many key ranges deliver each step
+     * @param ranges how many deliver each step: key ranges, or ranges that speak for several
      * @param onRoom called when {@link #hasRoom} has turned true again
      */
     public Publisher(Env env, long run, List<ViewRef> views, int ranges, Runnable onRoom) {

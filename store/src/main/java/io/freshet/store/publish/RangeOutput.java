@@ -8,7 +8,7 @@ import java.util.List;
  * One piece of what a key range computed for one step. A range's first step is its fill: its whole contents.
  *
  * @param moment where the step ends, restricted to the run's sources
- * @param changes only the views that changed. Over all of a step's pieces, a range gives each row of a view once.
+ * @param changes only the views that changed. A run's only range gives each row of a view once in a step.
  * @param last whether this ends the range's share of the step
  */
 public record RangeOutput(Moment moment, List<ViewChanges> changes, boolean last) {

@@ -1,0 +1,22 @@
+package io.freshet.controller.load;
+
+import java.util.List;
+
+/**
+ * What one key range cost in the last second or so.
+ *
+ * @param cores the CPU time of its thread, for each second
+ * @param rowsPerSecond the rows that it read from replicas, where an update counts as two
+ * @param stateLimitBytes the state at which it would be stopped
+ * @param stepMicros the median time of a step, once every range had its input
+ */
+public record RangeLoad(
+        double cores,
+        long rowsPerSecond,
+        long stateBytes,
+        long stateLimitBytes,
+        long stepMicros,
+        List<HotKey> hotKeys) {
+    /** That of a range which has yet to report. */
+    public static final RangeLoad UNKNOWN = new RangeLoad(0, 0, 0, Long.MAX_VALUE, 0, List.of());
+}

@@ -1,0 +1,80 @@
+package io.freshet.worker;
+
+import io.freshet.controller.load.HotKey;
+import io.freshet.controller.load.RangeLoad;
+import io.freshet.core.row.RowBatch;
+import io.freshet.dataflow.KeySampler;
+import io.freshet.expr.value.ValueType;
+import io.freshet.runtime.Env;
+import java.util.List;
+
+/** Measures what a range costs, from one reading to the next. */
+final class LoadMeter {
+    /** Hot keys are told from a sample, which takes longer to gather. */
+    private static final long SAMPLE_NANOS = 5_000_000_000L;
+
+    private static final int LONGEST_VALUE = 100;
+
+    private final Env env;
+    private final KeySampler sampler;
+    private final long stateLimitBytes;
+    private List<HotKey> hotKeys = List.of();
+    private long readAt;
+    private long sampledSince;
+    private long cpuBefore;
+    private long rows;
+
+    LoadMeter(Env env, KeySampler sampler, long stateLimitBytes) {
+        this.env = env;
+        this.sampler = sampler;
+        this.stateLimitBytes = stateLimitBytes;
+        this.readAt = env.nanoTime();
+        this.sampledSince = readAt;
+        this.cpuBefore = env.cpuNanos();
+    }
+
+    /** Counts rows that the range was fed. Those of a fill say nothing about which keys change. */
+    void fed(int input, RowBatch batch, boolean filling) {
+        rows += batch.size();
+        if (!filling) {
+            sampler.sample(input, batch);
+        }
+    }
+
+    RangeLoad read(long stateBytes, long stepNanos) {
+        long now = env.nanoTime();
+        long cpu = env.cpuNanos();
+        if (now - sampledSince >= SAMPLE_NANOS) {
+            long nanos = now - sampledSince;
+            hotKeys =
+                    sampler.take().stream().map(found -> describe(found, nanos)).toList();
+            sampledSince = now;
+        }
+        RangeLoad load = new RangeLoad(
+                (double) (cpu - cpuBefore) / (now - readAt),
+                perSecond(rows, now - readAt),
+                stateBytes,
+                stateLimitBytes,
+                stepNanos / 1000,
+                hotKeys);
+        readAt = now;
+        cpuBefore = cpu;
+        rows = 0;
+        return load;
+    }
+
+    private static HotKey describe(KeySampler.Finding found, long nanos) {
+        String value = ValueType.of(found.column().type()).format(found.value());
+        return new HotKey(
+                found.table().qualifiedName(),
+                found.column().name(),
+                value.length() > LONGEST_VALUE
+                        ? value.substring(0, value.offsetByCodePoints(0, LONGEST_VALUE / 2)) + "..."
+                        : value,
+                perSecond(found.rows(), nanos));
+    }
+
+    private static long perSecond(long count, long nanos) {
+        return Math.round(count * 1e9 / nanos);
+    }
+}

@@ -1,0 +1,26 @@
+package io.freshet.worker.exchange;
+
+import io.freshet.core.Moment;
+import io.freshet.runtime.net.Protocol;
+import io.freshet.store.publish.RangeOutput;
+import java.util.List;
+
+/** What travels between two ranges of a run. */
+sealed interface Message {
+    Protocol<Message, Message> PROTOCOL = Protocol.of("exchange", 2, Message.class, Message.class);
+
+    /** The first message each way. */
+    record Hello(int range) implements Message {}
+
+    /** From a parent: the steps that range 0 has released, and whether the run then held its leases. */
+    record Steps(List<Moment> moments, boolean leased) implements Message {}
+
+    /** One hop of one stage. It is sent even when empty, since that is how the receiver knows to go on. */
+    record Hop(List<Packet> packets) implements Message {}
+
+    /** From a child: output of its own and of the ranges below it. */
+    record Output(RangeOutput piece) implements Message {}
+
+    /** One range's rows for another, which the ranges between them don't look into. */
+    record Packet(int destination, byte[] rows) {}
+}

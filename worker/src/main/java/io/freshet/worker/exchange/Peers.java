@@ -1,0 +1,172 @@
+package io.freshet.worker.exchange;
+
+import io.freshet.controller.placement.Run;
+import io.freshet.core.Check;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.net.Link;
+import io.freshet.runtime.net.Network;
+import io.freshet.runtime.net.Protocol;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The links between one range and its peers. Of each pair, the later range dials the earlier. */
+final class Peers {
+    private static final long FIRST_REDIAL_MILLIS = 20;
+    private static final long LONGEST_REDIAL_MILLIS = 320;
+
+    interface Listener {
+        void onMessage(int range, Message message);
+
+        /** A link has come up, or has room again. */
+        void onProgress();
+
+        void onBroken(String peer);
+    }
+
+    private static final class Peer {
+        /** What was sent before the link came up. A range passes on steps as soon as its parent is there. */
+        final List<Message> unsent = new ArrayList<>();
+
+        long redialMillis = FIRST_REDIAL_MILLIS;
+
+        @Nullable
+        Link<Message> link;
+    }
+
+    private final Env env;
+    private final Run run;
+    private final int self;
+    private final Listener listener;
+    private final Map<Integer, Peer> peers = new TreeMap<>();
+    private final Network.Service service;
+    private int linked;
+    private boolean closed;
+
+    Peers(Env env, Run run, int self, Collection<Integer> ranges, Listener listener) {
+        this.env = env;
+        this.run = run;
+        this.self = self;
+        this.listener = listener;
+        ranges.forEach(range -> peers.put(range, new Peer()));
+        this.service = env.network().serve(protocol(), link -> new Connection(link));
+        ranges.stream().filter(range -> range < self).forEach(this::dial);
+    }
+
+    boolean areAllLinked() {
+        return linked == peers.size();
+    }
+
+    OptionalInt firstUnlinked() {
+        return peers.keySet().stream()
+                .mapToInt(Integer::intValue)
+                .filter(range -> peer(range).link == null)
+                .findFirst();
+    }
+
+    void send(int range, Message message) {
+        Peer peer = peer(range);
+        if (peer.link == null) {
+            peer.unsent.add(message);
+        } else {
+            peer.link.send(message);
+        }
+    }
+
+    boolean isWritable(int range) {
+        Link<Message> link = peer(range).link;
+        return link != null && link.isWritable();
+    }
+
+    void close() {
+        closed = true;
+        service.close();
+        for (Peer peer : peers.values()) {
+            if (peer.link != null) {
+                peer.link.close();
+            }
+        }
+    }
+
+    private Peer peer(int range) {
+        return Check.notNull(peers.get(range), "a peer of this range");
+    }
+
+    private Protocol<Message, Message> protocol() {
+        return Message.PROTOCOL.instance(Long.toString(run.id()));
+    }
+
+    private void dial(int range) {
+        if (!closed) {
+            new Connection(range).link.send(new Message.Hello(self));
+        }
+    }
+
+    private final class Connection implements Link.Listener<Message> {
+        private final Link<Message> link;
+        private int range = -1;
+        private boolean greeted;
+
+        Connection(Link<Message> accepted) {
+            this.link = accepted;
+        }
+
+        Connection(int dialled) {
+            this.range = dialled;
+            this.link = env.network().connect(run.workers().get(dialled).name(), protocol(), this);
+        }
+
+        @Override
+        public void onMessage(Message message) {
+            if (closed) {
+                link.close();
+            } else if (message instanceof Message.Hello(int from)) {
+                greet(from);
+            } else {
+                listener.onMessage(range, message);
+            }
+        }
+
+        private void greet(int from) {
+            Peer peer = peer(from);
+            if (peer.link != null) {
+                // The peer saw the first link break before this end did.
+                listener.onBroken(link.peer());
+                return;
+            }
+            if (range < 0) {
+                link.send(new Message.Hello(self));
+            }
+            range = from;
+            greeted = true;
+            peer.link = link;
+            peer.unsent.forEach(link::send);
+            peer.unsent.clear();
+            linked++;
+            listener.onProgress();
+        }
+
+        @Override
+        public void onWritable() {
+            if (!closed) {
+                listener.onProgress();
+            }
+        }
+
+        @Override
+        public void onClosed() {
+            if (greeted && !closed) {
+                listener.onBroken(link.peer());
+            } else if (range >= 0) {
+                Peer peer = peer(range);
+                env.schedule(Duration.ofMillis(peer.redialMillis), () -> dial(range));
+                peer.redialMillis = Math.min(2 * peer.redialMillis, LONGEST_REDIAL_MILLIS);
+            }
+        }
+    }
+}
