@@ -69,7 +69,7 @@ final class Admissions {
         Duration grace = switch (node.role()) {
             case GATEWAY -> GATEWAY_GRACE;
             case REPLICA, SOURCE -> REPLICA_GRACE;
-            case WORKER, STORE, CONTROLLER, TOOL -> Duration.ZERO;
+            case WORKER, STORE, CAPTURE, CONTROLLER, TOOL -> Duration.ZERO;
         };
         return env.nanoTime() - drainingSinceNanos.getOrDefault(node.name(), env.nanoTime()) >= grace.toNanos();
     }

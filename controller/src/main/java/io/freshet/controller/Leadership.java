@@ -224,7 +224,7 @@ final class Leadership {
                         || state.placement().runs().stream()
                                 .anyMatch(run -> run.workerNames().contains(node.name()));
             case SOURCE -> state.catalog().sources().contains(node.source());
-            case STORE, CONTROLLER -> true;
+            case STORE, CAPTURE, CONTROLLER -> true;
             case REPLICA, GATEWAY, TOOL -> false;
         };
     }

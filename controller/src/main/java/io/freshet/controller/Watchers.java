@@ -5,21 +5,26 @@ import io.freshet.controller.placement.Group;
 import io.freshet.controller.placement.RunHealth;
 import io.freshet.controller.protocol.Watch;
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import io.freshet.runtime.net.Link;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the gateways told of the catalog, the time, and what each view waits for. */
 final class Watchers {
     private static final Duration PULSE = Duration.ofMillis(100);
-    private static final long STALLED_MICROS = 700_000;
 
     private final ControllerState state;
     private final MomentFinder finder;
@@ -57,11 +62,12 @@ final class Watchers {
     }
 
     void describe(List<Group> groups) {
-        Watch.Groups current = new Watch.Groups(groups.stream()
+        Stream<Watch.Group> placed = groups.stream()
                 .sorted(Comparator.comparing(Group::isPublishing))
                 .map(group -> new Watch.Group(
-                        group.views(), group.speaker().run().workerNames(), waitingFor(group), group.isSettled()))
-                .toList());
+                        group.views(), group.speaker().run().workerNames(), waitingFor(group), group.isSettled()));
+        Watch.Groups current =
+                new Watch.Groups(Stream.concat(unplaced(groups), placed).toList());
         if (!current.equals(described)) {
             described = current;
             broadcast(current);
@@ -72,11 +78,27 @@ final class Watchers {
         ticker.cancel();
     }
 
-    private @Nullable String waitingFor(Group group) {
-        for (String source : group.sources()) {
-            if (finder.sinceLogged(source) > STALLED_MICROS) {
-                return "source " + source + ", whose primary doesn't answer";
+    /** A view is placed once there is a moment of its sources, which during a first snapshot takes a while. */
+    private Stream<Watch.Group> unplaced(List<Group> groups) {
+        Set<Long> placed =
+                groups.stream().flatMap(group -> group.views().stream()).collect(Collectors.toSet());
+        Map<List<String>, List<Long>> bySources = new LinkedHashMap<>();
+        for (ViewDef view : state.catalog().views()) {
+            if (!placed.contains(view.id())) {
+                bySources
+                        .computeIfAbsent(view.sources(), _ -> new ArrayList<>())
+                        .add(view.id());
             }
+        }
+        return bySources.entrySet().stream()
+                .map(each -> new Watch.Group(each.getValue(), List.of(), finder.waitingFor(each.getKey()), false))
+                .filter(group -> group.waitingFor() != null);
+    }
+
+    private @Nullable String waitingFor(Group group) {
+        String ofSources = finder.waitingFor(group.sources());
+        if (ofSources != null) {
+            return ofSources;
         }
         RunHealth health = group.speaker().health();
         if (health.silentWorker() != null) {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Asks a source's primary where it stands. The two rounds that find a real moment are made of these questions. */
 public interface SourceProbe {
@@ -33,6 +34,16 @@ public interface SourceProbe {
     /** Whether a primary has been heard from in the last 300 ms or so. If not, an attempt is futile. */
     boolean isResponsive();
 
+    /** What keeps the source's moments late or away, if the probe knows better than that its primary is silent. */
+    default @Nullable String trouble() {
+        return null;
+    }
+
+    /** What would keep the source from moving between the rounds, if it has been and something would. */
+    default @Nullable String remedy() {
+        return null;
+    }
+
     /** Disconnects for good. No callback runs after this. */
     void close();
 
@@ -40,14 +51,37 @@ public interface SourceProbe {
     interface Attempt {
         /**
          * Round two, to be sent only when round one has been answered by every source: releases the hold, and asks
-         * whether anything later has been acknowledged or made visible. True means that nothing had been when this
-         * request arrived, and that the quorum has since confirmed the same primary. The callback never runs if the
-         * primary stays silent.
+         * whether anything later has been acknowledged or made visible. The callback never runs if the primary stays silent,
+         * and runs again only after {@link Verdict.Deferred}.
          */
-        void confirm(Consumer<Boolean> stillTheHead);
+        void confirm(Consumer<Verdict> verdict);
 
         /** Releases the hold. No callback runs after this. It may be called at any time, and more than once. */
         void abandon();
+    }
+
+    /** The answer to round two. */
+    sealed interface Verdict {
+        /** Nothing later had been acknowledged when round two arrived, and the primary had not been deposed. */
+        record Stood() implements Verdict {}
+
+        /** The source may have moved. */
+        record Moved() implements Verdict {}
+
+        /** The source has moved. The position holds all that it had acknowledged, and is a moment of it alone. */
+        record MovedTo(long position) implements Verdict {}
+
+        /**
+         * The source is no longer held, and the verdict follows once its log has been read that far.
+         *
+         * @param held whether the attempt delayed its commits
+         * @param doubtful whether it has probably moved
+         */
+        record Deferred(boolean held, boolean doubtful) implements Verdict {}
+
+        static Verdict of(boolean stood) {
+            return stood ? new Stood() : new Moved();
+        }
     }
 
     /**

@@ -142,8 +142,8 @@ class RandomFaultsTest {
             SourceProbe.Attempt[] attempt = new SourceProbe.Attempt[1];
             attempt[0] = source.probe.begin(Duration.ofMillis(10), position -> {
                 long betweenRounds = lastAcknowledged;
-                attempt[0].confirm(confirmed -> {
-                    if (confirmed) {
+                attempt[0].confirm(verdict -> {
+                    if (verdict instanceof SourceProbe.Verdict.Stood) {
                         assertThat(position).isGreaterThanOrEqualTo(Math.max(before, betweenRounds));
                         lastMoment = Math.max(lastMoment, position);
                     }

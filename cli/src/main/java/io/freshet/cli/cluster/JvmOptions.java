@@ -47,7 +47,9 @@ final class JvmOptions {
     /** The heaps' limits add up to the machine's memory. Each heap grows only as far as its node needs. */
     static long heapMb(NodeSpec node, ClusterConfig config, Machine machine) {
         int workers = config.names(Role.WORKER).size();
+        // Capture nodes are idle until there is a PostgreSQL source, so they take no room from built-in sources.
         double all = config.nodes().stream()
+                .filter(each -> each.role() != Role.CAPTURE || config.sources().isEmpty())
                 .mapToDouble(each -> share(each.role(), workers))
                 .sum();
         return Math.clamp((long) (machine.memoryMb() * share(node.role(), workers) / all), MIN_HEAP_MB, MAX_HEAP_MB);
@@ -57,6 +59,7 @@ final class JvmOptions {
         return switch (role) {
             case SOURCE, REPLICA, STORE -> 3;
             case GATEWAY -> 5;
+            case CAPTURE -> 12;
             case WORKER -> ALL_WORKERS_SHARE / workers;
             case CONTROLLER, TOOL -> 1;
         };

@@ -49,7 +49,7 @@ public final class NodeMain {
             case SOURCE -> SourceVoterNode.start(env);
             case REPLICA -> ReplicaNode.start(env);
             case GATEWAY -> GatewayNode.start(env);
-            case TOOL -> throw new IllegalArgumentException("a tool is not a node that can be run");
+            case CAPTURE, TOOL -> throw new IllegalArgumentException("a tool is not a node that can be run");
         };
     }
 

@@ -4,11 +4,14 @@ import io.freshet.core.Frontier;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import io.freshet.source.SourceProbe;
+import io.freshet.source.SourceProbe.Verdict;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -27,15 +30,20 @@ final class Attempt {
         /** Every source has answered round one or been left out, and none has been asked round two. */
         void onInstant();
 
-        /** The positions were real. It may be called again, with more sources, if some confirm late. */
+        /** The positions were real. It may be called again: with more sources, or with one that had moved. */
         void onMoment(Frontier frontier);
+
+        /** The attempt held nothing, and has probably failed. True gives it up for another, and nothing more is called. */
+        boolean tryAgain();
 
         /** The attempt no longer holds any source, and has waited for round two as long as is worth it. */
         void onSettled();
     }
 
-    /** A source may confirm this late and still be logged. */
+    /** A source may answer round two this late and still be logged. */
     private static final Duration LAST_WORD = Duration.ofSeconds(2);
+    /** How long the sources that have confirmed wait for those whose verdicts are deferred. */
+    private static final Duration GRACE = Duration.ofMillis(40);
 
     private final Env env;
     private final List<Wave> waves;
@@ -43,10 +51,11 @@ final class Attempt {
     private final Listener listener;
     private final Map<Source, SourceProbe.Attempt> parts = new LinkedHashMap<>();
     private final Map<Source, Long> positions = new LinkedHashMap<>();
+    private final Set<Source> unanswered = new LinkedHashSet<>();
+    private final Map<Source, Verdict.Deferred> deferred = new LinkedHashMap<>();
     private final Map<String, Long> confirmed = new TreeMap<>();
     private @Nullable Timer deadline;
-    private int unconfirmed;
-    private int reported;
+    private int reported = -1;
     private boolean settled;
 
     Attempt(Env env, List<Wave> waves, Duration confirmPatience, Listener listener) {
@@ -94,27 +103,67 @@ final class Attempt {
 
     private void beginRoundTwo() {
         listener.onInstant();
-        unconfirmed = parts.size();
+        unanswered.addAll(parts.keySet());
         await(parts.isEmpty() ? Duration.ZERO : confirmPatience, () -> {
             report();
-            await(LAST_WORD, () -> List.copyOf(parts.keySet()).forEach(this::abandon));
+            settle();
+            await(LAST_WORD, () -> unanswered.forEach(this::abandon));
         });
-        parts.forEach((source, part) -> part.confirm(stillTheHead -> {
-            if (stillTheHead) {
-                confirmed.put(source.name(), positions.get(source));
-            }
-            if (--unconfirmed == 0) {
-                cancelDeadline();
-                report();
-            }
-        }));
+        parts.forEach((source, part) -> part.confirm(verdict -> onVerdict(source, verdict)));
+    }
+
+    private void onVerdict(Source source, Verdict verdict) {
+        unanswered.remove(source);
+        deferred.remove(source);
+        switch (verdict) {
+            case Verdict.Stood _ -> confirmed.put(source.name(), positions.get(source));
+            case Verdict.Moved _ -> {}
+            case Verdict.MovedTo(long position) -> report(Map.of(source.name(), position));
+            case Verdict.Deferred later -> deferred.put(source, later);
+        }
+        if (reported >= 0 || (unanswered.isEmpty() && deferred.isEmpty())) {
+            report();
+        }
+        if (!unanswered.isEmpty()) {
+            return;
+        }
+        if (deferred.isEmpty()) {
+            cancelDeadline();
+            settle();
+        } else if (!settled && isCheapAndDoubtful() && listener.tryAgain()) {
+            cancelDeadline();
+            List.copyOf(parts.keySet()).forEach(this::abandon);
+        } else if (!settled) {
+            await(GRACE, this::report);
+            settle();
+        }
+    }
+
+    /** Reading twice succeeds by luck, so it is worth repeating as long as that delays nobody's commits. */
+    private boolean isCheapAndDoubtful() {
+        return parts.size() > 1
+                && deferred.size() == parts.size()
+                && deferred.values().stream().noneMatch(Verdict.Deferred::held)
+                && deferred.values().stream().anyMatch(Verdict.Deferred::doubtful);
     }
 
     private void report() {
-        if (!settled || confirmed.size() > reported) {
+        if (confirmed.size() > reported) {
             reported = confirmed.size();
-            listener.onMoment(Frontier.of(confirmed));
+            report(confirmed);
         }
+    }
+
+    private void report(Map<String, Long> real) {
+        Frontier frontier = Frontier.of(real);
+        // A dropped source's name may be another's by now.
+        listener.onMoment(frontier.restrict(parts.keySet().stream()
+                .filter(source -> !source.isDropped())
+                .map(Source::name)
+                .toList()));
+    }
+
+    private void settle() {
         if (!settled) {
             settled = true;
             listener.onSettled();

@@ -14,11 +14,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's search for real moments. Normally one attempt covers every source. A source that is slow or silent is
@@ -32,6 +34,10 @@ public final class MomentFinder {
     private static final long IDLE_INTERVAL_MICROS = 200_000;
     /** How long a request for a fresh moment waits for one that has every source that isn't silent. */
     private static final long WIDE_WAIT_MICROS = 1_000_000;
+
+    private static final long STALLED_MICROS = 700_000;
+    /** How often an attempt that delays no commit may be made, until one looks like succeeding. */
+    private static final int TRIES = 12;
 
     private static final Duration CONFIRM_PATIENCE = Duration.ofMillis(30);
     /** In a patient attempt, how long the prompt sources may take. */
@@ -78,14 +84,24 @@ public final class MomentFinder {
         this.proposer = proposer;
         this.timeMicros = log.timeMicros();
         this.delays = Stage.MOMENT.recorder(env);
-        probes.forEach((name, probe) -> {
-            sources.add(new Source(name, probe));
-            loggedAt.put(name, tickMicros.getAsLong());
-        });
+        probes.forEach(this::add);
         loggedAt.put(Frontier.TIME, tickMicros.getAsLong());
         long interval = env.config().setting("moments.interval_ms", DEFAULT_INTERVAL_MILLIS);
         this.pacing = new Pacing(interval * 1000);
         this.ticker = env.every(Duration.ofMillis(interval), this::tick);
+    }
+
+    /** Takes a new source into the attempts. */
+    public void add(String name, SourceProbe probe) {
+        sources.add(new Source(name, probe));
+        loggedAt.put(name, tickMicros.getAsLong());
+    }
+
+    /** Proposes no more moments of this source. */
+    public void drop(String name) {
+        sources.stream().filter(source -> source.name().equals(name)).forEach(Source::drop);
+        sources.removeIf(Source::isDropped);
+        loggedAt.remove(name);
     }
 
     /** Gives a logged moment that was taken after this call, and is behind no other. */
@@ -109,9 +125,11 @@ public final class MomentFinder {
             heads = committed;
             movedAtMicros = entry.tickMicros();
         }
-        entry.frontier().sources().forEach(source -> loggedAt.put(source, tickMicros.getAsLong()));
+        entry.frontier().sources().forEach(source -> loggedAt.merge(source, entry.tickMicros(), Math::max));
         List<String> wanted = sources.stream()
-                .filter(source -> source.pace() != Pace.SILENT || sinceLogged(source.name()) < WIDE_WAIT_MICROS)
+                .filter(source ->
+                        (source.pace() != Pace.SILENT && source.probe().trouble() == null)
+                                || sinceLogged(source.name()) < WIDE_WAIT_MICROS)
                 .map(Source::name)
                 .toList();
         for (Request request : List.copyOf(requests)) {
@@ -124,8 +142,32 @@ public final class MomentFinder {
         }
     }
 
-    /** How long it is since an entry had this source. */
-    public long sinceLogged(String source) {
+    /** Why there has been no recent moment of these sources, or null if there has been one or nobody knows. */
+    public @Nullable String waitingFor(List<String> names) {
+        List<Source> wanted =
+                sources.stream().filter(source -> names.contains(source.name())).toList();
+        for (Source source : wanted) {
+            if (sinceLogged(source.name()) > STALLED_MICROS) {
+                return "source " + source.name() + ", "
+                        + Objects.requireNonNullElse(source.probe().trouble(), "whose primary doesn't answer");
+            }
+        }
+        List<String> remedies = wanted.stream()
+                .map(source -> source.probe().remedy())
+                .filter(Objects::nonNull)
+                .toList();
+        if (remedies.isEmpty() || wanted.size() == 1) {
+            return null;
+        }
+        Moment latest = log.latest(names);
+        return latest != null && tickMicros.getAsLong() - latest.tickMicros() <= STALLED_MICROS
+                ? null
+                : "a real moment of its sources, which keep committing between the two readings: "
+                        + String.join("; ", remedies);
+    }
+
+    /** The age of the latest moment that had this source. */
+    private long sinceLogged(String source) {
         return tickMicros.getAsLong() - loggedAt.getOrDefault(source, 0L);
     }
 
@@ -187,9 +229,12 @@ public final class MomentFinder {
     }
 
     private void start(Object kind, List<Wave> waves, Duration confirmPatience) {
-        if (!running.add(kind)) {
-            return;
+        if (running.add(kind)) {
+            start(kind, waves, confirmPatience, TRIES);
         }
+    }
+
+    private void start(Object kind, List<Wave> waves, Duration confirmPatience, int tries) {
         long startedAt = tickMicros.getAsLong();
         Attempt.Listener listener = new Attempt.Listener() {
             private OptionalLong time = OptionalLong.empty();
@@ -205,6 +250,14 @@ public final class MomentFinder {
                     long micros = time.getAsLong();
                     proposer.propose(frontier.join(Frontier.of(Frontier.TIME, micros)), micros, startedAt);
                 }
+            }
+
+            @Override
+            public boolean tryAgain() {
+                if (tries > 1) {
+                    env.execute(() -> start(kind, waves, confirmPatience, tries - 1));
+                }
+                return tries > 1;
             }
 
             @Override

@@ -58,6 +58,18 @@ public final class MomentLog {
         return entry;
     }
 
+    /** Forgets how far a dropped source had come, since another of its name starts at positions of its own. */
+    public void forget(String source) {
+        List<Moment> known = bySeq();
+        furthest.clear();
+        heads = Frontier.EMPTY;
+        for (Moment entry : known) {
+            track(entry.restrict(entry.frontier().sources().stream()
+                    .filter(name -> !name.equals(source))
+                    .toList()));
+        }
+    }
+
     private void track(Moment entry) {
         furthest.merge(entry.frontier().sources(), entry, (old, next) -> serves(next, old) ? next : old);
         heads = heads.join(entry.frontier());

@@ -29,6 +29,7 @@ final class Source {
     private SourceProbe.@Nullable Attempt lastGlance;
     private int misses;
     private boolean silent;
+    private boolean dropped;
 
     Source(String name, SourceProbe probe) {
         this.name = name;
@@ -49,6 +50,14 @@ final class Source {
             lastGlance.abandon();
         }
         lastGlance = probe.begin(Duration.ZERO, position);
+    }
+
+    void drop() {
+        dropped = true;
+    }
+
+    boolean isDropped() {
+        return dropped;
     }
 
     Pace pace() {

@@ -75,11 +75,11 @@ final class FakeSource implements SourceProbe {
             }
 
             @Override
-            public void confirm(Consumer<Boolean> stillTheHead) {
+            public void confirm(Consumer<Verdict> verdict) {
                 travel(() -> {
                     boolean same = head() == read;
                     release();
-                    answer(() -> stillTheHead.accept(same));
+                    answer(() -> verdict.accept(Verdict.of(same)));
                 });
             }
 

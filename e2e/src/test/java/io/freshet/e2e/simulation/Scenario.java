@@ -119,6 +119,7 @@ final class Scenario {
             case STORE -> StoreNode.start(env);
             case WORKER -> WorkerNode.start(env);
             case GATEWAY, TOOL -> new Clients(env, this);
+            case CAPTURE -> throw new IllegalArgumentException("this cluster has no PostgreSQL source");
         };
     }
 

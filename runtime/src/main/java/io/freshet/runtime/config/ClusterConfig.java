@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -46,6 +47,8 @@ public record ClusterConfig(
 
     /** The file's name in a cluster's folder. */
     public static final String FILE_NAME = "cluster.json";
+
+    private static final int CAPTURED_REPLICAS = 2;
 
     /** Checks what a hand-written cluster file can get wrong. */
     public ClusterConfig {
@@ -184,14 +187,26 @@ public record ClusterConfig(
                 .toList();
     }
 
+    /** Whether the source has nodes of its own. Any other is captured from PostgreSQL, by the capture nodes. */
+    public boolean isBuiltIn(String source) {
+        return nodes.stream().anyMatch(node -> source.equals(node.source()));
+    }
+
     /** The names of a source's voters. */
     public List<String> sourceVoters(String source) {
-        return namesWhere(node -> node.role() == Role.SOURCE && source.equals(node.source()));
+        return isBuiltIn(source)
+                ? namesWhere(node -> node.role() == Role.SOURCE && source.equals(node.source()))
+                : names(Role.CAPTURE);
     }
 
     /** The names of a source's replicas. */
     public List<String> replicas(String source) {
-        return namesWhere(node -> node.role() == Role.REPLICA && source.equals(node.source()));
+        if (isBuiltIn(source)) {
+            return namesWhere(node -> node.role() == Role.REPLICA && source.equals(node.source()));
+        }
+        List<String> hosts = new ArrayList<>(names(Role.CAPTURE));
+        Collections.rotate(hosts, source.hashCode());
+        return hosts.stream().limit(CAPTURED_REPLICAS).toList();
     }
 
     /** How many shards the view store has. They are numbered from 1. */

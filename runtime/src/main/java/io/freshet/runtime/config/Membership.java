@@ -101,7 +101,7 @@ public record Membership(long epoch, List<NodeSpec> nodes) {
             case STORE -> active.anyMatch(other -> other.role() == Role.STORE);
             case SOURCE, REPLICA ->
                 node.joined() > 0 && active.noneMatch(other -> Objects.equals(other.source(), node.source()));
-            case CONTROLLER, WORKER, GATEWAY, TOOL -> false;
+            case CONTROLLER, CAPTURE, WORKER, GATEWAY, TOOL -> false;
         };
     }
 

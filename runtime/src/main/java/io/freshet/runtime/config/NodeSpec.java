@@ -78,6 +78,11 @@ public record NodeSpec(
         return new NodeSpec("store-" + shard + "-" + number, Role.STORE, null, shard, host, port, 0, 0);
     }
 
+    /** The {@code number}th capture node, such as {@code capture-1}. */
+    public static NodeSpec capture(int number, String host, int port) {
+        return new NodeSpec("capture-" + number, Role.CAPTURE, null, 0, host, port, 0, 0);
+    }
+
     /** The {@code number}th worker, such as {@code worker-1}. */
     public static NodeSpec worker(int number, String host, int port) {
         return new NodeSpec("worker-" + number, Role.WORKER, null, 0, host, port, 0, 0);

@@ -13,6 +13,8 @@ public enum Role {
     CONTROLLER,
     /** A voting member of one shard of the view store. */
     STORE,
+    /** One of the three voters that keep the log and the replicas of every PostgreSQL source. */
+    CAPTURE,
     /** Computes views. */
     WORKER,
     /** Serves SQL and HTTP clients. */
@@ -22,7 +24,7 @@ public enum Role {
 
     /** Whether nodes of this role are members of a replicated group. */
     public boolean isVoter() {
-        return this == SOURCE || this == CONTROLLER || this == STORE;
+        return this == SOURCE || this == CONTROLLER || this == STORE || this == CAPTURE;
     }
 
     /** The role as it is written in the cluster file and in status reports. */

@@ -69,7 +69,7 @@ public final class PrimaryProbe implements SourceProbe {
     private void conclude(long id, boolean stillTheHead) {
         Round attempt = attempts.remove(id);
         if (attempt != null && attempt.verdict != null) {
-            attempt.verdict.accept(stillTheHead);
+            attempt.verdict.accept(Verdict.of(stillTheHead));
         }
     }
 
@@ -82,7 +82,7 @@ public final class PrimaryProbe implements SourceProbe {
         boolean inSession;
 
         @Nullable
-        Consumer<Boolean> verdict;
+        Consumer<Verdict> verdict;
 
         Round(long id, LongConsumer onPosition) {
             this.id = id;
@@ -90,9 +90,9 @@ public final class PrimaryProbe implements SourceProbe {
         }
 
         @Override
-        public void confirm(Consumer<Boolean> stillTheHead) {
+        public void confirm(Consumer<Verdict> callback) {
             Check.that(position != UNANSWERED, "round two was started before round one was answered");
-            verdict = stillTheHead;
+            verdict = callback;
             if (inSession) {
                 link.send(new ProbeProtocol.Confirm(id, position));
             } else {

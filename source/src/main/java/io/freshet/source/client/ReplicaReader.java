@@ -2,17 +2,18 @@ package io.freshet.source.client;
 
 import io.freshet.core.KeyRange;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.ForwardingEnv;
 import io.freshet.source.Selection;
 import io.freshet.source.SourceReader;
 import java.util.List;
 
-/** Reads the built-in source from its replicas. */
+/** Reads a source from its replicas. A capture node has many, which are told apart by their sources' names. */
 public final class ReplicaReader implements SourceReader {
     private final Env env;
     private final String source;
 
     public ReplicaReader(Env env, String source) {
-        this.env = env;
+        this.env = env.config().isBuiltIn(source) ? env : ForwardingEnv.withInstances(env, _ -> source);
         this.source = source;
     }
 

@@ -23,6 +23,7 @@ public record CommittedEntry(long parentLineage, LogPoint point, LogEntry entry)
         return OVERHEAD_BYTES
                 + switch (entry) {
                     case LogEntry.Commits commits -> commits.changes().length;
+                    case LogEntry.SparseCommits commits -> commits.changes().length;
                     case LogEntry.Piece piece -> piece.changes().length;
                     default -> 0;
                 };

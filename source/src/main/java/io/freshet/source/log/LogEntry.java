@@ -4,7 +4,7 @@ import io.freshet.expr.SqlType;
 import io.freshet.plan.TableDef;
 import java.util.List;
 
-/** One command of a source's replicated group. Only {@link Commits} and {@link Seal} take positions. */
+/** One command of a source's replicated group. Only whole transactions and seals take positions. */
 public sealed interface LogEntry {
     /**
      * Whole transactions, which take the next positions.
@@ -29,6 +29,17 @@ public sealed interface LogEntry {
      */
     record Seal(long firstPiece, List<Receipt> receipts) implements LogEntry {}
 
+    /**
+     * Whole transactions of a source whose positions are sparse.
+     *
+     * @param positions one for each transaction, ascending
+     * @param head there is no other transaction up to this position
+     */
+    record SparseCommits(long[] positions, int[] ends, byte[] changes, long head) implements LogEntry {}
+
+    /** A {@link Seal} of a source whose positions are sparse. */
+    record SparseSeal(long firstPiece, long position) implements LogEntry {}
+
     /** Forgets the pieces since the last seal or discard. */
     record Discard() implements LogEntry {}
 
@@ -49,16 +60,18 @@ public sealed interface LogEntry {
         return switch (this) {
             case Commits commits -> new Commits(commits.ends(), commits.changes(), List.of());
             case Seal seal -> new Seal(seal.firstPiece(), List.of());
-            case Piece _, Discard _, Define _, Retire _, Index _ -> this;
+            case Piece _, Discard _, Define _, Retire _, Index _, SparseCommits _, SparseSeal _ -> this;
         };
     }
 
-    /** How many positions the entry takes. */
-    default int transactions() {
+    /** The log's head after this entry. */
+    default long headAfter(long before) {
         return switch (this) {
-            case Commits commits -> commits.ends().length;
-            case Seal _ -> 1;
-            case Piece _, Discard _, Define _, Retire _, Index _ -> 0;
+            case Commits commits -> before + commits.ends().length;
+            case Seal _ -> before + 1;
+            case SparseCommits commits -> commits.head();
+            case SparseSeal seal -> seal.position();
+            case Piece _, Discard _, Define _, Retire _, Index _ -> before;
         };
     }
 }

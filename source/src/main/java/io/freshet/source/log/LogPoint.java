@@ -19,6 +19,6 @@ public record LogPoint(long sequence, long head, long lineage) {
 
     /** The point after one more entry, whose encoding is given. */
     public LogPoint after(LogEntry entry, byte[] encoded) {
-        return new LogPoint(sequence + 1, head + entry.transactions(), Hashing.combine(lineage, Hashing.hash(encoded)));
+        return new LogPoint(sequence + 1, entry.headAfter(head), Hashing.combine(lineage, Hashing.hash(encoded)));
     }
 }

@@ -35,7 +35,7 @@ record LogRead(LogWalk walk, Database database) implements ActiveRead {
             span.changes().forEach((tableId, _, _, _) -> changed.add(tableId));
             for (int i = span.from(); i < span.to(); i++) {
                 byte[] changes = Arrays.copyOfRange(span.data(), span.start(i), span.start(i + 1));
-                transactions.add(new ReadProtocol.Logged(span.firstPosition() + i - span.from(), changes));
+                transactions.add(new ReadProtocol.Logged(span.positionOf().applyAsLong(i), changes));
             }
         }
         return new ReadProtocol.LogChunk(

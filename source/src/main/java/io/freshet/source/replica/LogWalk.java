@@ -5,19 +5,22 @@ import io.freshet.source.log.CommittedEntry;
 import io.freshet.source.log.LogEntry;
 import io.freshet.source.wire.ReadProtocol;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Goes through the changes of a range of replayed positions, in their order. */
 final class LogWalk {
     private static final int STEP_BYTES = 1 << 20;
+    private static final long NO_SEAL = -1;
 
     /**
      * The changes of consecutive transactions, or one piece of a big one.
      *
-     * @param firstPosition that of the transaction which ends at {@code ends[from]}
+     * @param positionOf gives the position of the transaction which ends at {@code ends[i]}
      */
-    record Span(long firstPosition, byte[] data, int[] ends, int from, int to) {
+    record Span(IntToLongFunction positionOf, byte[] data, int[] ends, int from, int to) {
         int start(int transaction) {
             return transaction == 0 ? 0 : ends[transaction - 1];
         }
@@ -38,7 +41,7 @@ final class LogWalk {
     /** The last entry that has been dealt with, or -1 if the range is not kept. */
     private long sequence;
     /** A big transaction's position comes after its pieces, so the walk goes back for them when it meets the seal. */
-    private boolean collectingPieces;
+    private long sealPosition = NO_SEAL;
 
     LogWalk(ReplicaLog log, EntryReader entries, ReadProtocol.LogRange range) {
         this.entries = entries;
@@ -87,31 +90,49 @@ final class LogWalk {
         switch (next.entry()) {
             case LogEntry.Commits commits
             when isAhead -> {
-                long before = next.point().head() - commits.transactions();
+                long before = next.point().head() - commits.ends().length;
                 long last = Math.min(upto, next.point().head());
-                Span span = new Span(position + 1, commits.changes(), commits.ends(), (int) (position - before), (int)
-                        (last - before));
+                Span span = new Span(
+                        i -> before + i + 1, commits.changes(), commits.ends(), (int) (position - before), (int)
+                                (last - before));
                 position = last;
                 return span;
             }
-            case LogEntry.Piece piece
-            when collectingPieces -> {
-                afterPiece = sequence;
-                return new Span(position + 1, piece.changes(), new int[] {piece.changes().length}, 0, 1);
+            case LogEntry.SparseCommits commits
+            when isAhead -> {
+                long[] positions = commits.positions();
+                int from = countUpTo(positions, position);
+                position = Math.min(upto, commits.head());
+                return new Span(
+                        i -> positions[i], commits.changes(), commits.ends(), from, countUpTo(positions, position));
             }
-            case LogEntry.Seal _
-            when isAhead && collectingPieces -> {
-                collectingPieces = false;
-                afterPiece = 0;
-                position++;
+            case LogEntry.Piece piece
+            when sealPosition != NO_SEAL -> {
+                long sealed = sealPosition;
+                afterPiece = sequence;
+                return new Span(_ -> sealed, piece.changes(), new int[] {piece.changes().length}, 0, 1);
             }
             case LogEntry.Seal seal
-            when isAhead -> {
-                collectingPieces = true;
-                sequence = Math.max(seal.firstPiece() - 1, afterPiece);
-            }
+            when isAhead -> meetSeal(seal.firstPiece(), next.point().head());
+            case LogEntry.SparseSeal seal when isAhead -> meetSeal(seal.firstPiece(), seal.position());
             default -> {}
         }
         return null;
+    }
+
+    private void meetSeal(long firstPiece, long sealed) {
+        if (sealPosition != NO_SEAL || sealed > upto) {
+            sealPosition = NO_SEAL;
+            afterPiece = 0;
+            position = Math.min(upto, sealed);
+        } else {
+            sealPosition = sealed;
+            sequence = Math.max(firstPiece - 1, afterPiece);
+        }
+    }
+
+    private static int countUpTo(long[] positions, long position) {
+        int found = Arrays.binarySearch(positions, position);
+        return found >= 0 ? found + 1 : -found - 1;
     }
 }

@@ -115,6 +115,12 @@ final class ReadSession implements Link.Listener<ReadProtocol.Request> {
     /** Returns false if the read must wait for the disk. */
     private boolean step() {
         if (active == null) {
+            if (!replica.hasTablesOf(
+                    Check.notNull(projector, "the stream's selection").selection())) {
+                refused = true;
+                env.execute(this::close);
+                return false;
+            }
             active = start(reads.getFirst());
         }
         switch (active.nextStep()) {

@@ -4,6 +4,7 @@ import io.freshet.core.Check;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.net.Link;
+import io.freshet.source.Selection;
 import io.freshet.source.log.CommittedEntry;
 import io.freshet.source.log.LogPoint;
 import io.freshet.source.state.Database;
@@ -24,6 +25,7 @@ public final class Replica {
     private static final Duration UPKEEP = Duration.ofSeconds(2);
 
     private final Env env;
+    private final boolean builtIn;
     private final Housekeeper housekeeper;
     private final Set<ReadSession> readers = new LinkedHashSet<>();
     private final ReplicaLog log;
@@ -36,6 +38,7 @@ public final class Replica {
 
     public Replica(Env env) {
         this.env = env;
+        this.builtIn = env.config().isBuiltIn(Check.notNull(env.self().source(), "the replica's source"));
         this.database = emptyDatabase(env);
         this.housekeeper = new Housekeeper(env, () -> database);
         this.log = new ReplicaLog(env);
@@ -72,6 +75,14 @@ public final class Replica {
     /** The last position that may be read, or -1 if none may. */
     long readable() {
         return vouchedFor ? database.point().head() : -1;
+    }
+
+    /**
+     * A built-in table that was never written is empty. A captured one is defined before it can be read, so if it is
+     * unknown here, this is the replica of a dropped source of the same name.
+     */
+    boolean hasTablesOf(Selection selection) {
+        return builtIn || selection.tables().stream().allMatch(table -> database.defines(table.tableId()));
     }
 
     /** Takes the next entries of the log. */

@@ -66,9 +66,22 @@ public final class Database {
         return tables.values().stream().mapToLong(Table::byteSize).sum();
     }
 
+    /** What the big transaction on its way has done to a table so far, or null if it has not touched it. */
+    public @Nullable Overlay staged(long tableId) {
+        return staged.get(tableId);
+    }
+
+    /** Whether the log has defined this table. */
+    public boolean defines(long tableId) {
+        Table table = tables.get(tableId);
+        return table != null && table.definition() != null;
+    }
+
     /** Applies the next entry. */
     public void apply(CommittedEntry next) {
         if (next.entry() instanceof LogEntry.Commits commits) {
+            Changes.of(commits.changes()).forEach(this::write);
+        } else if (next.entry() instanceof LogEntry.SparseCommits commits) {
             Changes.of(commits.changes()).forEach(this::write);
         }
         applyOwn(next);
@@ -80,7 +93,12 @@ public final class Database {
         switch (next.entry()) {
             case LogEntry.Commits commits -> issue(commits.receipts());
             case LogEntry.Piece piece -> stage(piece, next.point().sequence());
-            case LogEntry.Seal seal -> publishStaged(seal);
+            case LogEntry.Seal seal -> {
+                publishStaged(seal.firstPiece());
+                issue(seal.receipts());
+            }
+            case LogEntry.SparseCommits _ -> {}
+            case LogEntry.SparseSeal seal -> publishStaged(seal.firstPiece());
             case LogEntry.Discard _ -> discardStaged();
             case LogEntry.Define define -> table(define.table().id()).define(define.table());
             case LogEntry.Retire retire -> table(retire.tableId()).retire();
@@ -135,11 +153,10 @@ public final class Database {
                         staged.computeIfAbsent(tableId, _ -> new Overlay(false)).write(key, oldRow != null, newRow));
     }
 
-    private void publishStaged(LogEntry.Seal seal) {
-        Check.that(seal.firstPiece() == firstPiece, "sealing pieces from %d, not %d", seal.firstPiece(), firstPiece);
+    private void publishStaged(long first) {
+        Check.that(first == firstPiece, "sealing pieces from %d, not %d", first, firstPiece);
         staged.long2ObjectEntrySet().forEach(entry -> table(entry.getLongKey()).publish(entry.getValue()));
         discardStaged();
-        issue(seal.receipts());
     }
 
     private void discardStaged() {

@@ -18,7 +18,7 @@ public final class Housekeeper {
 
     /** To be called after each entry that is applied. */
     public void onApplied(LogEntry entry) {
-        if (entry instanceof LogEntry.Seal || entry instanceof LogEntry.Index) {
+        if (entry instanceof LogEntry.Seal || entry instanceof LogEntry.SparseSeal || entry instanceof LogEntry.Index) {
             wake();
         }
     }

@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one replica the committed entries, after an image of the state if it asks for one. */
-final class FeedSession implements Link.Listener<FeedProtocol.Request> {
+public final class FeedSession implements Link.Listener<FeedProtocol.Request> {
     private final Env env;
     private final Link<FeedProtocol.Reply> link;
     private final ReplicatedGroup<LogPoint> group;
@@ -27,7 +27,7 @@ final class FeedSession implements Link.Listener<FeedProtocol.Request> {
     private boolean encoding;
     private boolean closed;
 
-    FeedSession(
+    public FeedSession(
             Env env,
             Link<FeedProtocol.Reply> link,
             ReplicatedGroup<LogPoint> group,

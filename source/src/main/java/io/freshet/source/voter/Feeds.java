@@ -12,23 +12,23 @@ import org.jspecify.annotations.Nullable;
  * Decides when replicas are sent the latest entries. Waking them for every entry would cost more than replaying it, and
  * readers ask only for positions that a probe has seen. So entries go out when one does, or else every few milliseconds.
  */
-final class Feeds {
+public final class Feeds {
     private static final Duration LONGEST_WAIT = Duration.ofMillis(12);
 
     private final Env env;
     private final List<FeedSession> sessions = new ArrayList<>();
     private @Nullable Timer due;
 
-    Feeds(Env env) {
+    public Feeds(Env env) {
         this.env = env;
     }
 
-    void add(FeedSession session) {
+    public void add(FeedSession session) {
         sessions.removeIf(FeedSession::isClosed);
         sessions.add(session);
     }
 
-    void onApplied(LogEntry entry) {
+    public void onApplied(LogEntry entry) {
         if (entry instanceof LogEntry.Piece) {
             sendNow();
         } else if (due == null) {
@@ -36,13 +36,13 @@ final class Feeds {
         }
     }
 
-    void sendNow() {
+    public void sendNow() {
         stop();
         sessions.forEach(FeedSession::sendEntries);
     }
 
     /** Cancels the next sending. */
-    void stop() {
+    public void stop() {
         if (due != null) {
             due.cancel();
             due = null;

@@ -198,7 +198,7 @@ final class Proposer {
         if (!ends.isEmpty()) {
             return busyIntervalNanos;
         }
-        return batch.transactions() > 1 ? busyIntervalNanos / 2 : 0;
+        return batch.ends().length > 1 ? busyIntervalNanos / 2 : 0;
     }
 
     private void confirm(long confirmedRound) {
