@@ -38,6 +38,11 @@ public abstract class ForwardingEnv implements Env {
     }
 
     @Override
+    public long cpuNanos() {
+        return loop.cpuNanos();
+    }
+
+    @Override
     public long wallMicros() {
         return loop.wallMicros();
     }

@@ -45,7 +45,9 @@ class ProbeTest {
         sim.runFor(HOLD.dividedBy(2));
         assertThat(answers).isEmpty();
         assertThat(position).isEqualTo(1);
-        assertThat(sim.<Boolean>await(attempt::confirm)).isTrue();
+        assertThat(sim.<Boolean>await(
+                        done -> attempt.confirm(verdict -> done.accept(verdict instanceof SourceProbe.Verdict.Stood))))
+                .isTrue();
         sim.runFor(Duration.ofMillis(5));
         assertThat(answers)
                 .hasSize(5)
@@ -57,7 +59,9 @@ class ProbeTest {
     void aHoldExpiresAtTheSourceAndThenTheAttemptFails() {
         SourceProbe.Attempt attempt = roundOne();
         assertThat(SimulatedSource.position(source.commit(INSERT.formatted(2)))).isEqualTo(2);
-        assertThat(sim.<Boolean>await(attempt::confirm)).isFalse();
+        assertThat(sim.<Boolean>await(
+                        done -> attempt.confirm(verdict -> done.accept(verdict instanceof SourceProbe.Verdict.Stood))))
+                .isFalse();
     }
 
     @Test
@@ -73,7 +77,9 @@ class ProbeTest {
     void aPrimaryWithoutItsQuorumConfirmsNothing() {
         SourceProbe.Attempt attempt = roundOne();
         sim.network().isolate(source.primary(), "client");
-        assertThat(sim.<Boolean>await(attempt::confirm)).isFalse();
+        assertThat(sim.<Boolean>await(
+                        done -> attempt.confirm(verdict -> done.accept(verdict instanceof SourceProbe.Verdict.Stood))))
+                .isFalse();
     }
 
     @Test
@@ -83,7 +89,9 @@ class ProbeTest {
         sim.runFor(HOLD.dividedBy(2));
         sim.node(source.primary()).kill();
         sim.runFor(Duration.ofSeconds(2));
-        assertThat(sim.<Boolean>await(attempt::confirm)).isFalse();
+        assertThat(sim.<Boolean>await(
+                        done -> attempt.confirm(verdict -> done.accept(verdict instanceof SourceProbe.Verdict.Stood))))
+                .isFalse();
         roundOne();
         assertThat(position).isEqualTo(2);
     }

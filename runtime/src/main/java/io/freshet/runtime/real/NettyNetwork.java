@@ -46,7 +46,7 @@ final class NettyNetwork implements Network {
                     @Override
                     protected void initChannel(Channel opened) {
                         Sockets.configureLink(opened);
-if (target != null) {
+                        if (target != null) {
                             host.encryption.addTo(opened, target);
                         }
                         opened.pipeline().addLast(new Frames(), new Caller(host, link, protocol.id()));
