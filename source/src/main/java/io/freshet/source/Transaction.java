@@ -7,7 +7,7 @@ import java.util.function.Consumer;
  * Operations that see each other's changes and commit together or not at all.
  *
  * <p>Calls may be made before earlier ones are answered. They run in order, and each callback runs once, unless the
- * transaction is abandoned. A failure ends the transaction, and later calls get the same error. Waiting calls are held
+ * transaction is abandoned. After a failure, later calls get the same error. Waiting calls are held
  * in memory, so a bulk sender keeps only a few unanswered.
  *
  * <p>The error is 40001 only if another transaction changed what this one has already been told, and never for a
@@ -20,6 +20,17 @@ public interface Transaction {
 
     /** Runs the last operations, if there are any, and commits, all in one round trip. */
     void commit(List<Operation> operations, Consumer<TransactionResult> callback);
+
+    /** Where the transaction stands, for {@link #rollBackTo}. Every call so far must have been answered. */
+    long mark();
+
+    /**
+     * Undoes the operations after a mark, and any failure among them. Unanswered calls are dropped. What those
+     * operations were told is still checked at the commit, since the caller may have acted on it.
+     *
+     * @return false if that can't be done, because the transaction has ended or has grown too big to be run again
+     */
+    boolean rollBackTo(long mark);
 
     /**
      * Rolls back, or gives up waiting. No callback runs after this. It may be called at any time, and more than once.

@@ -15,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transactions against each other and against failovers, one race at a time. */
@@ -61,6 +62,39 @@ class TransactionsTest {
         source.execute(second, READ + 2, CREDIT + 1);
         assertThat(state(source.commit(second))).isEqualTo("ok");
         assertThat(state(source.commit(first))).isEqualTo("40001");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRollbackToAMarkUndoesOnlyWhatFollowedIt(boolean kept) {
+        Transaction transaction = begin(kept);
+        source.execute(transaction, CREDIT + 1);
+        long mark = transaction.mark();
+        source.execute(transaction, CREDIT + 1, "UPDATE s.accounts SET balance = 7");
+        assertThat(state(source.execute(transaction, "INSERT INTO s.accounts VALUES (2, 0, 0)")))
+                .isEqualTo("23505");
+        assertThat(transaction.rollBackTo(mark)).isTrue();
+        source.execute(transaction, CREDIT + 2);
+        assertThat(state(source.commit(transaction))).isEqualTo("ok");
+        assertThat(source.select("SELECT * FROM s.accounts WHERE balance > 0 AND id < 100"))
+                .containsExactlyInAnyOrder("1,1,1", "2,2,1");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        INSERT INTO s.accounts VALUES (2, 0, 0) | DELETE FROM s.accounts WHERE id = 2
+        INSERT INTO s.accounts VALUES (0, 0, 0) | INSERT INTO s.accounts VALUES (0, 1, 1)
+        DELETE FROM s.accounts                  | INSERT INTO s.accounts VALUES (0, 1, 1)
+        SELECT * FROM s.accounts WHERE id = 2   | DELETE FROM s.accounts WHERE id = 2
+        """)
+    void whatARolledBackStatementWasToldMustStillHold(String undone, String other) {
+        Transaction transaction = begin(true);
+        long mark = transaction.mark();
+        source.execute(transaction, undone);
+        transaction.rollBackTo(mark);
+        source.execute(transaction, CREDIT + 1);
+        source.commit(other);
+        assertThat(state(source.commit(transaction))).isEqualTo("40001");
     }
 
     @ParameterizedTest
@@ -143,7 +177,7 @@ class TransactionsTest {
     void aCopyThatIsDelayedPastItsWritersNextSessionNeverRuns() {
         TableDef table = source.sql.table("accounts");
         WriterProtocol.Step step = new WriterProtocol.Step(
-                WriterProtocol.NO_SLOT, new WriterProtocol.DropTemplate(table), new byte[0], 0, null, null);
+                WriterProtocol.NO_SLOT, new WriterProtocol.DropTemplate(table), new byte[0], 0, null, null, null);
         for (boolean greetsFirst : List.of(true, false)) {
             long writer = greetsFirst ? 1 : 2;
             LeaderLink<WriterProtocol.Request, WriterProtocol.Reply> older = openSession();

@@ -72,7 +72,7 @@ class PostgresBindingTest {
 
     private static String theirs(String sql) throws SQLException {
         try {
-            if (sql.matches("(CREATE|DROP|TRUNCATE|ALTER|SAVEPOINT|EXPLAIN) .*")) {
+            if (sql.matches("(CREATE|DROP|TRUNCATE|ALTER|LISTEN|EXPLAIN) .*")) {
                 execute(sql);
                 return "[] []";
             }

@@ -54,6 +54,64 @@ class ProtocolTest {
                                 "ROLLBACK AND CHAIN",
                                 "SHOW transaction_read_only",
                                 "END"),
+                        List.of(
+                                "SAVEPOINT a",
+                                "RELEASE a",
+                                "ROLLBACK TO a",
+                                "BEGIN",
+                                "RELEASE a",
+                                "ROLLBACK TO a",
+                                "END"),
+                        List.of(
+                                "BEGIN; DELETE FROM orders.wire WHERE id = 2; SAVEPOINT a",
+                                "INSERT INTO orders.wire VALUES (8); " + DUPLICATE,
+                                "SELECT 1",
+                                "RELEASE a",
+                                "ROLLBACK TO SAVEPOINT a",
+                                SELECT,
+                                DUPLICATE + "; COMMIT",
+                                "ROLLBACK TO a; INSERT INTO orders.wire VALUES (8, 'b')",
+                                "COMMIT"),
+                        List.of(
+                                "BEGIN; SAVEPOINT a; TRUNCATE orders.wire; SAVEPOINT a; " + DUPLICATE,
+                                "SAVEPOINT b; UPDATE orders.wire SET note = 'x'",
+                                "ROLLBACK TO a",
+                                SELECT,
+                                "RELEASE a; " + DUPLICATE,
+                                "ROLLBACK TO b",
+                                "ROLLBACK TO a",
+                                SELECT,
+                                "UPDATE orders.wire SET id = 9 WHERE id = 1; END"),
+                        List.of(
+                                "BEGIN; SET my.x = 1; SAVEPOINT a; SET my.x = 2; SET TRANSACTION READ ONLY",
+                                "DECLARE c CURSOR FOR " + SELECT,
+                                "ROLLBACK TO a",
+                                "SHOW my.x; DELETE FROM orders.wire",
+                                "FETCH c",
+                                "COMMIT"),
+                        List.of(
+                                "BEGIN; CREATE TABLE orders.kept (id integer PRIMARY KEY); SAVEPOINT a",
+                                "CREATE TABLE orders.undone (id integer PRIMARY KEY); INSERT INTO orders.undone VALUES (1)",
+                                "ROLLBACK TO a",
+                                "INSERT INTO orders.kept VALUES (1); COMMIT",
+                                "TABLE orders.undone",
+                                "TABLE orders.kept"),
+                        List.of(
+                                "PREPARE p (integer) AS " + INSERT,
+                                "PREPARE p AS SELECT 1",
+                                "EXECUTE p (3 + 4); EXECUTE p ('8')",
+                                "EXECUTE p (1)",
+                                "EXECUTE p",
+                                "EXECUTE p ('x')",
+                                "DEALLOCATE p",
+                                "EXECUTE p (9)"),
+                        List.of(
+                                "PREPARE q AS SELECT note, $2::timestamptz, $3::int[] FROM orders.wire WHERE id = $1",
+                                "EXECUTE q (1, '2020-01-02', ARRAY[1])",
+                                "PREPARE r AS TABLE orders.none",
+                                "PREPARE r AS SELECT 1; EXECUTE r",
+                                "DISCARD ALL",
+                                "EXECUTE r"),
                         List.of("BEGIN", "SELECT 1", "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE", "ABORT"),
                         List.of("SET my.x = 1", "SET my.x = 2; SELECT 1 / 0", "SHOW my.x", "SHOW nothing"),
                         List.of(
@@ -99,6 +157,30 @@ class ProtocolTest {
                                 .describe('S', "s")
                                 .parse("t", INSERT)
                                 .describe('S', "t")
+                                .sync()
+                                .await("Z")),
+                script(
+                        "savepoints in a pipeline",
+                        w -> w.run("BEGIN")
+                                .run(INSERT, "7")
+                                .run("SAVEPOINT a")
+                                .run(INSERT, "8")
+                                .run(INSERT, "1")
+                                .run("RELEASE a")
+                                .sync()
+                                .run("ROLLBACK TO a")
+                                .run(INSERT, "9")
+                                .run("END")
+                                .sync()
+                                .await("ZZ")),
+                script(
+                        "PREPARE and Parse share their names",
+                        w -> w.parse("s", INSERT)
+                                .run("EXECUTE s (7)")
+                                .run("PREPARE t AS " + SELECT)
+                                .run("EXECUTE t")
+                                .bind("", "t")
+                                .execute("", 0)
                                 .sync()
                                 .await("Z")),
                 script("empty", w -> w.run("").sync().sync().await("ZZ")),

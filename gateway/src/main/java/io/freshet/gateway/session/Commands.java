@@ -30,14 +30,19 @@ final class Commands {
 
     private final Session session;
     private final Transactions transactions;
+    private final Preparer preparer;
 
-    Commands(Session session) {
+    Commands(Session session, Preparer preparer) {
+        this.preparer = preparer;
         this.session = session;
         this.transactions = session.transactions;
     }
 
     @Nullable
     List<ColumnDef> columns(Command command) {
+        if (command instanceof Command.Execute execute) {
+            return session.prepared.get(execute.name()).shape().columns();
+        }
         if (command instanceof Command.Fetch fetch && !fetch.move()) {
             Portal cursor = session.portals.find(fetch.cursor());
             return cursor == null || cursor.rows == null ? null : cursor.rows.columns();
@@ -54,6 +59,13 @@ final class Commands {
                     case Command.Show show -> CompletableFuture.completedFuture(show(show.name()));
                     case Command.Begin begin -> tag(begin(begin));
                     case Command.Rollback rollback -> tag(rollback(rollback.chain()));
+                    case Command.Savepoint(String name) ->
+                        tag("SAVEPOINT", () -> transactions.savepoint(name, session.portals.undo()));
+                    case Command.Release(String name) -> tag("RELEASE", () -> transactions.release(name));
+                    case Command.RollbackTo(String name) -> tag("ROLLBACK", () -> transactions.rollBackTo(name));
+                    case Command.Prepare prepare ->
+                        preparer.prepare(job, prepare).thenCompose(_ -> tag("PREPARE"));
+                    case Command.Execute _ -> throw new IllegalStateException("runs as the statement that it names");
                     case Command.SetTransaction set -> tag(setTransaction(set));
                     case Command.SetSetting set -> tag(set(set));
                     case Command.Reset reset -> tag(reset(reset.name()));
@@ -65,6 +77,11 @@ final class Commands {
 
     private static CompletableFuture<Result> tag(String tag) {
         return CompletableFuture.completedFuture(new Result.Tag(tag));
+    }
+
+    private static CompletableFuture<Result> tag(String tag, Runnable action) {
+        action.run();
+        return tag(tag);
     }
 
     private String begin(Command.Begin begin) {

@@ -70,41 +70,14 @@ final class ExtendedProtocol {
                 .mapToObj(oid -> SqlType.ofOid(oid)
                         .orElseThrow(() -> SqlException.unsupported("a parameter of the type with OID " + oid)))
                 .toList();
-        return session.server
-                .statements()
-                .parse(job, message.sql(), declared)
-                .thenCompose(statements -> prepare(job, statements, declared))
-                .thenCompose(prepared -> {
-                    session.prepared.add(message.statement(), prepared);
-                    return signal(Signal.PARSE_COMPLETE);
-                });
-    }
-
-    private CompletableFuture<PreparedStatement> prepare(
-            Job job, List<CachedStatement> statements, List<SqlType> declared) {
-        if (statements.size() > 1) {
-            throw new SqlException(SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
-        }
-        CachedStatement statement = statements.isEmpty() ? null : statements.getFirst();
-        checkRunnable(statement);
-        if (statement == null || statement.syntax() instanceof Command || statement.isDefinition()) {
-            return CompletableFuture.completedFuture(new PreparedStatement(statement, new Shape(declared, null)));
-        }
-        return session.cluster
-                .withCurrentCatalog(
-                        job, () -> session.server.statements().plan(job, statement, session.transactions.current()))
-                .thenApply(planned -> new PreparedStatement(statement, planned.shape()));
-    }
-
-    private void checkRunnable(@Nullable CachedStatement statement) {
-        if (statement != null && !statement.endsTransaction()) {
-            session.transactions.checkNotFailed();
-        }
+        return runner.preparer
+                .prepare(job, message.statement(), message.sql(), declared)
+                .thenCompose(_ -> signal(Signal.PARSE_COMPLETE));
     }
 
     private CompletableFuture<Done> bind(Frontend.Bind message) {
         PreparedStatement statement = session.prepared.get(message.statement());
-        checkRunnable(statement.statement());
+        session.checkRunnable(statement.statement());
         List<SqlType> types = statement.shape().parameters();
         int supplied = message.values().size();
         if (supplied != types.size()) {

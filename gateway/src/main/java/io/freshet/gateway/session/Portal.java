@@ -22,6 +22,10 @@ final class Portal {
     final Formats formats;
     Life life = Life.TRANSACTION;
     boolean started;
+
+    /** How many portals its session had added before it. */
+    long number;
+
     Result.@Nullable Rows rows;
 
     Portal(PreparedStatement statement, List<Datum> parameters, Formats formats) {

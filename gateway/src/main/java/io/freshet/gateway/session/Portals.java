@@ -3,6 +3,7 @@ package io.freshet.gateway.session;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ final class Portals {
     private static final int MAX_PORTALS = 10_000;
 
     private final Map<String, Portal> byName = new HashMap<>(2);
+    private long added;
 
     /** Fails unless a portal of this name can be added. The unnamed one is simply replaced. */
     void checkFree(String name) {
@@ -26,6 +28,7 @@ final class Portals {
     void add(String name, Portal portal) {
         checkFree(name);
         close(name);
+        portal.number = added++;
         byName.put(name, portal);
     }
 
@@ -53,6 +56,14 @@ final class Portals {
     void closeAll() {
         byName.values().forEach(Portal::close);
         byName.clear();
+    }
+
+    /** What closes every portal that is added from now on. */
+    Runnable undo() {
+        long first = added;
+        return () -> List.copyOf(byName.keySet()).stream()
+                .filter(name -> get(name, "portal").number >= first)
+                .forEach(this::close);
     }
 
     void endTransaction(boolean committed) {

@@ -8,6 +8,7 @@ import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.net.Output;
 import io.freshet.gateway.settings.Settings;
+import io.freshet.gateway.statement.CachedStatement;
 import io.freshet.gateway.system.Caller;
 import io.freshet.gateway.transaction.Transactions;
 import io.freshet.gateway.wire.Backend;
@@ -75,6 +76,13 @@ final class Session {
     void cancel(SqlError reason) {
         if (running != null) {
             running.cancel(reason);
+        }
+    }
+
+    /** Fails if the block has failed, unless the statement can end that. */
+    void checkRunnable(@Nullable CachedStatement statement) {
+        if (statement != null && !statement.endsFailure()) {
+            transactions.checkNotFailed();
         }
     }
 

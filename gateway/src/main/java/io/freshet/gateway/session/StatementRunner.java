@@ -1,5 +1,6 @@
 package io.freshet.gateway.session;
 
+import io.freshet.expr.Datum;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
@@ -15,12 +16,15 @@ import io.freshet.gateway.wire.RowEncoder;
 import io.freshet.plan.ColumnDef;
 import io.freshet.sql.ast.Command;
 import io.freshet.sql.bound.Bound;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a session's statements, for either protocol. */
 final class StatementRunner {
+    final Preparer preparer;
+
     private final Session session;
     private final Commands commands;
     private final Reads reads;
@@ -29,7 +33,8 @@ final class StatementRunner {
     StatementRunner(Session session) {
         this.session = session;
         this.reads = new Reads(session);
-        this.commands = new Commands(session);
+        this.preparer = new Preparer(session);
+        this.commands = new Commands(session, preparer);
         this.writes = new Writes(session, reads);
     }
 
@@ -42,8 +47,10 @@ final class StatementRunner {
     /** Runs a statement as far as its first row. The result is never a {@link Result.Transfer}. */
     CompletableFuture<Result> start(Job job, Invocation invocation) {
         CachedStatement statement = invocation.statement();
-        if (!statement.endsTransaction()) {
-            session.transactions.checkNotFailed();
+        session.checkRunnable(statement);
+        if (statement.syntax() instanceof Command.Execute execute) {
+            return preparer.resolve(invocation, execute, text -> selectRow(job, text))
+                    .thenCompose(inner -> start(job, inner));
         }
         if (statement.syntax() instanceof Command command) {
             return commands.run(job, command);
@@ -57,6 +64,29 @@ final class StatementRunner {
                 .thenCompose(result -> result instanceof Result.Transfer transfer
                         ? transfer.run().get()
                         : CompletableFuture.completedFuture(result));
+    }
+
+    /** The values of a query that gives exactly one row. */
+    private CompletableFuture<List<Datum>> selectRow(Job job, String text) {
+        List<Datum> values = new ArrayList<>();
+        return session.server
+                .statements()
+                .parse(job, text, List.of())
+                .thenCompose(parsed -> planAndRun(
+                        job, new Invocation(parsed.getFirst(), List.of(), List.of(), null, Formats.TEXT, false)))
+                .thenCompose(result -> {
+                    Result.Rows rows = (Result.Rows) result;
+                    return Futures.andFinally(
+                            rows.cursor()
+                                    .read(
+                                            job,
+                                            1,
+                                            row -> values.addAll(Datum.fromRow(
+                                                    Writes.first(rows.columns().size(), row))),
+                                            Futures::done),
+                            rows.cursor()::close);
+                })
+                .thenApply(_ -> values);
     }
 
     private CompletableFuture<Result> planAndRun(Job job, Invocation invocation) {

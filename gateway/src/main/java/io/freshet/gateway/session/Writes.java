@@ -127,7 +127,8 @@ final class Writes {
         });
     }
 
-    private static byte[] first(int columns, RowReader row) {
+    /** The first columns of a row, still encoded. */
+    static byte[] first(int columns, RowReader row) {
         return Arrays.copyOfRange(row.data(), row.start(0), row.start(columns));
     }
 

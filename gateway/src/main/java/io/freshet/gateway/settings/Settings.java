@@ -96,6 +96,16 @@ public final class Settings {
         }
     }
 
+    /** What takes the settings back to where they stand now, within this transaction. */
+    public Runnable undo() {
+        Map<String, String> pendingNow = pending;
+        Map<String, String> currentNow = current;
+        return () -> {
+            pending = pendingNow;
+            use(currentNow);
+        };
+    }
+
     public void endTransaction(boolean commit) {
         if (commit) {
             committed = pending;

@@ -33,8 +33,11 @@ public final class CachedStatement {
         return parsed.text().length();
     }
 
-    public boolean endsTransaction() {
-        return syntax() instanceof Command.Commit || syntax() instanceof Command.Rollback;
+    /** Whether it may run in a block that has failed. */
+    public boolean endsFailure() {
+        return syntax() instanceof Command.Commit
+                || syntax() instanceof Command.Rollback
+                || syntax() instanceof Command.RollbackTo;
     }
 
     /** Whether it changes the catalog. Such a statement is planned afresh each time, since planning draws its ids. */

@@ -137,6 +137,24 @@ public final class SourceWork {
         return statementFailed;
     }
 
+    /** Where each source's part stands. Nothing may be queued or under way. */
+    Map<String, Long> mark() {
+        Map<String, Long> marks = new TreeMap<>();
+        open.forEach((source, transaction) -> marks.put(source, transaction.mark()));
+        return marks;
+    }
+
+    void rollBackTo(Map<String, Long> marks) {
+        statementFailed = false;
+        open.forEach((source, transaction) -> {
+            if (!transaction.rollBackTo(marks.getOrDefault(source, 0L))) {
+                throw new SqlException(
+                        SqlState.PROGRAM_LIMIT_EXCEEDED,
+                        "a transaction of over 32 MB, or one whose COMMIT was cancelled, can only be rolled back whole");
+            }
+        });
+    }
+
     void abandon() {
         open.values().forEach(io.freshet.source.Transaction::abandon);
         open.clear();
@@ -165,7 +183,8 @@ public final class SourceWork {
                     SqlError reason = Futures.toError(failure);
                     // Reads are committed only when they are a transaction of their own.
                     boolean onlyReads = !operations.isEmpty() && operations.getFirst() instanceof Operation.Read;
-                    boolean harmless = transaction.abandon() || onlyReads;
+                    // Without a commit there is nothing to give up yet: the block may go on from a savepoint.
+                    boolean harmless = !commit || transaction.abandon() || onlyReads;
                     return new TransactionResult.Failed(List.of(), harmless ? reason : unknown(reason));
                 });
     }

@@ -22,7 +22,9 @@ import io.freshet.plan.ViewDef;
 import io.freshet.source.Operation;
 import io.freshet.source.TransactionResult;
 import io.freshet.sql.ast.Command.TransactionModes;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,11 @@ public final class Transaction implements ReadScope {
     private boolean wroteExistingTable;
     private @Nullable Snapshot snapshot;
     private @Nullable Definitions definitions;
+
+    /** The DDL so far, a statement at a time, to make {@link #definitions} again from after a partial rollback. */
+    private final List<List<CatalogChange>> defined = new ArrayList<>(0);
+
+    final Savepoints savepoints = new Savepoints();
 
     Transaction(Cluster cluster, User user, Settings settings, Output output) {
         this.cluster = cluster;
@@ -138,6 +145,7 @@ public final class Transaction implements ReadScope {
             definitions = new Definitions(cluster);
         }
         definitions.add(changes);
+        defined.add(changes);
     }
 
     /** The catalog and a source can't commit as one. Rows of a new table are safe: without the table nobody sees them. */
@@ -181,6 +189,27 @@ public final class Transaction implements ReadScope {
                         : sources.execute(job, source, reads))
                 .thenApply(effects ->
                         effects.stream().map(TransactionResult.Effect::rows).toList());
+    }
+
+    /** What takes the transaction back to where it stands now. It may be run more than once. */
+    Runnable undo() {
+        Map<String, Long> marks = sources.mark();
+        int statementsDefined = defined.size();
+        boolean wasReadOnly = readOnly;
+        boolean hadWritten = wroteExistingTable;
+        return () -> {
+            sources.rollBackTo(marks);
+            wroteExistingTable = false;
+            if (defined.size() > statementsDefined) {
+                List<List<CatalogChange>> kept = List.copyOf(defined.subList(0, statementsDefined));
+                defined.clear();
+                definitions = null;
+                kept.forEach(this::define);
+            }
+            wroteExistingTable = hadWritten;
+            readOnly = wasReadOnly;
+            showModes();
+        };
     }
 
     SourceWork sources() {

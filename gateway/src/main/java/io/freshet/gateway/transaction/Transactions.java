@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * none     -- any statement --> implicit -- BEGIN --> block -- error --> failed
  * implicit -- end of query, Sync, COMMIT, ROLLBACK or error --> none
  * block, failed -- COMMIT or ROLLBACK --> none
+ * failed   -- ROLLBACK TO SAVEPOINT --> block
  * </pre>
  */
 public final class Transactions {
@@ -109,8 +110,41 @@ public final class Transactions {
         end(false);
     }
 
-    /** After an error: the transaction is undone, and a block then refuses everything but its end. */
+    /** Sets a savepoint. A rollback to it also runs {@code undoSession}. Nothing may be queued. */
+    public void savepoint(String name, Runnable undoSession) {
+        Savepoints savepoints = savepoints("SAVEPOINT");
+        Runnable undoWork = current().undo();
+        Runnable undoSettings = settings.undo();
+        savepoints.add(name, () -> {
+            undoWork.run();
+            undoSettings.run();
+            undoSession.run();
+        });
+    }
+
+    public void release(String savepoint) {
+        savepoints("RELEASE SAVEPOINT").release(savepoint);
+    }
+
+    public void rollBackTo(String savepoint) {
+        savepoints("ROLLBACK TO SAVEPOINT").rollBackTo(savepoint);
+        failed = false;
+    }
+
+    private Savepoints savepoints(String command) {
+        if (!inBlock()) {
+            throw new SqlException(
+                    SqlState.NO_ACTIVE_SQL_TRANSACTION, command + " can only be used in transaction blocks");
+        }
+        return current().savepoints;
+    }
+
+    /** After an error a block refuses everything but a rollback. Its work is kept only if it has a savepoint. */
     public void abort() {
+        if (current != null && !current.savepoints.isEmpty()) {
+            failed = true;
+            return;
+        }
         boolean block = inBlock();
         end(false);
         failed = block;

@@ -48,7 +48,7 @@ public final class PrimaryWriter implements SourceWriter {
 
     @Override
     public Transaction begin() {
-        return new RemoteTransaction(this, nextId++);
+        return new RemoteTransaction(this);
     }
 
     @Override
@@ -58,6 +58,10 @@ public final class PrimaryWriter implements SourceWriter {
         ticker.cancel();
         unanswered.clear();
         unsent.clear();
+    }
+
+    long newNumber() {
+        return nextId++;
     }
 
     /** Runs the task on the loop, unless the writer is closed first. */

@@ -2,16 +2,26 @@ package io.freshet.source.client;
 
 import io.freshet.plan.Write;
 import io.freshet.source.Operation;
+import io.freshet.source.wire.WriterProtocol;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An operation of a transaction, as it is kept for sending again.
  *
  * @param digest of the effect that the caller was given, or null if there has been none yet
+ * @param undo null unless it fails, or starts or ends a stretch that was rolled back
  */
-record Recorded(Operation operation, @Nullable Long digest) {
+record Recorded(Operation operation, @Nullable Long digest, WriterProtocol.@Nullable Undo undo) {
     private static final int BYTES_PER_STEP = 128;
     private static final int BYTES_PER_VALUE = 16;
+
+    /** This step, with more rolled-back stretches starting and ending at it. */
+    Recorded within(int opens, int closes) {
+        WriterProtocol.Undo old = Objects.requireNonNullElse(undo, WriterProtocol.Undo.NONE);
+        return new Recorded(
+                operation, digest, new WriterProtocol.Undo(old.opens() + opens, old.fails(), old.closes() + closes));
+    }
 
     /** About how much it takes, in memory or in a message. */
     long byteSize() {

@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,13 +29,19 @@ final class RemoteTransaction implements Transaction {
     /** A history that takes several requests can be spoiled between them, every time. */
     private static final int MAX_RERUNS = 5;
 
+    /** Cardinality violations, bad data and broken constraints: the errors that depend on what the tables hold. */
+    private static final Set<String> DATA_ERROR_CLASSES = Set.of("21", "22", "23");
+
     private record Call(List<Operation> operations, boolean commits, Consumer<TransactionResult> callback) {}
 
     private final PrimaryWriter writer;
-    private final long number;
+
     private final Deque<Call> calls = new ArrayDeque<>(2);
     /** The answered operations, after the first {@link #forgottenSteps}. */
     private final List<Recorded> history = new ArrayList<>(0);
+
+    /** What the primary knows it by. That changes with a rollback, so that no request from before can touch the new workspace. */
+    private long number;
 
     private long historyBytes;
     private long forgottenSteps;
@@ -49,9 +56,9 @@ final class RemoteTransaction implements Transaction {
     private boolean abandoned;
     private @Nullable SqlError failure;
 
-    RemoteTransaction(PrimaryWriter writer, long number) {
+    RemoteTransaction(PrimaryWriter writer) {
         this.writer = writer;
-        this.number = number;
+        this.number = writer.newNumber();
     }
 
     long number() {
@@ -79,17 +86,51 @@ final class RemoteTransaction implements Transaction {
     public boolean abandon() {
         if (!abandoned) {
             abandoned = true;
-            calls.clear();
             history.clear();
-            if (inFlight != null) {
-                committed = inFlight.mayHaveCommitted();
-                writer.withdraw(inFlight);
-            }
-            if (inFlight != null || keptSteps > 0) {
-                writer.forget(number);
-            }
+            dropWork();
         }
         return !committed;
+    }
+
+    @Override
+    public long mark() {
+        return forgottenSteps + history.size();
+    }
+
+    @Override
+    public boolean rollBackTo(long mark) {
+        if (abandoned || committed) {
+            return false;
+        }
+        if (mark == mark() && failure == null && calls.isEmpty()) {
+            return true;
+        }
+        if (forgottenSteps > 0) {
+            return false;
+        }
+        dropWork();
+        number = writer.newNumber();
+        failure = null;
+        reruns = 0;
+        if (mark < history.size()) {
+            history.set((int) mark, history.get((int) mark).within(1, 0));
+            history.add(history.removeLast().within(0, 1));
+        }
+        return !committed;
+    }
+
+    /** Drops the unanswered calls, and whatever the primary holds. */
+    private void dropWork() {
+        calls.clear();
+        if (inFlight != null) {
+            committed = inFlight.mayHaveCommitted();
+            writer.withdraw(inFlight);
+        }
+        if (inFlight != null || keptSteps > 0) {
+            writer.forget(number);
+        }
+        inFlight = null;
+        keptSteps = 0;
     }
 
     /** The request ran. The effects are those of the calls that it carried. */
@@ -107,7 +148,7 @@ final class RemoteTransaction implements Transaction {
                     effects.subList(used, used + call.operations().size());
             used += own.size();
             if (exchange.then != WriterProtocol.Then.COMMIT) {
-                remember(call, own);
+                remember(call.operations(), own);
             }
             TransactionResult result =
                     new TransactionResult.Done(own, call.commits() ? position : TransactionResult.NO_POSITION);
@@ -117,13 +158,13 @@ final class RemoteTransaction implements Transaction {
         sendNext();
     }
 
-    /** The transaction has ended. The effects are those before the operation that failed. */
+    /** The request failed. The effects are those before the operation that failed. */
     void onFailed(List<TransactionResult.Effect> effects, SqlError error) {
         inFlight = null;
         keptSteps = 0;
         failure = error;
         committed = error.state() == SqlState.STATEMENT_COMPLETION_UNKNOWN;
-        history.clear();
+        rememberFailure(effects, error);
         List<Call> failed = List.copyOf(calls);
         calls.clear();
         int used = 0;
@@ -201,7 +242,7 @@ final class RemoteTransaction implements Transaction {
                 break;
             }
             for (Operation operation : call.operations()) {
-                steps.add(new Recorded(operation, null));
+                steps.add(new Recorded(operation, null, null));
                 bytes += steps.getLast().byteSize();
             }
             callsInFlight++;
@@ -219,10 +260,29 @@ final class RemoteTransaction implements Transaction {
         inFlight = writer.send(this, keptSteps, steps, commits ? WriterProtocol.Then.COMMIT : unlessCommitted);
     }
 
-    private void remember(Call call, List<TransactionResult.Effect> effects) {
+    /** The caller may yet roll back to a mark and go on, having learnt something of the data from this error. */
+    private void rememberFailure(List<TransactionResult.Effect> effects, SqlError error) {
+        List<Operation> sent = calls.stream()
+                .limit(callsInFlight)
+                .flatMap(call -> call.operations().stream())
+                .toList();
+        remember(sent, effects);
+        if (effects.size() < sent.size()
+                && forgottenSteps == 0
+                && DATA_ERROR_CLASSES.contains(error.state().code().substring(0, 2))) {
+            remember(new Recorded(
+                    sent.get(effects.size()), WriterProtocol.digest(error), new WriterProtocol.Undo(0, true, 0)));
+        }
+    }
+
+    private void remember(Recorded step) {
+        history.add(step);
+        historyBytes += step.byteSize();
+    }
+
+    private void remember(List<Operation> operations, List<TransactionResult.Effect> effects) {
         for (int i = 0; i < effects.size(); i++) {
-            history.add(new Recorded(call.operations().get(i), WriterProtocol.digest(effects.get(i))));
-            historyBytes += history.getLast().byteSize();
+            remember(new Recorded(operations.get(i), WriterProtocol.digest(effects.get(i)), null));
         }
         if (forgottenSteps > 0 || historyBytes > MAX_HISTORY_BYTES) {
             forgottenSteps += history.size();

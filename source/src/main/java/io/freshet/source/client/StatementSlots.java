@@ -65,6 +65,7 @@ final class StatementSlots {
 
     private static WriterProtocol.Step step(
             Slot slot, byte[] parameters, long nowMicros, @Nullable RowBatch rows, Recorded recorded) {
-        return new WriterProtocol.Step(slot.number(), slot.unsent(), parameters, nowMicros, rows, recorded.digest());
+        return new WriterProtocol.Step(
+                slot.number(), slot.unsent(), parameters, nowMicros, rows, recorded.digest(), recorded.undo());
     }
 }

@@ -70,7 +70,9 @@ public final class Job {
     public boolean advance(Turn turn) {
         try {
             while (next < calls.size()) {
-                if (!advance(calls.get(next), turn)) {
+                Call call = calls.get(next);
+                WriterProtocol.Undo undo = call.step().undo();
+                if (!(undo == null ? advance(call, turn) : advance(call, undo, turn))) {
                     return false;
                 }
                 next++;
@@ -84,6 +86,27 @@ public final class Job {
             // Only the workspace was written. Stopping would let one statement, sent again, stop every voter in turn.
             LOG.error("A statement failed unexpectedly, and its transaction was rolled back", e);
             error = new SqlError(SqlState.INTERNAL_ERROR, "the source could not run the statement: " + e);
+        }
+        return true;
+    }
+
+    /** Runs a step at the edge of a stretch that the client has rolled back. */
+    private boolean advance(Call call, WriterProtocol.Undo undo, Turn turn) {
+        for (int i = 0; running == null && i < undo.opens(); i++) {
+            workspace.save();
+        }
+        try {
+            if (!advance(call, turn)) {
+                return false;
+            }
+        } catch (SqlException e) {
+            if (!undo.fails() || !Objects.equals(call.step().expected(), WriterProtocol.digest(e.error()))) {
+                throw e;
+            }
+            running = null;
+        }
+        for (int i = 0; i < undo.closes(); i++) {
+            workspace.restore();
         }
         return true;
     }

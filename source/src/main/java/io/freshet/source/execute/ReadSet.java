@@ -21,6 +21,11 @@ final class ReadSet {
     private final RowMap keys = RowMap.inMemory();
     private final List<Values> byColumn = new ArrayList<>();
     private final List<Condition> conditions = new ArrayList<>();
+    private boolean everything;
+
+    void addEverything() {
+        everything = true;
+    }
 
     void addKey(Slice key) {
         keys.put(key, Slice.EMPTY);
@@ -39,14 +44,15 @@ final class ReadSet {
     }
 
     void addCondition(RowFilter filter, Bindings bindings) {
-        if (conditions.size() <= MAX_CONDITIONS) {
+        everything |= conditions.size() == MAX_CONDITIONS;
+        if (!everything) {
             conditions.add(new Condition(filter, bindings));
         }
     }
 
     /** Whether the change could alter anything that was read. */
     boolean isTouchedBy(Slice key, @Nullable Slice oldRow, @Nullable Slice newRow) {
-        return conditions.size() > MAX_CONDITIONS || keys.get(key) != null || matches(oldRow) || matches(newRow);
+        return everything || keys.get(key) != null || matches(oldRow) || matches(newRow);
     }
 
     private boolean matches(@Nullable Slice row) {

@@ -64,7 +64,7 @@ public final class Rehearsal {
         byte[] parameters = Datum.toRow(List.of(Datum.of(round)));
         for (Write write : writes()) {
             WriterProtocol.Template template = round == 0 ? new WriterProtocol.WriteTemplate(write) : null;
-            steps.add(new WriterProtocol.Step(steps.size(), template, parameters, 0, null, null));
+            steps.add(new WriterProtocol.Step(steps.size(), template, parameters, 0, null, null, null));
         }
         Codec<WriterProtocol.Request> codec = WriterProtocol.PROTOCOL.requests();
         return (WriterProtocol.Run) codec.decode(

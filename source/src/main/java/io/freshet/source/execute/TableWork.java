@@ -19,6 +19,12 @@ final class TableWork {
     private long loggedRows;
     private long loggedBytes;
 
+    /** Whether writes are going to be undone. The overlay then no longer stands for the keys that they read. */
+    private boolean undoable;
+
+    /** The writes so far. */
+    record Saved(Overlay overlay, long loggedRows, long loggedBytes) {}
+
     TableWork(ExecutionContext context, TableShape shape, boolean watched) {
         this.context = context;
         this.table = context.database().table(shape.definition().id());
@@ -93,7 +99,7 @@ final class TableWork {
     void insert(Slice row) {
         Slice key = shape.keyOf(row);
         observe(context.recentWrites().ofKey(table, key));
-        if (peek(key) != null) {
+        if ((undoable ? read(key) : peek(key)) != null) {
             throw shape.duplicateKey(row).toException();
         }
         write(key, null, row);
@@ -109,11 +115,28 @@ final class TableWork {
     /** Deletes every row, and returns how many there were. */
     long empty() {
         observe(context.recentWrites().ofTable(table));
+        if (undoable && reads != null) {
+            reads.addEverything();
+        }
         long count = (overlay.hidesTable() ? 0 : table.rowCount()) + overlay.addedRows();
         overlay = new Overlay(true);
         loggedRows = table.rowCount();
         loggedBytes = table.byteSize();
         return count;
+    }
+
+    void setUndoable(boolean undoable) {
+        this.undoable = undoable;
+    }
+
+    Saved save() {
+        return new Saved(overlay.fork(), loggedRows, loggedBytes);
+    }
+
+    void restore(Saved saved) {
+        overlay = saved.overlay;
+        loggedRows = saved.loggedRows;
+        loggedBytes = saved.loggedBytes;
     }
 
     /** Whether another transaction's change could alter anything that this one read or wrote. */

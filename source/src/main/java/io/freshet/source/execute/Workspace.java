@@ -3,6 +3,7 @@ package io.freshet.source.execute;
 import io.freshet.core.SqlError;
 import io.freshet.core.storage.Slice;
 import io.freshet.plan.TableDef;
+import io.freshet.source.state.Overlay;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -18,6 +19,10 @@ public final class Workspace {
     private final ExecutionContext context;
     private final boolean watched;
     private final List<TableWork> tables = new ArrayList<>(2);
+
+    /** The tables as they were at the start of each stretch of steps that is going to be undone, innermost last. */
+    private final List<List<TableWork.Saved>> saved = new ArrayList<>(0);
+
     private boolean onlyLoads = true;
 
     /**
@@ -115,7 +120,22 @@ public final class Workspace {
             work = new TableWork(context, statement.shape(), watched);
             tables.add(work);
         }
+        work.setUndoable(!saved.isEmpty());
         return work;
+    }
+
+    /** Starts a stretch of steps that {@link #restore} will undo. */
+    void save() {
+        onlyLoads = false;
+        saved.add(tables.stream().map(TableWork::save).toList());
+    }
+
+    /** Undoes the writes since the last {@link #save}. What was read since then stays watched. */
+    void restore() {
+        List<TableWork.Saved> before = saved.removeLast();
+        for (int i = 0; i < tables.size(); i++) {
+            tables.get(i).restore(i < before.size() ? before.get(i) : new TableWork.Saved(new Overlay(false), 0, 0));
+        }
     }
 
     void checkSize() {

@@ -10,7 +10,7 @@ public final class Overlay {
     /** Stands for a deleted row. No real row is empty, since it has a key. */
     static final Slice TOMBSTONE = Slice.EMPTY;
 
-    final RowMap entries = RowMap.inMemory();
+    final RowMap entries;
     private final boolean hidesTable;
     private long addedRows;
 
@@ -20,8 +20,18 @@ public final class Overlay {
     }
 
     Overlay(boolean hidesTable, long addedRows) {
+        this(RowMap.inMemory(), hidesTable, addedRows);
+    }
+
+    private Overlay(RowMap entries, boolean hidesTable, long addedRows) {
+        this.entries = entries;
         this.hidesTable = hidesTable;
         this.addedRows = addedRows;
+    }
+
+    /** A copy that shares its pages until either is written. */
+    public Overlay fork() {
+        return new Overlay(entries.fork(), hidesTable, addedRows);
     }
 
     public boolean hidesTable() {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Between a writer and the primary. A session lasts for one leadership at most, and starts with {@link Hello}. */
 public final class WriterProtocol {
-    public static final Protocol<Request, Reply> PROTOCOL = Protocol.of("source-writer", 1, Request.class, Reply.class);
+    public static final Protocol<Request, Reply> PROTOCOL = Protocol.of("source-writer", 2, Request.class, Reply.class);
 
     /** How many compiled statements the primary keeps for a session. */
     public static final int SLOTS = 1024;
@@ -65,7 +65,19 @@ public final class WriterProtocol {
             byte[] parameters,
             long nowMicros,
             @Nullable RowBatch rows,
-            @Nullable Long expected) {}
+            @Nullable Long expected,
+            @Nullable Undo undo) {}
+
+    /**
+     * A step's place in stretches of steps that the writer has rolled back. Such a stretch runs only to check its answers.
+     *
+     * @param opens how many stretches start with the step
+     * @param fails whether the step must fail, with the error whose {@link #digest} is expected
+     * @param closes how many stretches end with it, innermost first
+     */
+    public record Undo(int opens, boolean fails, int closes) {
+        public static final Undo NONE = new Undo(0, false, 0);
+    }
 
     /** An operation without its arguments. */
     public sealed interface Template {}
@@ -99,6 +111,11 @@ public final class WriterProtocol {
 
     /** Nothing ran, because the workspace is gone. The error is for a writer that can't send the steps again. */
     public record Lost(long id, SqlError error) implements Reply {}
+
+    /** A hash of an error's SQLSTATE, which is what a program acts on. */
+    public static long digest(SqlError error) {
+        return error.state().code().hashCode();
+    }
 
     /** A hash of all that a client learns from an effect, whatever the order of its rows. */
     public static long digest(TransactionResult.Effect effect) {

@@ -1,5 +1,6 @@
 package io.freshet.sql.ast;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A statement about the session, which needs no catalog. */
@@ -10,6 +11,18 @@ public sealed interface Command extends Statement {
     record Commit(boolean chain) implements Command {}
 
     record Rollback(boolean chain) implements Command {}
+
+    record Savepoint(String name) implements Command {}
+
+    record Release(String savepoint) implements Command {}
+
+    record RollbackTo(String savepoint) implements Command {}
+
+    /** The text is that of the statement to prepare. */
+    record Prepare(String name, List<TypeName> types, String text) implements Command {}
+
+    /** Each argument is the text of one whole expression. */
+    record Execute(String name, List<String> arguments) implements Command {}
 
     /** SET TRANSACTION, or for the session SET SESSION CHARACTERISTICS AS TRANSACTION. */
     record SetTransaction(boolean session, TransactionModes modes) implements Command {}

@@ -3,6 +3,7 @@ package io.freshet.sql.syntax;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.sql.ast.Command;
+import io.freshet.sql.ast.TypeName;
 import io.freshet.sql.syntax.Token.Kind;
 import java.util.List;
 import java.util.Locale;
@@ -27,13 +28,59 @@ final class CommandParser {
         return new Command.Begin("START TRANSACTION", modes());
     }
 
-    /** The rest of COMMIT or ROLLBACK; returns whether it chains. */
-    boolean ending() {
+    Command commit() {
         in.acceptAny("work", "transaction");
-        if (in.sees("to") || in.sees("prepared")) {
-            throw SqlException.unsupported(in.sees("to") ? "ROLLBACK TO SAVEPOINT" : "a prepared transaction");
+        return new Command.Commit(chains());
+    }
+
+    Command rollback() {
+        in.acceptAny("work", "transaction");
+        return in.accept("to") ? new Command.RollbackTo(savepoint()) : new Command.Rollback(chains());
+    }
+
+    private boolean chains() {
+        if (in.sees("prepared")) {
+            throw SqlException.unsupported("a prepared transaction");
         }
         return !in.accept("and", "no", "chain") && in.accept("and", "chain");
+    }
+
+    /** A savepoint's name, after a keyword that may be left out, and may itself be the name. */
+    String savepoint() {
+        if (in.peek(1).isName()) {
+            in.accept("savepoint");
+        }
+        return in.name();
+    }
+
+    /** The rest of PREPARE, whose statement {@code body} takes. */
+    Command prepare(Runnable body) {
+        if (in.sees("transaction") && in.peek(1).kind() == Kind.STRING) {
+            throw SqlException.unsupported("a prepared transaction");
+        }
+        String name = in.name();
+        List<TypeName> types = in.sees("(") ? in.parenthesizedList(new TypeParser(in)::type) : List.of();
+        in.expect("as");
+        String text = textOf(body);
+        // They are the prepared statement's parameters, not this one's.
+        in.takeParameterCount();
+        return new Command.Prepare(name, types, text);
+    }
+
+    /** The rest of EXECUTE, each of whose arguments {@code expression} takes. */
+    Command execute(Runnable expression) {
+        String name = in.name();
+        List<String> arguments = in.sees("(") ? in.parenthesizedList(() -> textOf(expression)) : List.of();
+        if (in.takeParameterCount() > 0) {
+            throw new SqlException(SqlState.UNDEFINED_PARAMETER, "the arguments of EXECUTE can't be parameters");
+        }
+        return new Command.Execute(name, arguments);
+    }
+
+    private String textOf(Runnable construct) {
+        Token first = in.peek();
+        construct.run();
+        return in.textSince(first);
     }
 
     private Command.TransactionModes modes() {

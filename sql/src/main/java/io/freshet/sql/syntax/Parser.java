@@ -25,7 +25,6 @@ public final class Parser {
             "cluster",
             "comment",
             "do",
-            "execute",
             "explain",
             "import",
             "listen",
@@ -33,12 +32,9 @@ public final class Parser {
             "lock",
             "merge",
             "notify",
-            "prepare",
             "reassign",
             "refresh",
             "reindex",
-            "release",
-            "savepoint",
             "security",
             "unlisten",
             "vacuum");
@@ -98,8 +94,12 @@ public final class Parser {
         Supplier<Statement> rest = switch (keyword) {
             case "begin" -> commands::begin;
             case "start" -> commands::start;
-            case "commit", "end" -> () -> new Command.Commit(commands.ending());
-            case "rollback", "abort" -> () -> new Command.Rollback(commands.ending());
+            case "commit", "end" -> commands::commit;
+            case "rollback", "abort" -> commands::rollback;
+            case "savepoint" -> () -> new Command.Savepoint(in.name());
+            case "release" -> () -> new Command.Release(commands.savepoint());
+            case "prepare" -> () -> commands.prepare(this::queryOrWrite);
+            case "execute" -> () -> commands.execute(queries.expressions()::expression);
             case "set" -> commands::set;
             case "reset" -> () -> new Command.Reset(commands.settingOrAll());
             case "show" -> () -> new Command.Show(commands.settingOrAll());

@@ -1,0 +1,88 @@
+package io.freshet.gateway.session;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.expr.Datum;
+import io.freshet.expr.SqlType;
+import io.freshet.gateway.async.Done;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.statement.CachedStatement;
+import io.freshet.gateway.statement.Shape;
+import io.freshet.sql.ast.Command;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Prepares statements, for the Parse message and for PREPARE, and works out what an EXECUTE stands for. */
+final class Preparer {
+    private final Session session;
+
+    Preparer(Session session) {
+        this.session = session;
+    }
+
+    CompletableFuture<Done> prepare(Job job, Command.Prepare command) {
+        return prepare(
+                job,
+                command.name(),
+                command.text(),
+                command.types().stream()
+                        .map(type -> type.resolve().withoutModifier())
+                        .toList());
+    }
+
+    CompletableFuture<Done> prepare(Job job, String name, String text, List<SqlType> declared) {
+        return session.server
+                .statements()
+                .parse(job, text, declared)
+                .thenCompose(statements -> describe(job, statements, declared))
+                .thenApply(prepared -> {
+                    session.prepared.add(name, prepared);
+                    return Done.DONE;
+                });
+    }
+
+    private CompletableFuture<PreparedStatement> describe(
+            Job job, List<CachedStatement> statements, List<SqlType> declared) {
+        if (statements.size() > 1) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
+        }
+        CachedStatement statement = statements.isEmpty() ? null : statements.getFirst();
+        session.checkRunnable(statement);
+        if (statement == null || statement.syntax() instanceof Command || statement.isDefinition()) {
+            return CompletableFuture.completedFuture(new PreparedStatement(statement, new Shape(declared, null)));
+        }
+        return session.cluster
+                .withCurrentCatalog(
+                        job, () -> session.server.statements().plan(job, statement, session.transactions.current()))
+                .thenApply(planned -> new PreparedStatement(statement, planned.shape()));
+    }
+
+    /**
+     * The invocation that an EXECUTE stands for.
+     *
+     * @param select runs a query of one row, and gives its values
+     */
+    CompletableFuture<Invocation> resolve(
+            Invocation outer, Command.Execute execute, Function<String, CompletableFuture<List<Datum>>> select) {
+        PreparedStatement prepared = session.prepared.get(execute.name());
+        CachedStatement statement = prepared.statement();
+        List<SqlType> types = prepared.shape().parameters();
+        if (statement == null || statement.syntax() instanceof Command) {
+            throw SqlException.unsupported("EXECUTE of a statement that is empty or about the session");
+        }
+        if (types.size() != execute.arguments().size()) {
+            throw new SqlException(
+                    SqlState.SYNTAX_ERROR,
+                    "wrong number of parameters for prepared statement \"" + execute.name() + "\"");
+        }
+        String query = IntStream.range(0, types.size())
+                .mapToObj(i -> "CAST(" + execute.arguments().get(i) + " AS " + types.get(i) + ")")
+                .collect(Collectors.joining(", ", "SELECT ", ""));
+        return select.apply(query)
+                .thenApply(values -> new Invocation(
+                        statement, types, values, prepared.shape().columns(), outer.formats(), outer.last()));
+    }
+}
