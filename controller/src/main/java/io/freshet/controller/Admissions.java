@@ -7,6 +7,7 @@ import io.freshet.core.SqlState;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.config.ShardMap;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -45,6 +46,13 @@ final class Admissions {
     void change(Membership.Change change, Consumer<Reply> reply) {
         waiting.add(new Request(change, reply));
         proceed();
+    }
+
+    /** Logs the map, unless another change is under way, which may have made it out of date. */
+    void remap(ShardMap map) {
+        if (!logging && !map.equals(env.config().shardMap())) {
+            record(env.config().membership().with(map), () -> {});
+        }
     }
 
     /** Removes the draining nodes that nothing depends on any more. */

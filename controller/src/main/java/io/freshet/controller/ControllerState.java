@@ -58,7 +58,7 @@ final class ControllerState {
     private Placement placement = Placement.EMPTY;
 
     /** Until the first change, the cluster file says who the members are. */
-    private Membership membership = new Membership(0, List.of());
+    private Membership membership = Membership.NONE;
 
     ControllerState(List<String> sources, Consumer<Membership> onMembership) {
         this.onMembership = onMembership;

@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's sessions with the workers: it files their reports, and tells each its share of the placement. */
@@ -23,11 +24,13 @@ final class Dispatcher {
     private record Duty(Run run, Work.Standing standing) {}
 
     private final Workers workers;
+    private final LongSupplier epoch;
     private final Set<Session> sessions = new LinkedHashSet<>();
     /** The definitions that one round of orders needs, by the views of a run. */
     private final Map<List<Long>, PackedViews> packed = new HashMap<>();
 
-    Dispatcher(Workers workers) {
+    Dispatcher(Workers workers, LongSupplier epoch) {
+        this.epoch = epoch;
         this.workers = workers;
     }
 
@@ -126,7 +129,7 @@ final class Dispatcher {
             built.clear();
             standings.forEach(standing -> built.add(standing.run()));
             ordered = standings;
-            link.send(new Work.Orders(builds, standings));
+            link.send(new Work.Orders(epoch.getAsLong(), builds, standings));
         }
     }
 }

@@ -59,11 +59,14 @@ final class Leadership {
     private final Watchers watchers;
     private final StoreAdmin stores;
     private final Admissions admissions;
+    private final ShardMoves moves;
+    private final Env env;
     private final Timer ticker;
     private long declaredVersion = -1;
     private boolean placing;
 
     Leadership(Env env, ReplicatedGroup<Effect> group, ControllerState state, VoterClocks clocks, LongSupplier tick) {
+        this.env = env;
         this.group = group;
         this.state = state;
         state.catalog().sources().forEach(source -> probes.put(source, SourceProbe.connect(env, source)));
@@ -80,11 +83,12 @@ final class Leadership {
                 env.config().names(Role.WORKER).size(), standbys > 0 ? PATIENCE_WITH_STANDBY : PATIENCE_ALONE);
         sizes = new TableSizes(env, probes);
         planner = new Planner(state.moments(), 1 + standbys, env.random());
-        dispatcher = new Dispatcher(workers);
+        dispatcher = new Dispatcher(workers, () -> env.config().epoch());
         watchers = new Watchers(env, state, finder, tick);
         stores = new StoreAdmin(env, this::confirmLastSeq);
         admissions = new Admissions(
                 env, state, (members, then) -> propose(new Command.SetMembership(members), _ -> then.run()));
+        moves = new ShardMoves(env, stores);
         ticker = env.every(TICK, () -> {
             admissions.removeDrained(this::hasWork);
             workers.tick(TICK);
@@ -119,7 +123,8 @@ final class Leadership {
                 placing = false;
                 dispatcher.dispatch(groups(), state.catalog(), state.moments().lastSeq());
             }
-            case Effect.CatalogRefused _, Effect.MembershipSet _ -> {}
+            case Effect.MembershipSet _ -> watchers.membershipChanged();
+            case Effect.CatalogRefused _ -> {}
         }
     }
 
@@ -196,12 +201,18 @@ final class Leadership {
         List<Group> groups = groups();
         dispatcher.dispatch(groups, state.catalog(), state.moments().lastSeq());
         watchers.describe(groups);
+        admissions.remap(moves.next(state.moments().lastSeq(), state.catalog(), groups));
         finder.observeLoad(groups.stream().mapToLong(Group::stepMicros).max().orElse(0));
         if (placing) {
             return;
         }
         Placement.Change change = planner.plan(new Planner.Situation(
-                state.catalog(), groups, state.placement().nextGroup(), workers.live(), sizes.rows()));
+                state.catalog(),
+                groups,
+                state.placement().nextGroup(),
+                workers.live(),
+                sizes.rows(),
+                env.config().shardMap()));
         if (!change.isEmpty()) {
             change.stopped().forEach(run -> LOG.info("Stopping run {}", run));
             change.started()
@@ -224,7 +235,8 @@ final class Leadership {
                         || state.placement().runs().stream()
                                 .anyMatch(run -> run.workerNames().contains(node.name()));
             case SOURCE -> state.catalog().sources().contains(node.source());
-            case STORE, CAPTURE, CONTROLLER -> true;
+            case STORE -> env.config().shardMap().shards().contains(node.shard());
+            case CAPTURE, CONTROLLER -> true;
             case REPLICA, GATEWAY, TOOL -> false;
         };
     }

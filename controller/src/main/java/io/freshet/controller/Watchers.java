@@ -46,6 +46,7 @@ final class Watchers {
             public void onMessage(Watch.Start start) {
                 links.add(link);
                 link.send(new Watch.WholeCatalog(state.catalog().snapshot()));
+                link.send(new Watch.Members(state.membership()));
                 link.send(described);
                 link.send(pulse());
             }
@@ -59,6 +60,10 @@ final class Watchers {
 
     void catalogChanged(List<CatalogChange> changes) {
         broadcast(new Watch.CatalogChanged(changes));
+    }
+
+    void membershipChanged() {
+        broadcast(new Watch.Members(state.membership()));
     }
 
     void describe(List<Group> groups) {

@@ -10,15 +10,13 @@ import io.freshet.mirror.contents.Filter;
 import io.freshet.mirror.delivery.Backlog;
 import io.freshet.mirror.delivery.Subscriber;
 import io.freshet.mirror.follow.Pins;
-import io.freshet.mirror.follow.ShardFeed;
+import io.freshet.mirror.follow.ShardFeeds;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.store.StoreInspector;
 import io.freshet.store.ViewRef;
 import io.freshet.store.ViewStatus;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -31,17 +29,16 @@ final class LoopMirror implements Mirror {
     private final Env env;
     private final Backlog backlog;
     private final Pins pins = new Pins();
-    private final List<ShardFeed> feeds = new ArrayList<>();
+    private final ShardFeeds feeds;
     private @Nullable StoreInspector inspector;
 
     LoopMirror(Env env) {
         this.env = env;
         this.backlog = new Backlog(env.config()
                 .setting("mirror.backlog_bytes", Runtime.getRuntime().maxMemory() / 8));
+        this.feeds = new ShardFeeds(env, pins);
         env.execute(() -> {
-            for (int shard = 1; shard <= env.config().shardCount(); shard++) {
-                feeds.add(new ShardFeed(env, shard, pins));
-            }
+            feeds.start();
             inspector = new StoreInspector(env);
         });
     }
@@ -60,14 +57,14 @@ final class LoopMirror implements Mirror {
     @Override
     public Subscription subscribe(SubscriptionRequest request, Runnable onReady) {
         Subscriber subscriber =
-                new Subscriber(env, request, () -> feedOf(ViewRef.of(request.view())), backlog, onReady);
+                new Subscriber(env, request, () -> feeds.of(ViewRef.of(request.view())), backlog, onReady);
         env.execute(subscriber::start);
         return subscriber;
     }
 
     @Override
     public void forget(long view) {
-        env.execute(() -> feeds.forEach(feed -> feed.forget(view)));
+        env.execute(() -> feeds.forget(view));
     }
 
     @Override
@@ -86,12 +83,8 @@ final class LoopMirror implements Mirror {
         }
         Read read = new Read(env, filter, atLeast, pinned, new CompletableFuture<>());
         ViewRef ref = ViewRef.of(view);
-        env.execute(() -> feedOf(ref).submit(ref, filter.keyColumns(), read));
+        env.execute(() -> feeds.of(ref).submit(ref, filter.keyColumns(), read));
         return read.answer();
-    }
-
-    private ShardFeed feedOf(ViewRef view) {
-        return feeds.get(view.shard(feeds.size()) - 1);
     }
 
     private final class OpenPin implements Pin {

@@ -2,6 +2,7 @@ package io.freshet.sim;
 
 import io.freshet.core.Check;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
 import java.time.Duration;
 import java.time.Instant;
@@ -17,7 +18,8 @@ public final class SimNode {
             Instant.parse("2027-01-01T00:00:00Z").toEpochMilli() * 1000;
 
     private final Simulation simulation;
-    private final NodeSpec spec;
+
+    private final String name;
     private final SplittableRandom random;
     private final SimDisk disk;
     private final Usage usage = new Usage();
@@ -25,20 +27,23 @@ public final class SimNode {
     private @Nullable SimProcess process;
     private @Nullable Object instance;
     private Usage.Prices prices = Usage.Prices.USUAL;
+    private @Nullable ClusterConfig file;
+    private @Nullable NodeSpec spec;
+    private boolean retired;
     private boolean powered = true;
     private long clockErrorMicros;
     private long longestOffloadNanos = 1_000_000;
 
-    SimNode(Simulation simulation, NodeSpec spec, SplittableRandom random) {
+    SimNode(Simulation simulation, String name, SplittableRandom random) {
         this.simulation = simulation;
-        this.spec = spec;
+        this.name = name;
         this.random = random;
         this.disk = new SimDisk(random.split());
     }
 
     /** The node's name. */
     public String name() {
-        return spec.name();
+        return name;
     }
 
     /** The node's disk, with its faults. */
@@ -63,7 +68,20 @@ public final class SimNode {
     /** Kills the process if it is running, and starts the same program again on whatever the disk holds. */
     public void restart() {
         kill();
-        start(Check.notNull(program, "the program of " + name()));
+        if (!retired) {
+            start(Check.notNull(program, "the program of " + name()));
+        }
+    }
+
+    /** Kills the process, and ignores every later {@link #restart}. */
+    public void retire() {
+        retired = true;
+        kill();
+    }
+
+    /** From now on the node starts from this cluster file, whatever becomes of the simulation's. */
+    public void keepFile(ClusterConfig kept) {
+        file = kept;
     }
 
     /** What the program returned when it was last started. */
@@ -136,8 +154,16 @@ public final class SimNode {
         return process == null ? 0 : process.links();
     }
 
+    ClusterConfig file() {
+        return file == null ? simulation.config() : file;
+    }
+
+    /** A node that has yet to join may be called already, and is then taken for a tool. */
     NodeSpec spec() {
-        return spec;
+        if (spec == null) {
+            spec = file().find(name).orElse(null);
+        }
+        return spec == null ? NodeSpec.tool(name) : spec;
     }
 
     @Nullable

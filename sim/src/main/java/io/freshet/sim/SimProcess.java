@@ -37,7 +37,7 @@ final class SimProcess {
         this.simulation = simulation;
         this.node = node;
         this.random = random;
-        this.config = new CurrentConfig(simulation.config());
+        this.config = new CurrentConfig(node.file());
         this.nanoOrigin = random.nextLong(1L << 50);
     }
 

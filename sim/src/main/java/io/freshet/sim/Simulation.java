@@ -2,7 +2,6 @@ package io.freshet.sim;
 
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterConfig;
-import io.freshet.runtime.config.NodeSpec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -69,8 +68,7 @@ public final class Simulation {
 
     /** A node's machine, with its faults. A name that is not in the cluster file is a tool's. */
     public SimNode node(String name) {
-        return nodes.computeIfAbsent(
-                name, _ -> new SimNode(this, config.find(name).orElseGet(() -> NodeSpec.tool(name)), random.split()));
+        return nodes.computeIfAbsent(name, _ -> new SimNode(this, name, random.split()));
     }
 
     /** Starts a node that runs nothing yet, and returns its loop. */

@@ -1,24 +1,38 @@
 package io.freshet.store;
 
 import io.freshet.consensus.client.LeaderLink;
+import io.freshet.core.Check;
+import io.freshet.core.Frontier;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.Timer;
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.ShardMap;
 import io.freshet.store.protocol.Administration;
 import io.freshet.store.protocol.Command;
+import io.freshet.store.protocol.Legacy;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Tells every shard which views exist. The controller's leader has one, and closes it when it stops leading. */
+/** Tells every shard which views it has, and carries out the handover of those that move. The controller's leader has one, and closes it when it stops leading. */
 public final class StoreAdmin {
     /** Each declaration lists every view, so a burst of catalog changes is declared a few times and not once each. */
     private static final Duration PACE = Duration.ofMillis(10);
 
     private final Env env;
     private final MomentLog moments;
-    private final List<ShardClient> shards = new ArrayList<>();
-    private Command.@Nullable Declare catalog;
+    private final Map<Integer, ShardClient> shards = new TreeMap<>();
+    private final Timer watch;
+    private ShardMap map;
+    private long catalogVersion = -1;
+    private List<ViewRef> views = List.of();
     private boolean sendScheduled;
 
     /** The log of moments, as a shard that is new or was restored from a backup needs it. */
@@ -32,36 +46,111 @@ public final class StoreAdmin {
     public StoreAdmin(Env env, MomentLog moments) {
         this.env = env;
         this.moments = moments;
-        for (int shard = 1; shard <= env.config().shardCount(); shard++) {
-            shards.add(new ShardClient(shard));
-        }
+        this.map = env.config().shardMap();
+        this.watch = env.onMembership(this::followMembership);
+        followMembership();
     }
 
     /** Declares all the views of a committed catalog. Each shard is told until it has that version or a later one. */
-    public void declare(long catalogVersion, List<ViewRef> views) {
-        catalog = new Command.Declare(catalogVersion, List.copyOf(views));
+    public void declare(long version, List<ViewRef> all) {
+        catalogVersion = version;
+        views = List.copyOf(all);
         if (!sendScheduled) {
             sendScheduled = true;
             env.schedule(PACE, () -> {
                 sendScheduled = false;
-                shards.forEach(ShardClient::sendCatalog);
+                shards.values().forEach(ShardClient::sendCatalog);
             });
         }
     }
 
-    public void close() {
-        shards.forEach(shard -> shard.link.close());
+    /** Whether these shards are all open, and have leaders that answer. */
+    public boolean areServing(List<Integer> some) {
+        return some.stream()
+                .map(shards::get)
+                .allMatch(shard -> shard != null && shard.mapped != null && shard.link.isResponsive());
     }
 
-    /** A command is lost only with its session, so repeating the catalog to each new leader needs no replies. */
-    private final class ShardClient implements LeaderLink.Listener<Administration.AwaitingReopen> {
+    /** Whether, under this map, the old homes have stopped serving and the new ones know how far they had got. */
+    public boolean hasHandedOver(ShardMap handover) {
+        return handover.equals(map) && map.to().stream().allMatch(shard -> client(shard).inheritedMap == map.version());
+    }
+
+    public void close() {
+        watch.cancel();
+        shards.values().forEach(shard -> shard.link.close());
+    }
+
+    private void followMembership() {
+        ClusterConfig config = env.config();
+        boolean remapped = !map.equals(config.shardMap());
+        map = config.shardMap();
+        List<Integer> members = ShardMap.shardsOf(config.nodes());
+        for (int shard : List.copyOf(shards.keySet())) {
+            if (!members.contains(shard)) {
+                client(shard).link.close();
+                shards.remove(shard);
+            }
+        }
+        members.forEach(shard -> shards.computeIfAbsent(shard, _ -> new ShardClient(shard, config.storeVoters(shard))));
+        if (remapped) {
+            shards.values().forEach(ShardClient::sendCatalog);
+        }
+    }
+
+    private ShardClient client(int shard) {
+        return Check.notNull(shards.get(shard), "shard " + shard);
+    }
+
+    /** Once every old home has closed its leaving views, passes on what they say. */
+    private void handOver() {
+        if (map.phase() != ShardMap.Phase.HANDING_OVER) {
+            return;
+        }
+        Map<Integer, Administration.Mapped> closed = new TreeMap<>();
+        for (int shard : map.from()) {
+            Administration.Mapped mapped = client(shard).mapped;
+            if (mapped == null || mapped.mapVersion() != map.version()) {
+                return;
+            }
+            closed.put(shard, mapped);
+        }
+        map.to().forEach(heir -> client(heir).link.send(new Command.Inherit(map.version(), legacyOf(heir, closed))));
+    }
+
+    private Legacy legacyOf(int heir, Map<Integer, Administration.Mapped> closed) {
+        Predicate<String> arrives = name -> map.isMoving(name) && map.newHome(name) == heir;
+        List<Legacy.Departure> departures = new ArrayList<>();
+        SortedMap<String, List<Frontier>> tombstones = new TreeMap<>();
+        closed.forEach((shard, mapped) -> {
+            Predicate<String> bequeathed = arrives.and(name -> map.oldHome(name) == shard);
+            mapped.legacy().departures().stream()
+                    .filter(departure -> bequeathed.test(departure.view().name()))
+                    .forEach(departures::add);
+            // An old home that was restored from a backup may have shown more than it remembers.
+            views.stream()
+                    .filter(view -> bequeathed.test(view.name()))
+                    .forEach(view -> departures.add(new Legacy.Departure(view, mapped.floor(), null)));
+            mapped.legacy().tombstones().forEach((name, marks) -> {
+                if (bequeathed.test(name)) {
+                    tombstones.put(name, marks);
+                }
+            });
+        });
+        return new Legacy(departures, tombstones);
+    }
+
+    /** A command is lost only with its session, so the catalog is repeated to each new leader. */
+    private final class ShardClient implements LeaderLink.Listener<Administration.Notice> {
         private final int shard;
-        private final LeaderLink<Command, Administration.AwaitingReopen> link;
+        private final LeaderLink<Command, Administration.Notice> link;
+        private Administration.@Nullable Mapped mapped;
+        private long inheritedMap;
         private long sessions;
 
-        ShardClient(int shard) {
+        ShardClient(int shard, List<String> voters) {
             this.shard = shard;
-            this.link = new LeaderLink<>(env, env.config().storeVoters(shard), Administration.CONTROL, this);
+            this.link = new LeaderLink<>(env, voters, Administration.CONTROL, this);
         }
 
         @Override
@@ -71,7 +160,18 @@ public final class StoreAdmin {
         }
 
         @Override
-        public void onMessage(Administration.AwaitingReopen message) {
+        public void onMessage(Administration.Notice notice) {
+            switch (notice) {
+                case Administration.AwaitingReopen awaiting -> reopen(awaiting);
+                case Administration.Inherited inherited -> inheritedMap = inherited.mapVersion();
+                case Administration.Mapped latest -> {
+                    mapped = latest;
+                    handOver();
+                }
+            }
+        }
+
+        private void reopen(Administration.AwaitingReopen message) {
             long asked = sessions;
             moments.confirmLastSeq(seq -> {
                 // A later session might be with a shard that was restored again, after this moment.
@@ -82,12 +182,26 @@ public final class StoreAdmin {
         }
 
         void sendCatalog() {
-            if (catalog != null) {
-                List<ViewRef> own = catalog.views().stream()
-                        .filter(view -> view.shard(shards.size()) == shard)
-                        .toList();
-                link.send(new Command.Declare(catalog.catalogVersion(), own));
+            if (catalogVersion < 0) {
+                return;
             }
+            List<ViewRef> own = new ArrayList<>();
+            LongArrayList arriving = new LongArrayList();
+            LongArrayList elsewhere = new LongArrayList();
+            for (ViewRef view : views) {
+                if (!map.isKeptBy(shard, view.name())) {
+                    elsewhere.add(view.id());
+                    continue;
+                }
+                own.add(view);
+                if (map.isMoving(view.name()) && map.newHome(view.name()) == shard) {
+                    arriving.add(view.id());
+                }
+            }
+            link.send(new Command.Declare(
+                    catalogVersion,
+                    own,
+                    new Command.Moves(map.version(), arriving.toLongArray(), elsewhere.toLongArray())));
         }
     }
 }

@@ -15,30 +15,44 @@ import java.util.function.Consumer;
 
 /** Asks the shards where their views stand. */
 public final class StoreInspector {
-    private final List<LeaderClient<Describe, Description>> shards = new ArrayList<>();
+    private final Env env;
+    private final Map<Integer, LeaderClient<Describe, Description>> shards = new TreeMap<>();
 
     /** Connects to every shard. */
     public StoreInspector(Env env) {
-        for (int shard = 1; shard <= env.config().shardCount(); shard++) {
-            shards.add(new LeaderClient<>(env, env.config().storeVoters(shard), Administration.DESCRIBE));
-        }
+        this.env = env;
+        env.config().shardMap().shards().forEach(this::client);
     }
 
     /** Gives every view's status by id, leaving out the shards that don't answer in time. */
     public void describe(Duration timeout, Consumer<Map<Long, ViewStatus>> done) {
         List<Outcome<Description>> outcomes = new ArrayList<>();
-        for (LeaderClient<Describe, Description> shard : shards) {
-            shard.callIdempotent(new Describe(), timeout, outcome -> {
+        List<Integer> asked = env.config().shardMap().shards();
+        for (int shard : asked) {
+            client(shard).callIdempotent(new Describe(), timeout, outcome -> {
                 outcomes.add(outcome);
-                if (outcomes.size() == shards.size()) {
+                if (outcomes.size() == asked.size()) {
                     done.accept(statuses(outcomes));
                 }
             });
         }
+        for (int shard : List.copyOf(shards.keySet())) {
+            if (!asked.contains(shard)) {
+                LeaderClient<Describe, Description> left = client(shard);
+                shards.remove(shard);
+                // Earlier calls to it must still come to their outcomes.
+                env.schedule(timeout, left::close);
+            }
+        }
     }
 
     public void close() {
-        shards.forEach(LeaderClient::close);
+        shards.values().forEach(LeaderClient::close);
+    }
+
+    private LeaderClient<Describe, Description> client(int shard) {
+        return shards.computeIfAbsent(
+                shard, _ -> new LeaderClient<>(env, env.config().storeVoters(shard), Administration.DESCRIBE));
     }
 
     private static Map<Long, ViewStatus> statuses(List<Outcome<Description>> outcomes) {

@@ -9,9 +9,11 @@ import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.Role;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 
 /** A worker: it starts and stops key ranges as the controller orders, and keeps them going while it hears nothing. */
 public final class WorkerNode implements Node {
@@ -22,6 +24,7 @@ public final class WorkerNode implements Node {
     private List<RangeReport> reported = List.of();
     private long reportedAt;
     private long loadReportedAt;
+    private final Queue<Work.Orders> pending = new ArrayDeque<>();
     private boolean enlisted;
 
     private WorkerNode(Env env) {
@@ -29,6 +32,7 @@ public final class WorkerNode implements Node {
         this.id = new WorkerId(env.self().name(), env.random().nextLong());
         this.controller = new LeaderLink<>(env, env.config().names(Role.CONTROLLER), Work.PROTOCOL, new Session());
         this.loadReportedAt = env.nanoTime();
+        env.onMembership(this::obeyPending);
         env.every(Work.REPORT_PERIOD, () -> report(false));
     }
 
@@ -63,6 +67,12 @@ public final class WorkerNode implements Node {
         reportedAt = now;
     }
 
+    private void obeyPending() {
+        while (!pending.isEmpty() && pending.element().epoch() <= env.config().epoch()) {
+            obey(pending.remove());
+        }
+    }
+
     private void obey(Work.Orders orders) {
         for (Work.Build build : orders.start()) {
             tasks.computeIfAbsent(
@@ -91,7 +101,8 @@ public final class WorkerNode implements Node {
         @Override
         public void onMessage(Work.Orders orders) {
             enlisted = true;
-            obey(orders);
+            pending.add(orders);
+            obeyPending();
         }
     }
 }

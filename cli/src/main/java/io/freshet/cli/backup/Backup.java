@@ -42,7 +42,7 @@ public final class Backup {
             for (String source : cluster.config().sources()) {
                 rows += dump(admin, source, manifest, backup);
             }
-            for (int shard = 1; shard <= cluster.config().shardCount(); shard++) {
+            for (int shard : cluster.config().shardMap().shards()) {
                 copyShard(cluster, admin, shard, backup);
             }
             FileTrees.sync(backup.root());

@@ -54,7 +54,7 @@ public final class NewHistory {
         }
         ClusterConfig fresh = ClusterConfig.of(layout.nodes());
         ClusterConfig config =
-                new ClusterConfig(fresh.version(), fresh.secret(), false, original.settings(), 0, fresh.nodes());
+                new ClusterConfig(fresh.version(), fresh.secret(), false, original.settings(), fresh.nodes());
         LocalCluster cluster = LocalCluster.create(dir, config.withSetting(BASE_SETTING, freshBase()));
         try (Admin admin = new Admin(cluster.config())) {
             cluster.up();

@@ -21,11 +21,14 @@ public final class StoreRestore {
         BackupFolder backup = new BackupFolder(from);
         ClusterConfig config = cluster.config();
         require(
-                backup.config().secret().equals(config.secret())
-                        && backup.config().shardCount() == config.shardCount(),
+                backup.config().secret().equals(config.secret()),
                 from + " is a backup of another cluster, so it can only start a new one, with --new-history");
+        List<Integer> shards = config.shardMap().shards();
+        require(
+                backup.config().shardMap().shards().containsAll(shards),
+                "the cluster has a shard that joined after the backup");
         boolean wasRunning = cluster.isRunning();
-        for (int shard = 1; shard <= config.shardCount(); shard++) {
+        for (int shard : shards) {
             List<String> voters = config.storeVoters(shard);
             replaceFolders(cluster, voters, backup.shardFolder(shard));
             for (String voter : wasRunning ? voters : List.<String>of()) {

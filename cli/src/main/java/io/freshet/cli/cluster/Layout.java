@@ -67,7 +67,7 @@ public record Layout(List<String> sources, int shards, int workers, int gateways
         require(!gateways.isEmpty(), "the cluster file has no gateway");
         return new Layout(
                 config.sources(),
-                config.shardCount(),
+                config.shardMap().to().size(),
                 config.names(Role.WORKER).size(),
                 gateways.size(),
                 config.node(gateways.getFirst()).sqlPort());

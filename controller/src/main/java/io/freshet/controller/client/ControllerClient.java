@@ -184,6 +184,7 @@ public final class ControllerClient {
                 case Watch.WholeCatalog whole -> cache.replace(Catalog.of(whole.catalog()));
                 case Watch.CatalogChanged changed ->
                     cache.replace(cache.current().apply(changed.changes()));
+                case Watch.Members members -> env.current().adopt(members.membership());
                 case Watch.Pulse pulse -> {
                     clock.heard(pulse.tickMicros());
                     heads = pulse.heads();

@@ -3,6 +3,8 @@ package io.freshet.controller.placement;
 import io.freshet.controller.load.RunLoad;
 import io.freshet.controller.placement.RangeReport.Phase;
 import io.freshet.plan.Catalog;
+import io.freshet.runtime.config.ShardMap;
+import io.freshet.store.ViewRef;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -76,8 +78,17 @@ public record Group(long id, List<Long> views, List<Member> members, boolean sup
     }
 
     /** Whether its views can't be computed, and no run is left to say otherwise. */
-    boolean isBroken() {
+    public boolean isBroken() {
         return any(health -> health.phase() == Phase.BROKEN) && !any(RunHealth::isReady);
+    }
+
+    /** Whether a run may have been built before its views began to move, and so doesn't fill their new shards. */
+    public boolean predates(ShardMap map, Catalog catalog) {
+        return map.phase() == ShardMap.Phase.COPYING
+                && members.stream().anyMatch(member -> member.run().start().seq() <= map.sinceMoment())
+                && views.stream()
+                        .flatMap(id -> catalog.view(id).stream())
+                        .anyMatch(view -> map.isMoving(ViewRef.of(view).name()));
     }
 
     /** Whether no run has got past its first fill, so that little is lost by stopping them all. */

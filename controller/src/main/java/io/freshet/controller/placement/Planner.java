@@ -4,6 +4,7 @@ import io.freshet.controller.moments.MomentLog;
 import io.freshet.core.Moment;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.ViewDef;
+import io.freshet.runtime.config.ShardMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -35,7 +36,12 @@ public final class Planner {
      * @param tableRows the rows of each table, by its id
      */
     public record Situation(
-            Catalog catalog, List<Group> groups, long nextGroup, List<WorkerId> workers, Map<Long, Long> tableRows) {}
+            Catalog catalog,
+            List<Group> groups,
+            long nextGroup,
+            List<WorkerId> workers,
+            Map<Long, Long> tableRows,
+            ShardMap shards) {}
 
     private record Birth(Moment moment, Duration at) {}
 
@@ -219,12 +225,17 @@ public final class Planner {
                 }
                 if (group.isBroken()) {
                     isolate(group, latest);
-                } else if (isCalm() && factory.isOutgrown(group.speaker().run())) {
+                } else if (isCalm() && (factory.isOutgrown(group.speaker().run()) || needsNewShards(group, latest))) {
                     startGroup(group.views(), latest);
                 } else {
                     repair(group, latest);
                 }
             }
+        }
+
+        private boolean needsNewShards(Group group, Moment latest) {
+            return latest.seq() > situation.shards().sinceMoment()
+                    && group.predates(situation.shards(), situation.catalog());
         }
 
         /** A fill takes processors from the runs that publish, so those that can wait are done one at a time. */

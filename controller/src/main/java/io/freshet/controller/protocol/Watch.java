@@ -3,6 +3,7 @@ package io.freshet.controller.protocol;
 import io.freshet.core.Frontier;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
+import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.net.Protocol;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,9 @@ public final class Watch {
 
     /** The changes that make the catalog's next version. */
     public record CatalogChanged(List<CatalogChange> changes) implements Event {}
+
+    /** Gateways get each membership at first hand, since a view that has moved stalls until they know. */
+    public record Members(Membership membership) implements Event {}
 
     /** The controller's monotonic clock, and the furthest logged position of each source. */
     public record Pulse(long tickMicros, Frontier heads) implements Event {}

@@ -32,10 +32,11 @@ public final class Work {
     /**
      * Sent at the start of a session and whenever it changes.
      *
+     * @param epoch the membership that the worker must have heard of first, to find its peers and its views' shards
      * @param start the runs that are new to this worker
      * @param keep every run that this worker should have; it stops the others
      */
-    public record Orders(List<Build> start, List<Standing> keep) {}
+    public record Orders(long epoch, List<Build> start, List<Standing> keep) {}
 
     /** A run, with the definitions of its views and of every view that they read. */
     public record Build(Run run, PackedViews definitions) {}

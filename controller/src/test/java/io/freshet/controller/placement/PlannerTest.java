@@ -12,6 +12,7 @@ import io.freshet.plan.ColumnDef;
 import io.freshet.plan.Plan;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
+import io.freshet.runtime.config.Membership;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -58,8 +59,8 @@ class PlannerTest {
             planner.tick(TICK);
             placement.runs().forEach(run -> ages.merge(run.id(), 1, Integer::sum));
             alive.forEach(worker -> workers.heard(worker, reports(), Map.of()));
-            Placement.Change change = planner.plan(
-                    new Planner.Situation(catalog, groups(), placement.nextGroup(), workers.live(), tableRows));
+            Placement.Change change = planner.plan(new Planner.Situation(
+                    catalog, groups(), placement.nextGroup(), workers.live(), tableRows, Membership.NONE.shards()));
             runsStarted += change.started().size();
             placement = placement.apply(change);
         }

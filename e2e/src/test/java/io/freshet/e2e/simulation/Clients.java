@@ -216,6 +216,7 @@ final class Clients implements Node {
     private final class Following {
         private final Scenario.Subscriber subscriber;
         private final Subscription subscription;
+        private boolean resumed;
         private Frontier floor;
 
         Following(Scenario.Subscriber subscriber) {
@@ -228,12 +229,28 @@ final class Clients implements Node {
                     () -> env.execute(this::drain));
         }
 
+        /** A connected subscriber is never refused. One that was away while its view moved starts afresh, as told. */
+        private @Nullable Update poll() {
+            try {
+                return subscription.poll();
+            } catch (SqlException e) {
+                if (resumed || !scenario.mayLoseHistory || e.state() != SqlState.SNAPSHOT_TOO_OLD) {
+                    throw e;
+                }
+                subscriber.rows.clear();
+                subscriber.frontier = null;
+                takeOver(subscriber);
+                return null;
+            }
+        }
+
         private void drain() {
             if (!equals(subscriber.connection)) {
                 subscription.close();
                 return;
             }
-            for (Update update = subscription.poll(); update != null; update = subscription.poll()) {
+            for (Update update = poll(); update != null; update = poll()) {
+                resumed = true;
                 History.accumulate(subscriber.rows, update.changes());
                 subscriber.frontier = update.moment().frontier();
                 history.show(

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -28,9 +29,9 @@ class ClusterSimulationTest {
         return scenario.sim.fingerprint();
     }
 
-    private static @Nullable AssertionError failureOf(long seed) {
+    private static @Nullable AssertionError failureOf(long seed, LongConsumer test) {
         try {
-            run(seed);
+            test.accept(seed);
             return null;
         } catch (RuntimeException | AssertionError e) {
             return new AssertionError("seed " + seed + ": " + e, e);
@@ -38,8 +39,12 @@ class ClusterSimulationTest {
     }
 
     private static void runAll(LongStream seeds) {
+        runAll(seeds, ClusterSimulationTest::run);
+    }
+
+    static void runAll(LongStream seeds, LongConsumer test) {
         List<AssertionError> failures = seeds.parallel()
-                .mapToObj(ClusterSimulationTest::failureOf)
+                .mapToObj(seed -> failureOf(seed, test))
                 .filter(Objects::nonNull)
                 .toList();
         if (!failures.isEmpty()) {

@@ -74,6 +74,9 @@ final class Scenario {
     final List<Subscriber> subscribers = new ArrayList<>();
     boolean loaded;
 
+    /** Whether faults may keep a subscriber away for longer than a moving view's two shards overlap. */
+    boolean mayLoseHistory;
+
     private final Env auditor;
     private final Map<String, Write> writes = new HashMap<>();
     private final Map<Long, ViewKind> kinds = new HashMap<>();
@@ -90,6 +93,7 @@ final class Scenario {
                 seed,
                 SimClusters.of(SOURCES, shape.nextInt(1, 3), shape.nextInt(2, 6), 2)
                         .withSetting("standbys", standbys)
+                        .withSetting("store.move_overlap_ms", 500)
                         .withSetting("consensus.checkpoint_bytes", shape.nextBoolean() ? 4000 : 400_000));
         sim.config().nodes().forEach(node -> sim.node(node.name()).start(this::startNode));
         auditor = sim.tool("auditor");
@@ -110,7 +114,7 @@ final class Scenario {
         loaded = true;
     }
 
-    private Node startNode(Env env) {
+    Node startNode(Env env) {
         Grapevine.join(env);
         return switch (env.self().role()) {
             case SOURCE -> SourceVoterNode.start(env);
@@ -163,6 +167,28 @@ final class Scenario {
         subscribers.forEach(clients()::takeOver);
         Frontier saved = history.acknowledged();
         sim.runUntil(() -> subscribers.stream().allMatch(subscriber -> subscriber.holds(saved)), FRESHNESS);
+    }
+
+    /** From now on, each commit must reach every subscriber within two seconds. */
+    void checkFreshnessThroughout() {
+        subscribers.forEach(clients()::takeOver);
+        checkFreshnessEvery(Duration.ofMillis(100));
+    }
+
+    private void checkFreshnessEvery(Duration period) {
+        Frontier saved = history.acknowledged();
+        sim.after(
+                FRESHNESS,
+                () -> assertThat(subscribers).allMatch(subscriber -> subscriber.holds(saved), "holds " + saved));
+        sim.after(period, () -> checkFreshnessEvery(period));
+    }
+
+    boolean areVotersReady() {
+        return sim.config().nodes().stream()
+                .filter(node -> node.role().isVoter())
+                .map(node -> sim.node(node.name()))
+                .allMatch(node ->
+                        node.isRunning() && node.instance(Node.class).status().ready());
     }
 
     private void checkThatEveryRequestIsAnswered() {

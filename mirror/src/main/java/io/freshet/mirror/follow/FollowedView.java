@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
 /** The mirror's copy of one view. */
 public final class FollowedView {
     private final Env env;
-    private final ShardFeed feed;
+
     private final ViewRef ref;
-    private final int handle;
+
     private final KeyColumns firstIndex;
     private final List<Waiting> waiting = new ArrayList<>();
     private final List<Waiting> awaitingRecall = new ArrayList<>();
@@ -32,6 +32,8 @@ public final class FollowedView {
     private final List<RowBatch> incoming = new ArrayList<>();
 
     private final Recall recall = new Recall();
+    private ShardFeed feed;
+    private int handle;
     private ViewContents contents;
     private ViewHistory history;
     private @Nullable ViewContents snapshot;
@@ -234,6 +236,14 @@ public final class FollowedView {
         if (watcher != null) {
             watcher.onInterrupted();
         }
+    }
+
+    /** Goes on from another shard, whose own confirmation the waiting requests now need. */
+    void changeFeed(ShardFeed next, int nextHandle, long confirmation) {
+        onDisconnected();
+        feed = next;
+        handle = nextHandle;
+        waiting.replaceAll(entry -> new Waiting(entry.request, confirmation));
     }
 
     void onDropped() {

@@ -3,6 +3,7 @@ package io.freshet.mirror.follow;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.mirror.contents.KeyColumns;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.Timer;
 import io.freshet.store.ViewRef;
 import io.freshet.store.protocol.Feed;
 import io.freshet.store.protocol.FencingToken;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,8 +40,8 @@ public final class ShardFeed {
     private final Long2ObjectMap<FollowedView> byId = new Long2ObjectOpenHashMap<>();
     private final Map<FencingToken, SequencedSet<FollowedView>> riders = new HashMap<>();
     private final Map<FollowedView, FencingToken> tokens = new HashMap<>();
-    /** A request bound under an older catalog can come after the drop, and the store may never have heard of the view. */
-    private final LongLinkedOpenHashSet dropped = new LongLinkedOpenHashSet();
+    private final LongLinkedOpenHashSet dropped;
+    private final Timer sweeper;
 
     private Set<FollowedView> confirming = new LinkedHashSet<>();
     private Set<FollowedView> toConfirm = new LinkedHashSet<>();
@@ -48,11 +50,12 @@ public final class ShardFeed {
     private int lastHandle;
 
     /** Connects to the shard. */
-    public ShardFeed(Env env, int shard, Pins pins) {
+    ShardFeed(Env env, List<String> voters, Pins pins, LongLinkedOpenHashSet dropped) {
+        this.dropped = dropped;
         this.env = env;
         this.pins = pins;
-        this.link = new LeaderLink<>(env, env.config().storeVoters(shard), Feed.PROTOCOL, new Session());
-        env.every(SWEEP, this::sweep);
+        this.link = new LeaderLink<>(env, voters, Feed.PROTOCOL, new Session());
+        this.sweeper = env.every(SWEEP, this::sweep);
     }
 
     /**
@@ -64,9 +67,7 @@ public final class ShardFeed {
         FollowedView view = byId.get(ref.id());
         if (view == null) {
             view = new FollowedView(env, this, ref, ++lastHandle, index);
-            byId.put(ref.id(), view);
-            byHandle.put(view.handle(), view);
-            link.send(view.follow());
+            follow(view);
         }
         view.await(request, asked + 1);
         if (dropped.contains(ref.id())) {
@@ -90,6 +91,25 @@ public final class ShardFeed {
         }
     }
 
+    /** Passes each view that has moved to the feed of its new shard. */
+    void rehome(Function<ViewRef, ShardFeed> homes) {
+        for (FollowedView view : List.copyOf(byHandle.values())) {
+            ShardFeed home = homes.apply(view.ref());
+            if (!equals(home)) {
+                unfollow(view);
+                view.changeFeed(home, ++home.lastHandle, home.asked + 1);
+                home.follow(view);
+                home.toConfirm.add(view);
+                home.askForConfirmation();
+            }
+        }
+    }
+
+    void close() {
+        sweeper.cancel();
+        link.close();
+    }
+
     Pins pins() {
         return pins;
     }
@@ -104,6 +124,12 @@ public final class ShardFeed {
 
     void send(Feed.Request request) {
         link.send(request);
+    }
+
+    private void follow(FollowedView view) {
+        byId.put(view.ref().id(), view);
+        byHandle.put(view.handle(), view);
+        link.send(view.follow());
     }
 
     private void askForConfirmation() {

@@ -1,5 +1,6 @@
 package io.freshet.runtime.config;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -25,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster file, {@code cluster.json}, with the latest {@link Membership} that has been heard of.
@@ -34,6 +36,7 @@ import java.util.function.Predicate;
  * @param allowFaults whether nodes obey {@code freshet fault}
  * @param settings named values that override defaults; each module documents its own
  * @param epoch how many times the nodes have changed since the cluster began
+ * @param shards null until the first change; see {@link #shardMap}
  */
 public record ClusterConfig(
         int version,
@@ -41,7 +44,8 @@ public record ClusterConfig(
         boolean allowFaults,
         Map<String, String> settings,
         long epoch,
-        List<NodeSpec> nodes) {
+        List<NodeSpec> nodes,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ShardMap shards) {
     /** The format that this build reads and writes. */
     public static final int VERSION = 1;
 
@@ -63,11 +67,17 @@ public record ClusterConfig(
         nodes = List.copyOf(nodes);
     }
 
+    /** A new cluster's file. */
+    public ClusterConfig(
+            int version, String secret, boolean allowFaults, Map<String, String> settings, List<NodeSpec> nodes) {
+        this(version, secret, allowFaults, settings, 0, nodes, null);
+    }
+
     /** A cluster of these nodes with a new secret, no settings, and faults forbidden. */
     public static ClusterConfig of(List<NodeSpec> nodes) {
         byte[] secret = new byte[32];
         Secrets.RANDOM.nextBytes(secret);
-        return new ClusterConfig(VERSION, HexFormat.of().formatHex(secret), false, Map.of(), 0, nodes);
+        return new ClusterConfig(VERSION, HexFormat.of().formatHex(secret), false, Map.of(), nodes);
     }
 
     /** Reads a cluster file. The exception's message is one line that says what is wrong with it. */
@@ -97,22 +107,23 @@ public record ClusterConfig(
 
     /** This cluster with faults allowed or forbidden. */
     public ClusterConfig withAllowFaults(boolean allowed) {
-        return new ClusterConfig(version, secret, allowed, settings, epoch, nodes);
+        return new ClusterConfig(version, secret, allowed, settings, epoch, nodes, shards);
     }
 
     /** This cluster with other nodes. */
     public ClusterConfig withNodes(List<NodeSpec> newNodes) {
-        return new ClusterConfig(version, secret, allowFaults, settings, epoch, newNodes);
+        return new ClusterConfig(version, secret, allowFaults, settings, epoch, newNodes, shards);
     }
 
     /** This cluster with the nodes of another epoch. */
     public ClusterConfig with(Membership membership) {
-        return new ClusterConfig(version, secret, allowFaults, settings, membership.epoch(), membership.nodes());
+        return new ClusterConfig(
+                version, secret, allowFaults, settings, membership.epoch(), membership.nodes(), membership.shards());
     }
 
     /** The nodes and their epoch. */
     public Membership membership() {
-        return new Membership(epoch, nodes);
+        return new Membership(epoch, nodes, shardMap());
     }
 
     /** This cluster with the given node in place of the one of the same name. */
@@ -126,7 +137,7 @@ public record ClusterConfig(
     public ClusterConfig withSetting(String name, Object value) {
         Map<String, String> changed = new TreeMap<>(settings);
         changed.put(name, value.toString());
-        return new ClusterConfig(version, secret, allowFaults, changed, epoch, nodes);
+        return new ClusterConfig(version, secret, allowFaults, changed, epoch, nodes, shards);
     }
 
     /** A setting that is a whole number. */
@@ -209,9 +220,9 @@ public record ClusterConfig(
         return hosts.stream().limit(CAPTURED_REPLICAS).toList();
     }
 
-    /** How many shards the view store has. They are numbered from 1. */
-    public int shardCount() {
-        return nodes.stream().mapToInt(NodeSpec::shard).max().orElse(0);
+    /** Which shard of the view store has each view. */
+    public ShardMap shardMap() {
+        return shards == null ? ShardMap.founding(nodes) : shards;
     }
 
     /** The names of a store shard's voters. */

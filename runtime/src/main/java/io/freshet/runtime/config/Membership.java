@@ -13,7 +13,10 @@ import java.util.stream.Stream;
  * The nodes of a cluster at one point in its life. The controller's log orders memberships, and of two the one with the
  * higher epoch is the later.
  */
-public record Membership(long epoch, List<NodeSpec> nodes) {
+public record Membership(long epoch, List<NodeSpec> nodes, ShardMap shards) {
+    /** Earlier than every change. */
+    public static final Membership NONE = new Membership(0, List.of(), ShardMap.founding(List.of()));
+
     /**
      * A change that is safe to make twice.
      *
@@ -62,7 +65,15 @@ public record Membership(long epoch, List<NodeSpec> nodes) {
         }
         requireOwnAddresses(after);
         requireWholeGroups(after);
-        return new Membership(epoch + 1, after);
+        require(
+                ShardMap.shardsOf(after).containsAll(shards.shards()),
+                "a shard that has views must be drained, not removed");
+        return new Membership(epoch + 1, after, shards);
+    }
+
+    /** The next membership, with the same nodes. */
+    public Membership with(ShardMap next) {
+        return new Membership(epoch + 1, nodes, next);
     }
 
     private static void requireOwnAddresses(List<NodeSpec> after) {

@@ -172,7 +172,7 @@ class NodeProcessTest {
         assertThat(new Client(tool(config), ECHO).next()).isEqualTo(CLOSED);
         start("worker-1");
         Client stranger =
-                new Client(tool(new ClusterConfig(1, "guess", true, config.settings(), 0, config.nodes())), ECHO);
+                new Client(tool(new ClusterConfig(1, "guess", true, config.settings(), config.nodes())), ECHO);
         stranger.send(1, 0);
         assertThat(stranger.next()).isEqualTo(CLOSED);
         assertThat(new Client(tool(config), Protocol.of("echo", 2, Note.class, Note.class)).next())

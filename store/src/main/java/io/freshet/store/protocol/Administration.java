@@ -6,17 +6,30 @@ import java.util.List;
 
 /** The calls that declare a shard's views and ask where they stand. */
 public final class Administration {
-    /** The controller sends commands, and the leader says when it needs a {@link Command.Reopen}. */
-    public static final Protocol<Command, AwaitingReopen> CONTROL =
-            Protocol.of("store.control", 1, Command.class, AwaitingReopen.class);
+    /** The controller sends commands, and the leader says where the shard stands. */
+    public static final Protocol<Command, Notice> CONTROL =
+            Protocol.of("store.control", 2, Command.class, Notice.class);
 
     public static final Protocol<Describe, Description> DESCRIBE =
             Protocol.of("store.describe", 1, Describe.class, Description.class);
 
     private Administration() {}
 
+    public sealed interface Notice {}
+
     /** The shard is new or was restored, and serves nothing until it is reopened with these marks. */
-    public record AwaitingReopen(List<String> marks) {}
+    public record AwaitingReopen(List<String> marks) implements Notice {}
+
+    /**
+     * The shard is open, and has applied this map. It is sent once a session for each map.
+     *
+     * @param legacy the views that left under this map, and every tombstone
+     * @param floor the shard may have forgotten what it published before this version
+     */
+    public record Mapped(long mapVersion, Legacy legacy, long floor) implements Notice {}
+
+    /** The shard has applied an {@link Command.Inherit}. */
+    public record Inherited(long mapVersion) implements Notice {}
 
     public record Describe() {}
 

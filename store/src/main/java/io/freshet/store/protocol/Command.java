@@ -7,8 +7,21 @@ import org.jspecify.annotations.Nullable;
 
 /** An entry of a shard's log. Each states its own conditions, so it is safe to send late or twice. */
 public sealed interface Command {
-    /** These are the shard's views, unless it has heard of a later catalog. */
-    record Declare(long catalogVersion, List<ViewRef> views) implements Command {}
+    /** These are the shard's views, unless it has heard of a later catalog or a later map of the shards. */
+    record Declare(long catalogVersion, List<ViewRef> views, Moves moves) implements Command {}
+
+    /**
+     * What the map of the shards says of one shard's views.
+     *
+     * @param arriving those that it keeps but may not show yet
+     * @param elsewhere the views of other shards; if it has one, that one has moved and was not dropped
+     */
+    record Moves(long mapVersion, long[] arriving, long[] elsewhere) {
+        public static final Moves NONE = new Moves(0, new long[0], new long[0]);
+    }
+
+    /** Takes on the past of the arriving views, so that none of them goes back when it is shown. */
+    record Inherit(long mapVersion, Legacy legacy) implements Command {}
 
     /** Puts the claimed views under one new lease, if every claim still holds. */
     record Acquire(long run, long rank, List<Claim> claims) implements Command {}

@@ -5,7 +5,7 @@ import io.freshet.core.codec.Codec;
 
 /** A command as the shard's log stores it. */
 public record LogEntry(int format, Command command) {
-    private static final int FORMAT = 1;
+    private static final int FORMAT = 2;
     private static final Codec<LogEntry> CODEC = Codec.of(LogEntry.class);
 
     public static byte[] encode(Command command) {

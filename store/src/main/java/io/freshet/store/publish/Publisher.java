@@ -1,16 +1,14 @@
 package io.freshet.store.publish;
 
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toList;
-
 import io.freshet.core.Check;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.ShardMap;
 import io.freshet.store.ViewRef;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.TreeMap;
 
 /** Publishes one run's output to the stores. It starts as a standby. */
 public final class Publisher {
@@ -19,6 +17,7 @@ public final class Publisher {
     private final List<ShardPublisher> shards = new ArrayList<>();
     private final StepAssembler assembler;
     private final Timer ticker;
+    private final Timer watch;
     private boolean wasFull;
     private boolean closed;
 
@@ -32,13 +31,18 @@ public final class Publisher {
     public Publisher(Env env, long run, List<ViewRef> views, int ranges, Runnable onRoom) {
         this.env = env;
         this.onRoom = onRoom;
-        int shardCount = env.config().shardCount();
-        views.stream()
-                .collect(groupingBy(view -> view.shard(shardCount), TreeMap::new, toList()))
-                .forEach((shard, own) -> {
-                    long[] ids = own.stream().mapToLong(ViewRef::id).toArray();
-                    shards.add(new ShardPublisher(env, run, shard, ids, this::watchRoom));
-                });
+        ClusterConfig config = env.config();
+        ShardMap map = config.shardMap();
+        for (int shard : map.shards()) {
+            long[] ids = views.stream()
+                    .filter(view -> map.isKeptBy(shard, view.name()))
+                    .mapToLong(ViewRef::id)
+                    .toArray();
+            if (ids.length > 0) {
+                shards.add(new ShardPublisher(env, run, shard, config.storeVoters(shard), ids, this::watchRoom));
+            }
+        }
+        this.watch = env.onMembership(() -> leaveOldHomes(views));
         this.assembler = new StepAssembler(env, ranges, this::publish);
         this.ticker = env.every(TakeoverPolicy.TICK, () -> shards.forEach(ShardPublisher::tick));
     }
@@ -105,8 +109,24 @@ public final class Publisher {
     public void close() {
         closed = true;
         ticker.cancel();
+        watch.cancel();
         shards.forEach(ShardPublisher::close);
         shards.clear();
+    }
+
+    /** A run never takes up a view's new home, which needs a fill. The controller builds another run for that. */
+    private void leaveOldHomes(List<ViewRef> views) {
+        ShardMap map = env.config().shardMap();
+        for (ShardPublisher shard : List.copyOf(shards)) {
+            views.stream()
+                    .filter(view -> !map.isKeptBy(shard.shard(), view.name()))
+                    .forEach(view -> shard.drop(view.id()));
+            if (shard.status().views() == 0) {
+                shard.close();
+                shards.remove(shard);
+            }
+        }
+        watchRoom();
     }
 
     private void publish(ComputedStep step) {

@@ -42,7 +42,7 @@ final class ShardPublisher implements LeaderLink.Listener<Publishing.Reply> {
 
     private long lastSentTick;
 
-    ShardPublisher(Env env, long run, int shard, long[] views, Runnable onTrimmed) {
+    ShardPublisher(Env env, long run, int shard, List<String> voters, long[] views, Runnable onTrimmed) {
         this.env = env;
         this.applyTimes = Stage.APPLY.recorder(env);
         this.run = run;
@@ -50,7 +50,11 @@ final class ShardPublisher implements LeaderLink.Listener<Publishing.Reply> {
         this.onTrimmed = onTrimmed;
         this.standings = new Standings(views);
         this.policy = new TakeoverPolicy(run, backlog);
-        this.link = new LeaderLink<>(env, env.config().storeVoters(shard), Publishing.PROTOCOL, this);
+        this.link = new LeaderLink<>(env, voters, Publishing.PROTOCOL, this);
+    }
+
+    int shard() {
+        return shard;
     }
 
     void add(ComputedStep whole) {
@@ -153,8 +157,10 @@ final class ShardPublisher implements LeaderLink.Listener<Publishing.Reply> {
                     held.addAll(LongSet.of(cohort.views()));
                 }
             }
-            // If all are gone, the next step goes out whole and is refused.
-            if (!held.isEmpty() && tenure.views().retainAll(held)) {
+            if (held.isEmpty()) {
+                // The next step goes out whole and is refused.
+                policy.onDisplaced();
+            } else if (tenure.views().retainAll(held)) {
                 policy.onLost(true);
             }
         }

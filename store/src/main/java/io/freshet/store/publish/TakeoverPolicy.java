@@ -70,6 +70,11 @@ final class TakeoverPolicy {
         doublings = hadCommitted ? 0 : Math.min(doublings + 1, MAX_DOUBLINGS);
     }
 
+    /** The run has seen that its lease is gone, before any refusal. If it is slow, it must not take the lease back. */
+    void onDisplaced() {
+        lostAt = now;
+    }
+
     /** What to claim now, beside what the run holds. */
     List<Command.Claim> claims(List<Cohort> cohorts, @Nullable Tenure tenure) {
         List<Command.Claim> rescues = new ArrayList<>();

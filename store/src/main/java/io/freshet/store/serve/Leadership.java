@@ -77,21 +77,18 @@ public final class Leadership implements ShardListener {
         return session;
     }
 
-    public Link.Listener<Command> acceptController(Link<Administration.AwaitingReopen> link) {
+    public Link.Listener<Command> acceptController(Link<Administration.Notice> link) {
         if (isSealed()) {
             link.send(new Administration.AwaitingReopen(restoreMarks));
         }
-        return command -> propose(command, _ -> {
-            if (!isSealed()) {
-                awaitingReopen.forEach(Link::close);
-                awaitingReopen.clear();
-            }
-        });
+        return new ControlSession(this, link);
     }
 
     public Administration.Description describe() {
-        return new Administration.Description(
-                shard.directory().all().stream().map(this::status).toList());
+        return new Administration.Description(shard.directory().all().stream()
+                .filter(view -> !shard.directory().isArriving(view))
+                .map(this::status)
+                .toList());
     }
 
     @Override
@@ -139,7 +136,12 @@ public final class Leadership implements ShardListener {
         });
     }
 
-    private boolean isSealed() {
+    void releaseThoseAwaitingReopen() {
+        awaitingReopen.forEach(Link::close);
+        awaitingReopen.clear();
+    }
+
+    boolean isSealed() {
         return !shard.isOpenAfter(restoreMarks);
     }
 

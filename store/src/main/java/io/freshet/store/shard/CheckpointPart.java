@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The format of a checkpoint: these parts, in the order of their declaration, packed into pieces. */
 sealed interface CheckpointPart {
-    int FORMAT = 1;
+    int FORMAT = 2;
     Codec<Piece> CODEC = Codec.of(Piece.class);
 
     record Piece(int format, List<CheckpointPart> parts) {}

@@ -57,7 +57,12 @@ public final class Shard {
 
     /** The view's moment, or null if it has none that is sure to be as new as any that readers were shown. */
     public @Nullable Moment published(StoredView view) {
-        return view.version() >= opening.floor ? view.moment() : null;
+        return view.version() >= opening.floor && directory.mayShow(view) ? view.moment() : null;
+    }
+
+    /** The shard may have forgotten what it published before this version. */
+    public long floor() {
+        return opening.floor;
     }
 
     Opening opening() {
@@ -67,6 +72,13 @@ public final class Shard {
     public Result apply(Command command) {
         return switch (command) {
             case Command.Declare declare -> declare(declare);
+            case Command.Inherit inherit -> {
+                if (inherit.mapVersion() != directory.mapVersion()) {
+                    yield new Result.Contested();
+                }
+                directory.inherit(inherit.legacy());
+                yield new Result.Applied();
+            }
             case Command.Acquire acquire -> leases.acquire(acquire);
             case Command.Leased leased -> {
                 Lease lease = leases.find(leased.token());
@@ -100,12 +112,14 @@ public final class Shard {
     }
 
     private Result declare(Command.Declare declare) {
-        if (declare.catalogVersion() <= directory.catalogVersion()) {
+        if (!directory.isNews(declare)) {
             return new Result.AlreadyApplied();
         }
-        List<StoredView> dropped = directory.declare(declare.catalogVersion(), declare.views());
-        dropped.forEach(leases::free);
-        listener.onRegrouped(dropped);
+        List<StoredView> arriving =
+                directory.all().stream().filter(directory::isArriving).toList();
+        List<StoredView> gone = directory.declare(declare);
+        gone.forEach(leases::free);
+        listener.onRegrouped(Stream.concat(gone.stream(), arriving.stream()).toList());
         return new Result.Applied();
     }
 

@@ -3,34 +3,54 @@ package io.freshet.store.shard;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.store.ViewRef;
+import io.freshet.store.protocol.Command;
+import io.freshet.store.protocol.Legacy;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The views that a shard has, and what it remembers of those that were dropped. */
+/** The views that a shard has, and what it remembers of those that were dropped or have moved. */
 public final class ViewDirectory {
     private final Long2ObjectMap<StoredView> views = new Long2ObjectLinkedOpenHashMap<>();
     private final LongSet dropped;
     private final SortedMap<String, List<Frontier>> tombstones;
+    private final LongSet arriving;
+    private final Map<Long, Legacy.Departure> inherited = new LinkedHashMap<>();
+    private final List<Legacy.Departure> departed;
     private long catalogVersion;
+    private long mapVersion;
 
     /** All of a directory but its views. */
-    record Saved(long catalogVersion, long[] dropped, SortedMap<String, List<Frontier>> tombstones) {
-        static final Saved NONE = new Saved(-1, new long[0], new TreeMap<>());
+    record Saved(
+            long catalogVersion,
+            long[] dropped,
+            SortedMap<String, List<Frontier>> tombstones,
+            long mapVersion,
+            long[] arriving,
+            List<Legacy.Departure> inherited,
+            List<Legacy.Departure> departed) {
+        static final Saved NONE = new Saved(-1, new long[0], new TreeMap<>(), 0, new long[0], List.of(), List.of());
     }
 
     ViewDirectory(Saved saved) {
         catalogVersion = saved.catalogVersion;
         dropped = new LongLinkedOpenHashSet(saved.dropped);
         tombstones = new TreeMap<>(saved.tombstones);
+        mapVersion = saved.mapVersion;
+        arriving = new LongLinkedOpenHashSet(saved.arriving);
+        saved.inherited.forEach(departure -> inherited.put(departure.view().id(), departure));
+        departed = new ArrayList<>(saved.departed);
     }
 
     public @Nullable StoredView find(long view) {
@@ -54,20 +74,73 @@ public final class ViewDirectory {
         return catalogVersion;
     }
 
-    /** Makes these the views, and returns those that this drops. */
-    List<StoredView> declare(long version, List<ViewRef> declared) {
-        catalogVersion = version;
+    public long mapVersion() {
+        return mapVersion;
+    }
+
+    /** The views that left under the present map, and every tombstone. */
+    public Legacy legacy() {
+        return new Legacy(List.copyOf(departed), new TreeMap<>(tombstones));
+    }
+
+    /** Whether the view's old home still speaks for it. */
+    public boolean isArriving(StoredView view) {
+        return arriving.contains(view.id());
+    }
+
+    /** Whether the view is this shard's to show, and is as new as anything that its old home showed. */
+    boolean mayShow(StoredView view) {
+        Legacy.Departure past = inherited.get(view.id());
+        return !isArriving(view) && (past == null || view.version() >= past.version());
+    }
+
+    /** Whether the declaration is later than the last. A deposed controller's may be behind in either respect. */
+    boolean isNews(Command.Declare declare) {
+        long catalogAhead = declare.catalogVersion() - catalogVersion;
+        long mapAhead = declare.moves().mapVersion() - mapVersion;
+        return catalogAhead >= 0 && mapAhead >= 0 && catalogAhead + mapAhead > 0;
+    }
+
+    /** Makes these the views, and returns those that are gone because they were dropped or have moved. */
+    List<StoredView> declare(Command.Declare declare) {
+        catalogVersion = declare.catalogVersion();
+        if (declare.moves().mapVersion() > mapVersion) {
+            mapVersion = declare.moves().mapVersion();
+            departed.clear();
+        }
         LongSet ids = new LongOpenHashSet();
-        for (ViewRef ref : declared) {
+        for (ViewRef ref : declare.views()) {
             ids.add(ref.id());
             if (!views.containsKey(ref.id())) {
                 add(new StoredView(ref, null));
             }
         }
+        LongSet elsewhere = new LongOpenHashSet(declare.moves().elsewhere());
         List<StoredView> gone =
                 views.values().stream().filter(view -> !ids.contains(view.id())).toList();
-        gone.forEach(this::bury);
+        for (StoredView view : gone) {
+            Legacy.Departure last = remove(view);
+            if (elsewhere.contains(view.id())) {
+                departed.add(last);
+            } else {
+                dropped.add(view.id());
+                addTombstone(view.ref().name(), last.last());
+            }
+        }
+        arriving.clear();
+        arriving.addAll(LongArrayList.wrap(declare.moves().arriving()));
         return gone;
+    }
+
+    void inherit(Legacy legacy) {
+        legacy.tombstones().forEach((name, marks) -> marks.forEach(mark -> addTombstone(name, mark)));
+        for (Legacy.Departure departure : legacy.departures()) {
+            if (views.containsKey(departure.view().id())) {
+                inherited.merge(departure.view().id(), departure, ViewDirectory::later);
+            } else {
+                addTombstone(departure.view().name(), departure.last());
+            }
+        }
     }
 
     void add(StoredView view) {
@@ -75,19 +148,37 @@ public final class ViewDirectory {
     }
 
     Saved save() {
-        return new Saved(catalogVersion, dropped.toLongArray(), new TreeMap<>(tombstones));
+        return new Saved(
+                catalogVersion,
+                dropped.toLongArray(),
+                new TreeMap<>(tombstones),
+                mapVersion,
+                arriving.toLongArray(),
+                List.copyOf(inherited.values()),
+                List.copyOf(departed));
     }
 
-    private void bury(StoredView view) {
+    /** Returns the furthest that the view was shown, here or in an earlier home. */
+    private Legacy.Departure remove(StoredView view) {
         views.remove(view.id());
-        dropped.add(view.id());
         Moment moment = view.moment();
-        if (moment == null) {
+        Legacy.Departure own =
+                new Legacy.Departure(view.ref(), view.version(), moment == null ? null : moment.frontier());
+        Legacy.Departure past = inherited.remove(view.id());
+        return past == null ? own : later(own, past);
+    }
+
+    private static Legacy.Departure later(Legacy.Departure first, Legacy.Departure second) {
+        return first.version() >= second.version() ? first : second;
+    }
+
+    private void addTombstone(String name, @Nullable Frontier frontier) {
+        if (frontier == null) {
             return;
         }
-        Frontier last = moment.frontier();
+        Frontier last = frontier;
         List<Frontier> marks = new ArrayList<>();
-        for (Frontier mark : tombstones(view.ref().name())) {
+        for (Frontier mark : tombstones(name)) {
             if (mark.sources().equals(last.sources())) {
                 last = last.join(mark);
             } else {
@@ -95,6 +186,6 @@ public final class ViewDirectory {
             }
         }
         marks.add(last);
-        tombstones.put(view.ref().name(), List.copyOf(marks));
+        tombstones.put(name, List.copyOf(marks));
     }
 }

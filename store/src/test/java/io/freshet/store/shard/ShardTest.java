@@ -43,7 +43,7 @@ class ShardTest {
 
     @BeforeEach
     void fillBothViewsAtTen() {
-        apply(new Command.Declare(1, List.of(new ViewRef(A, "a"), new ViewRef(B, "b"))));
+        apply(new Command.Declare(1, List.of(new ViewRef(A, "a"), new ViewRef(B, "b")), Command.Moves.NONE));
         token = acquire(null, A, B);
         assertThat(apply(new Command.Apply(token, 0, at(10), true, 0, 1, List.of(delta(A, 1, 2), delta(B, 5)))))
                 .isEqualTo(APPLIED);
@@ -206,8 +206,9 @@ class ShardTest {
 
     @Test
     void aDropLeavesATombstoneAndAnOldCatalogCannotUndoIt() {
-        apply(new Command.Declare(3, List.of(new ViewRef(B, "b"))));
-        assertThat(apply(new Command.Declare(2, List.of(new ViewRef(A, "a"))))).isEqualTo(ALREADY);
+        apply(new Command.Declare(3, List.of(new ViewRef(B, "b")), Command.Moves.NONE));
+        assertThat(apply(new Command.Declare(2, List.of(new ViewRef(A, "a")), Command.Moves.NONE)))
+                .isEqualTo(ALREADY);
 
         assertThat(shard.directory().wasDropped(A)).isTrue();
         assertThat(shard.directory().tombstones("a")).containsExactly(at(10).frontier());

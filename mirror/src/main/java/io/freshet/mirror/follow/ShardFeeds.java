@@ -1,0 +1,59 @@
+package io.freshet.mirror.follow;
+
+import io.freshet.core.Check;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.ShardMap;
+import io.freshet.store.ViewRef;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** A feed from each shard of the view store. A view that moves takes its rows, readers and subscribers along. */
+public final class ShardFeeds {
+    private final Env env;
+    private final Pins pins;
+    private final Map<Integer, ShardFeed> feeds = new TreeMap<>();
+
+    /** A request bound under an older catalog can come after the drop, and the store may never have heard of the view. */
+    private final LongLinkedOpenHashSet dropped = new LongLinkedOpenHashSet();
+
+    private ShardMap map;
+
+    public ShardFeeds(Env env, Pins pins) {
+        this.env = env;
+        this.pins = pins;
+        this.map = env.config().shardMap();
+    }
+
+    /** Connects to the shards. Call it on the loop, before anything else. */
+    public void start() {
+        env.onMembership(this::followMembership);
+        followMembership();
+    }
+
+    public ShardFeed of(ViewRef view) {
+        return Check.notNull(feeds.get(map.home(view.name())), "the feed of a view's shard");
+    }
+
+    /** Ends everything that depends on a dropped view, now or later. */
+    public void forget(long view) {
+        feeds.values().forEach(feed -> feed.forget(view));
+    }
+
+    private void followMembership() {
+        ClusterConfig config = env.config();
+        map = config.shardMap();
+        List<Integer> shards = map.shards();
+        shards.forEach(shard ->
+                feeds.computeIfAbsent(shard, _ -> new ShardFeed(env, config.storeVoters(shard), pins, dropped)));
+        new TreeMap<>(feeds).forEach((shard, feed) -> {
+            feed.rehome(this::of);
+            if (!shards.contains(shard)) {
+                feed.close();
+                feeds.remove(shard);
+            }
+        });
+    }
+}

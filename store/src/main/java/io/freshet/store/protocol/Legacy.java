@@ -1,0 +1,23 @@
+package io.freshet.store.protocol;
+
+import io.freshet.core.Frontier;
+import io.freshet.store.ViewRef;
+import java.util.List;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the new homes of some views must know of what their old homes published.
+ *
+ * @param tombstones the last frontiers of dropped views, by name
+ */
+public record Legacy(List<Departure> departures, SortedMap<String, List<Frontier>> tombstones) {
+    /**
+     * How far a view had got when its old home stopped serving it.
+     *
+     * @param version no reader was shown a later one
+     * @param last its frontier then, or null if that isn't known
+     */
+    public record Departure(
+            ViewRef view, long version, @Nullable Frontier last) {}
+}
