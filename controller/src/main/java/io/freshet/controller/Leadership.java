@@ -169,13 +169,17 @@ final class Leadership {
                         }
                     })
                     .toList();
-            Reply done = new ControllerCalls.CatalogVersion(version);
+            Runnable answer = () -> reply.accept(new ControllerCalls.CatalogVersion(version));
+            // A stale plan of an altered table doesn't fail, so nothing else would make another gateway catch up.
+            Runnable done = changes.stream().anyMatch(CatalogChange.AlterTable.class::isInstance)
+                    ? () -> watchers.spread().whenEverywhere(version, answer)
+                    : answer;
             if (created.isEmpty()) {
-                reply.accept(done);
+                done.run();
                 return;
             }
             sizes.refresh();
-            awaitBirth(created, () -> reply.accept(done));
+            awaitBirth(created, done);
         }
     }
 

@@ -31,19 +31,30 @@ final class Watchers {
     private final LongSupplier tickMicros;
     private final Set<Link<Watch.Event>> links = new LinkedHashSet<>();
     private final Timer ticker;
+    private final CatalogSpread spread;
     private Watch.Groups described = new Watch.Groups(List.of());
 
     Watchers(Env env, ControllerState state, MomentFinder finder, LongSupplier tickMicros) {
         this.state = state;
+        this.spread = new CatalogSpread(env);
         this.finder = finder;
         this.tickMicros = tickMicros;
         this.ticker = env.every(PULSE, () -> broadcast(pulse()));
     }
 
-    Link.Listener<Watch.Start> accept(Link<Watch.Event> link) {
+    CatalogSpread spread() {
+        return spread;
+    }
+
+    Link.Listener<Watch.Request> accept(Link<Watch.Event> link) {
         return new Link.Listener<>() {
             @Override
-            public void onMessage(Watch.Start start) {
+            public void onMessage(Watch.Request request) {
+                if (request instanceof Watch.Seen(long version)) {
+                    spread.seen(link, version);
+                    return;
+                }
+                spread.seen(link, 0);
                 links.add(link);
                 link.send(new Watch.WholeCatalog(state.catalog().snapshot()));
                 link.send(new Watch.Members(state.membership()));

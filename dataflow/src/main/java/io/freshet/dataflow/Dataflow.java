@@ -97,7 +97,7 @@ public final class Dataflow {
         Map<Long, ViewDef> byId = new HashMap<>();
         definitions.forEach(view -> byId.put(view.id(), view));
         views.forEach(view -> byId.put(view.id(), view));
-        Lowering lowering = new Lowering(graph);
+        Lowering lowering = new Lowering(graph, byId.values());
         Map<Long, Node> results = new HashMap<>();
         Deque<ViewDef> pending = new ArrayDeque<>(views);
         while (!pending.isEmpty()) {

@@ -1,16 +1,51 @@
 package io.freshet.plan;
 
+import io.freshet.core.Frontier;
+import io.freshet.core.SqlError;
 import io.freshet.plan.access.RoleChange;
+import java.util.List;
+import java.util.Map;
 
 /** One step of DDL. A statement's steps are applied together or not at all. */
 public sealed interface CatalogChange {
     record CreateTable(TableDef table) implements CatalogChange {}
 
+    /** Makes this the table's definition. It must have been derived from the present one. */
+    record AlterTable(TableDef table) implements CatalogChange {}
+
     record DropTable(long id) implements CatalogChange {}
 
     record CreateView(ViewDef view) implements CatalogChange {}
 
+    /** Drops the view with this {@link ViewDef#relation}. */
     record DropView(long id) implements CatalogChange {}
 
+    record CreateIndex(IndexDef index) implements CatalogChange {}
+
+    record DropIndex(long id) implements CatalogChange {}
+
     record ChangeRole(RoleChange change) implements CatalogChange {}
+
+    /** The steps of replacing views, in their order. See {@link Replacements}. */
+    sealed interface Replacing extends CatalogChange {}
+
+    /** Asks for a new definition of the view with the same relation. Its id names the request. */
+    record ReplaceView(ViewDef view) implements Replacing {}
+
+    /** Gives up the replacement that this request or draft is part of, unless it is closing. */
+    record AbandonDrafts(long id, SqlError reason) implements Replacing {}
+
+    /** Tells the stores to show no more of the definitions that these drafts replace, if they are one whole switch. */
+    record CloseViews(List<Long> drafts) implements Replacing {}
+
+    /**
+     * Gives closing drafts their views' names.
+     *
+     * @param seq the last logged moment
+     * @param frontiers for each draft's id, the furthest frontier that its predecessor can have reached
+     */
+    record SwitchViews(long seq, Map<Long, Frontier> frontiers) implements Replacing {}
+
+    /** Stops computing a definition that has been replaced. */
+    record ForgetRetired(long id) implements Replacing {}
 }

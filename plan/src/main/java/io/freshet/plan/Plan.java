@@ -106,7 +106,13 @@ public sealed interface Plan {
         }
     }
 
-    record ViewScan(long viewId, String name, List<SqlType> types) implements Plan {}
+    /** A view, with the columns that it had when the plan was made. */
+    record ViewScan(long viewId, long relation, String name, List<ColumnDef> columns) implements Plan {
+        @Override
+        public List<SqlType> types() {
+            return ColumnDef.types(columns);
+        }
+    }
 
     /**
      * Rows that a gateway supplies: one of its own relations, or a table function with arguments that read no column.

@@ -1,18 +1,40 @@
 package io.freshet.plan;
 
+import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * A table of a source.
+ * A table of a source. A column keeps its place for life: new ones are appended, and a dropped one stays as a nameless
+ * place. So altering a table rewrites no row, and a plan that was bound to an earlier revision stays valid. A stored
+ * row may have fewer values than a revision has columns (see {@link Padding}), or more.
  *
  * @param id a random 63-bit number that tells this table from any earlier one of the same name
  * @param primaryKey the places of the key's columns, which are all NOT NULL; never empty
+ * @param backfill for each of the last columns, which were added later, its value in the rows that lack it
+ * @param dropped the places of the dropped columns
  */
-public record TableDef(long id, String source, String name, List<ColumnDef> columns, List<Integer> primaryKey) {
+public record TableDef(
+        long id,
+        String source,
+        String name,
+        List<ColumnDef> columns,
+        List<Integer> primaryKey,
+        List<Datum> backfill,
+        List<Integer> dropped) {
     public TableDef {
         columns = List.copyOf(columns);
         primaryKey = List.copyOf(primaryKey);
+        backfill = List.copyOf(backfill);
+        dropped = List.copyOf(dropped);
+    }
+
+    /** A table that has never been altered. */
+    public TableDef(long id, String source, String name, List<ColumnDef> columns, List<Integer> primaryKey) {
+        this(id, source, name, columns, primaryKey, List.of(), List.of());
     }
 
     public String qualifiedName() {
@@ -21,5 +43,71 @@ public record TableDef(long id, String source, String name, List<ColumnDef> colu
 
     public List<SqlType> types() {
         return ColumnDef.types(columns);
+    }
+
+    /** How many times it has been altered. */
+    public int revision() {
+        return backfill.size() + dropped.size();
+    }
+
+    /** The places of the columns that have not been dropped. */
+    public List<Integer> visiblePlaces() {
+        return IntStream.range(0, columns.size())
+                .boxed()
+                .filter(place -> !dropped.contains(place))
+                .toList();
+    }
+
+    public List<ColumnDef> visibleColumns() {
+        return visiblePlaces().stream().map(columns::get).toList();
+    }
+
+    /** How many columns it was created with, which every row has. */
+    public int firstWidth() {
+        return columns.size() - backfill.size();
+    }
+
+    /** A column's value in the rows that were stored before it was added. */
+    public Datum backfillOf(int place) {
+        return place < firstWidth() ? Datum.NULL : backfill.get(place - firstWidth());
+    }
+
+    /**
+     * Whether a plan may rely on the column having no NULL. A NOT NULL column without a default can be added only to an
+     * empty table, but a row may race with it.
+     */
+    public boolean neverNull(int place) {
+        return columns.get(place).notNull()
+                && (place < firstWidth() || !backfillOf(place).isNull());
+    }
+
+    public TableDef withColumn(ColumnDef column, Datum valueInOldRows) {
+        return new TableDef(
+                id, source, name, append(columns, column), primaryKey, append(backfill, valueInOldRows), dropped);
+    }
+
+    public TableDef withoutColumn(int place) {
+        List<ColumnDef> next = new ArrayList<>(columns);
+        // PostgreSQL's name for it.
+        next.set(
+                place,
+                ColumnDef.of(
+                        "........pg.dropped." + (place + 1) + "........",
+                        columns.get(place).type()));
+        return new TableDef(id, source, name, next, primaryKey, backfill, append(dropped, place));
+    }
+
+    /** Whether this is that revision, or was made from it. */
+    boolean descendsFrom(TableDef earlier) {
+        return earlier.columns.size() <= columns.size()
+                && dropped.containsAll(earlier.dropped)
+                && IntStream.range(0, earlier.columns.size())
+                        .allMatch(place -> backfillOf(place).equals(earlier.backfillOf(place))
+                                && (dropped.contains(place)
+                                        || columns.get(place).equals(earlier.columns.get(place))));
+    }
+
+    private static <T> List<T> append(List<T> list, T last) {
+        return Stream.concat(list.stream(), Stream.of(last)).toList();
     }
 }

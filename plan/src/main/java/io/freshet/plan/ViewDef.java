@@ -1,23 +1,77 @@
 package io.freshet.plan;
 
+import io.freshet.core.Frontier;
+import io.freshet.core.Moment;
+import io.freshet.core.Tombstones;
 import io.freshet.expr.SqlType;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A materialized view.
+ * One definition of a materialized view.
  *
- * @param id a random 63-bit number: the view's incarnation
+ * @param id a random 63-bit number: the view's incarnation, which workers compute and stores keep
  * @param sql the text of its query
  * @param sources the sources that it reads, directly or through other views, in alphabetical order; empty for a view
  *     of constants
+ * @param relation the id of the view's first definition. Grants and indexes belong to it, so they outlast a replacement.
+ * @param since where it took over from an earlier definition, if it has
  */
-public record ViewDef(long id, String name, String sql, List<ColumnDef> columns, Plan plan, List<String> sources) {
+public record ViewDef(
+        long id,
+        String name,
+        String sql,
+        List<ColumnDef> columns,
+        Plan plan,
+        List<String> sources,
+        long relation,
+        @Nullable Switch since) {
+    /**
+     * The point in the log of moments that divides two definitions.
+     *
+     * @param predecessor the id of the earlier one
+     * @param seq the last moment at which the earlier one counts
+     * @param frontier the earlier one's frontier there
+     * @param tombstones that frontier, and the last ones of the definitions before it
+     */
+    public record Switch(long predecessor, long seq, Frontier frontier, Tombstones tombstones) {}
+
     public ViewDef {
         columns = List.copyOf(columns);
         sources = List.copyOf(sources);
     }
 
+    /** A view's first definition. */
+    public ViewDef(long id, String name, String sql, List<ColumnDef> columns, Plan plan, List<String> sources) {
+        this(id, name, sql, columns, plan, sources, id, null);
+    }
+
     public List<SqlType> types() {
         return ColumnDef.types(columns);
+    }
+
+    public Plan.ViewScan scan() {
+        return new Plan.ViewScan(id, relation, name, columns);
+    }
+
+    /** The last moment that belongs to an earlier definition, or 0. */
+    public long switchSeq() {
+        return since == null ? 0 : since.seq;
+    }
+
+    /** Whether clients may see it at this moment. It was computed for a while before the switch, unseen. */
+    public boolean isShownAt(Moment moment) {
+        return since == null || (moment.seq() > since.seq && moment.frontier().covers(since.frontier));
+    }
+
+    ViewDef withPlan(long newId, Plan newPlan, List<String> newSources) {
+        return new ViewDef(newId, name, sql, columns, newPlan, newSources, relation, null);
+    }
+
+    /** This definition, having taken over from {@code earlier} after a moment of the earlier one's sources. */
+    ViewDef succeeding(ViewDef earlier, long seq, Frontier frontier) {
+        Tombstones before = earlier.since == null ? Tombstones.NONE : earlier.since.tombstones;
+        Switch point = new Switch(earlier.id, seq, frontier, before.with(frontier));
+        return new ViewDef(id, name, sql, columns, plan, sources, relation, point);
     }
 }

@@ -17,7 +17,7 @@ class CatalogTest {
     private static final List<ColumnDef> COLUMNS = List.of(ColumnDef.of("id", SqlType.INT8));
     private static final TableDef TABLE = new TableDef(1, "orders", "t", COLUMNS, List.of(0));
     private static final ViewDef LOWER = view(2, "lower", new Plan.TableScan(TABLE));
-    private static final ViewDef UPPER = view(3, "upper", new Plan.ViewScan(2, "lower", LOWER.types()));
+    private static final ViewDef UPPER = view(3, "upper", LOWER.scan());
 
     private final Catalog empty = Catalog.empty(List.of("orders"));
     private final Catalog catalog =

@@ -29,6 +29,12 @@ public sealed interface Operation {
     record Drop(TableDef table) implements Operation {}
 
     /**
+     * Announces a revision of a table that the catalog already has. Statements bound to earlier ones go on working, unless
+     * they insert rows without a column that it requires.
+     */
+    record Alter(TableDef table) implements Operation {}
+
+    /**
      * The outputs of the rows of a table for which {@code where} is true. A column is a place in the table's row.
      *
      * @param limit how many rows are enough, whichever they are; {@link Long#MAX_VALUE} for all

@@ -112,4 +112,10 @@ final class Statements {
         return Sql.bind(parsed, new Environment(catalog, SystemObjects.NONE, () -> ++lastId), List.of())
                 .statement();
     }
+
+    /** Changes the schema for later statements. Those that were bound before stay as they are. */
+    void alter(String statement) {
+        catalog = catalog.apply(((Bound.Define) bind(Sql.parse(statement).getFirst())).changes());
+        tables.clear();
+    }
 }

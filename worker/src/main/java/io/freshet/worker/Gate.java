@@ -185,8 +185,8 @@ final class Gate {
             this.inputOfTable = inputOfTable;
             List<Selection.TableColumns> tables = IntStream.of(inputOfTable)
                     .mapToObj(inputs::get)
-                    .map(input -> new Selection.TableColumns(
-                            input.table().id(),
+                    .map(input -> Selection.TableColumns.of(
+                            input.table(),
                             input.columns().stream().mapToInt(Integer::intValue).toArray()))
                     .toList();
             this.stream = SourceReader.connect(env, source).open(new Selection(tables, range));

@@ -26,8 +26,8 @@ final class SourceDump implements SourceReader.Sink<TableRows> {
 
     private SourceDump(Env env, String source, List<TableDef> tables, RecordFile<TableRows> file) {
         List<Selection.TableColumns> everything = tables.stream()
-                .map(table -> new Selection.TableColumns(
-                        table.id(), IntStream.range(0, table.columns().size()).toArray()))
+                .map(table -> Selection.TableColumns.of(
+                        table, IntStream.range(0, table.columns().size()).toArray()))
                 .toList();
         this.env = env;
         this.source = source;

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  */
 final class CatalogCache {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogCache.class);
-    private static final String FILE = "catalog.v1";
+    private static final String FILE = "catalog.v2";
     private static final String DRAFT = FILE + ".tmp";
     private static final Duration SAVE_DELAY = Duration.ofMillis(200);
     private static final Codec<Catalog.Snapshot> SNAPSHOT = Codec.of(Catalog.Snapshot.class);

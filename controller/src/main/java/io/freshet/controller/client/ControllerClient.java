@@ -37,7 +37,7 @@ public final class ControllerClient {
     private final Env env;
     private final CatalogCache cache;
     private final LeaderClient<Request, Reply> calls;
-    private final LeaderLink<Watch.Start, Watch.Event> watch;
+    private final LeaderLink<Watch.Request, Watch.Event> watch;
     private final LagClock clock;
     private volatile Frontier heads = Frontier.EMPTY;
     private volatile Map<Long, Watch.Group> groupOfView = Map.of();
@@ -141,6 +141,11 @@ public final class ControllerClient {
         return group != null && group.settled();
     }
 
+    private void adopt(Catalog catalog) {
+        cache.replace(catalog);
+        watch.send(new Watch.Seen(catalog.version()));
+    }
+
     private void awaitCatalog(Reply reply, CompletableFuture<Catalog> result) {
         if (reply instanceof ControllerCalls.Rejected rejected) {
             result.completeExceptionally(rejected.error().toException());
@@ -185,6 +190,8 @@ public final class ControllerClient {
                 case Watch.CatalogChanged changed ->
                     cache.replace(cache.current().apply(changed.changes()));
                 case Watch.Members members -> env.current().adopt(members.membership());
+                case Watch.WholeCatalog whole -> adopt(Catalog.of(whole.catalog()));
+                case Watch.CatalogChanged changed -> adopt(cache.current().apply(changed.changes()));
                 case Watch.Pulse pulse -> {
                     clock.heard(pulse.tickMicros());
                     heads = pulse.heads();

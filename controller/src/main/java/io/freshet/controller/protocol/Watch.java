@@ -10,12 +10,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The stream that keeps a gateway's picture of the cluster up to date. */
 public final class Watch {
-    public static final Protocol<Start, Event> PROTOCOL = Protocol.of("controller/watch", 1, Start.class, Event.class);
+    public static final Protocol<Request, Event> PROTOCOL =
+            Protocol.of("controller/watch", 2, Request.class, Event.class);
 
     private Watch() {}
 
+    public sealed interface Request {}
+
     /** Starts the stream. */
-    public record Start() {}
+    public record Start() implements Request {}
+
+    /** Asks for nothing: the gateway plans with this version of the catalog from now on. */
+    public record Seen(long version) implements Request {}
 
     public sealed interface Event {}
 

@@ -16,7 +16,10 @@ import io.freshet.expr.eval.Evaluator;
 import io.freshet.plan.JoinKind;
 import io.freshet.plan.Plan;
 import io.freshet.plan.SortKey;
+import io.freshet.plan.TableDef;
+import io.freshet.plan.ViewDef;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -31,12 +34,18 @@ public final class Lowering {
     private final Joins joins;
     private final Aggregates aggregates;
     private final Map<Long, Node> views = new HashMap<>();
+    private final Map<Long, TableDef> newest = new HashMap<>();
     /** By identity, since a plan that uses a WITH query twice at each level is small only as a graph. */
     private final IdentityHashMap<Plan, Node> lowered = new IdentityHashMap<>();
 
     private int loops;
 
-    public Lowering(Graph graph) {
+    /** Lowers plans that are among these views', which may have been bound to different revisions of a table. */
+    public Lowering(Graph graph, Collection<ViewDef> group) {
+        group.stream()
+                .flatMap(view -> view.plan().find(Plan.TableScan.class).stream())
+                .map(Plan.TableScan::table)
+                .forEach(table -> newest.merge(table.id(), table, (a, b) -> a.revision() >= b.revision() ? a : b));
         this.graph = graph;
         this.filters = new Filters(graph);
         this.joins = new Joins(graph, filters);
@@ -55,7 +64,7 @@ public final class Lowering {
      * could overflow the stack is refused. Between stacked views the chain is broken anyway.
      */
     public static Node alone(Graph graph, Plan plan) {
-        Node root = new Lowering(graph).lower(plan);
+        Node root = new Lowering(graph, List.of()).lower(plan);
         Map<Node, Integer> lengths = new HashMap<>();
         for (Node node : Graph.reachable(List.of(root))) {
             int length = 1
@@ -85,7 +94,8 @@ public final class Lowering {
     private Node build(Plan plan) {
         return switch (plan) {
             case Plan.ViewScan scan -> read(scan);
-            case Plan.TableScan _, Plan.SystemScan _ -> graph.add(new Op.Source(plan));
+            case Plan.TableScan(TableDef table) -> read(table);
+            case Plan.SystemScan _ -> graph.add(new Op.Source(plan));
             case Plan.Values values -> constant(values);
             case Plan.Project project -> graph.project(lower(project.input()), project.outputs());
             case Plan.Join join
@@ -103,6 +113,12 @@ public final class Lowering {
             case Plan.Recursive recursive -> recursion(new Recursion(graph, recursive));
             case Plan.RecursiveScan _ -> throw SqlException.unsupported("this form of a recursive term");
         };
+    }
+
+    /** Every revision of a table is a prefix of the newest, so they all share its scan and indexes. */
+    private Node read(TableDef table) {
+        Node scan = graph.add(new Op.Source(new Plan.TableScan(newest.getOrDefault(table.id(), table))));
+        return graph.project(scan, scan.columns().subList(0, table.columns().size()));
     }
 
     private Node read(Plan.ViewScan scan) {

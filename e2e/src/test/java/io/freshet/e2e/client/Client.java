@@ -76,6 +76,15 @@ record Client(Connection jdbc) implements AutoCloseable {
         return failure == null ? "no error" : failure.getSQLState();
     }
 
+    /** The rows of a statement, or its SQLSTATE. */
+    List<String> outcome(String text) {
+        try (Statement statement = jdbc.createStatement()) {
+            return statement.execute(text) ? rows(statement.getResultSet()) : List.of();
+        } catch (SQLException e) {
+            return List.of("ERROR " + e.getSQLState());
+        }
+    }
+
     /** A setting as ParameterStatus messages have reported it. */
     String reported(String setting) throws SQLException {
         return driver().getParameterStatus(setting);

@@ -15,14 +15,14 @@ public record User(long role, String name) {
     }
 
     public boolean mayRead(Catalog catalog, long relation) {
-        return catalog.roles().allows(role, Privilege.SELECT, relation);
+        return catalog.roles().allows(role, Privilege.SELECT, catalog.relationOf(relation));
     }
 
     /** Fails with 42501 unless the user has a privilege on a table or view. */
     public void check(Catalog catalog, Privilege privilege, long relation) {
-        if (!catalog.roles().allows(role, privilege, relation)) {
+        if (!catalog.roles().allows(role, privilege, catalog.relationOf(relation))) {
             throw denied("for "
-                    + catalog.view(relation)
+                    + catalog.viewOfRelation(catalog.relationOf(relation))
                             .map(view -> "materialized view " + view.name())
                             .or(() -> catalog.table(relation).map(table -> "table " + table.name()))
                             .orElse("a relation that has been dropped"));

@@ -146,7 +146,7 @@ final class InputReader {
         TableDef table = input.scan().table();
         int width = table.columns().size();
         Selection selection =
-                new Selection(List.of(new Selection.TableColumns(table.id(), input.columns())), new KeyRange(0, 1));
+                new Selection(List.of(Selection.TableColumns.of(table, input.columns())), new KeyRange(0, 1));
         RowSource rows = new ReplicaRows<SourceReader.TableRows>(
                 sink -> {
                     SourceReader.RowStream stream =

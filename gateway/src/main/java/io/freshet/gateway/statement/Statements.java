@@ -96,7 +96,8 @@ public final class Statements {
             transaction.user().checkSuperuser(catalog, "change the catalog");
         }
         meters.plans().increment();
-        Environment environment = new Environment(catalog, system, () -> IDS.nextLong(FIRST_ID, Long.MAX_VALUE));
+        Environment environment =
+                new Environment(catalog, system, () -> IDS.nextLong(FIRST_ID, Long.MAX_VALUE), transaction.nowMicros());
         return job.compute(
                         statement.length() > LIGHT_TEXT_CHARACTERS,
                         () -> Planned.of(

@@ -5,6 +5,7 @@ import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowReader;
+import io.freshet.core.storage.Slice;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.gateway.async.Job;
@@ -14,6 +15,8 @@ import io.freshet.gateway.rows.JsonRows;
 import io.freshet.gateway.rows.RowSource;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
+import io.freshet.plan.Padding;
+import io.freshet.plan.TableDef;
 import io.freshet.source.SourceReader.LoggedChange;
 import java.util.HashMap;
 import java.util.List;
@@ -34,13 +37,27 @@ final class ChangeLog {
                     ColumnDef.of("new_row", SqlType.JSON)),
             ChangeLog::open);
 
-    private final Map<Long, JsonRows> formats = new HashMap<>();
+    /** Shows a table's rows with the columns that it has now, as a view that is filled at their position sees them. */
+    private record Format(Padding padding, int[] places, JsonRows json) {
+        static Format of(TableDef table) {
+            return new Format(
+                    Padding.of(table),
+                    table.visiblePlaces().stream().mapToInt(Integer::intValue).toArray(),
+                    new JsonRows(table.visibleColumns()));
+        }
+    }
+
+    private final RowBuilder padded = new RowBuilder();
+    private final RowBuilder visible = new RowBuilder();
+    private final Catalog catalog;
+    private final Map<Long, Format> formats = new HashMap<>();
     private final RowReader reader = new RowReader();
     private final StringBuilder json = new StringBuilder();
 
     private final LongPredicate readable;
 
-    private ChangeLog(LongPredicate readable) {
+    private ChangeLog(Catalog catalog, LongPredicate readable) {
+        this.catalog = catalog;
         this.readable = readable;
     }
 
@@ -70,7 +87,7 @@ final class ChangeLog {
             }
             return new ReplicaRows<List<LoggedChange>>(
                     sink -> caller.cluster().reader(source).log(after, upto, sink),
-                    new ChangeLog(table -> user.mayRead(catalog, table))::rows,
+                    new ChangeLog(catalog, table -> user.mayRead(catalog, table))::rows,
                     "source \"" + source + "\" no longer keeps the changes after position " + after);
         });
     }
@@ -82,8 +99,8 @@ final class ChangeLog {
             if (!readable.test(change.table().id())) {
                 continue;
             }
-            JsonRows format = formats.computeIfAbsent(
-                    change.table().id(), _ -> new JsonRows(change.table().columns()));
+            Format format = formats.computeIfAbsent(
+                    change.table().id(), id -> Format.of(catalog.table(id).orElse(change.table())));
             row.clear().addWord(change.position()).addText(change.table().name());
             addJson(format, change.oldRow(), row);
             addJson(format, change.newRow(), row);
@@ -92,12 +109,16 @@ final class ChangeLog {
         return rows.build();
     }
 
-    private void addJson(JsonRows format, byte @Nullable [] values, RowBuilder row) {
+    private void addJson(Format format, byte @Nullable [] values, RowBuilder row) {
         if (values == null) {
             row.addNull();
         } else {
             json.setLength(0);
-            row.addText(format.appendTextForms(reader.wrap(values), json).toString());
+            Slice whole = format.padding.apply(Slice.of(values), padded);
+            reader.wrap(whole.data(), whole.offset(), whole.length()).project(format.places, visible.clear());
+            row.addText(format.json
+                    .appendTextForms(reader.wrap(visible.data(), 0, visible.length()), json)
+                    .toString());
         }
     }
 }

@@ -47,13 +47,22 @@ record Relation(
         List<Relation> all = new ArrayList<>();
         for (TableDef table : caller.user().tables(catalog)) {
             long oid = oid(FIRST_TABLE_OID, table.id(), taken);
-            all.add(new Relation(oid, TABLE, table.source(), table.name(), table.columns(), table.primaryKey(), null));
+            all.add(new Relation(
+                    oid,
+                    TABLE,
+                    table.source(),
+                    table.name(),
+                    table.visibleColumns(),
+                    table.primaryKey().stream()
+                            .map(table.visiblePlaces()::indexOf)
+                            .toList(),
+                    null));
         }
         for (ViewDef view : caller.user().views(catalog)) {
             List<ColumnDef> columns = view.columns().stream()
                     .map(column -> ColumnDef.of(column.name(), column.type()))
                     .toList();
-            long oid = oid(FIRST_VIEW_OID, view.id(), taken);
+            long oid = oid(FIRST_VIEW_OID, view.relation(), taken);
             all.add(new Relation(oid, VIEW, Catalog.VIEW_SCHEMA, view.name(), columns, List.of(), view.sql()));
         }
         return all;

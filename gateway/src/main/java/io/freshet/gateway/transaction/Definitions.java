@@ -21,11 +21,13 @@ final class Definitions {
     private final Cluster cluster;
     private final List<CatalogChange> changes = new ArrayList<>();
     private final List<TableDef> droppedTables = new ArrayList<>();
+    private final AlteredTables altered;
     private Catalog base;
     private Catalog overlaid;
 
     Definitions(Cluster cluster) {
         this.cluster = cluster;
+        this.altered = new AlteredTables(cluster);
         this.base = cluster.catalog();
         this.overlaid = base;
     }
@@ -46,6 +48,9 @@ final class Definitions {
         for (CatalogChange change : more) {
             if (change instanceof CatalogChange.DropTable(long id)) {
                 before.table(id).ifPresent(droppedTables::add);
+                altered.remove(id);
+            } else if (change instanceof CatalogChange.AlterTable(TableDef table)) {
+                altered.add(before.table(table.id()).orElseThrow(), table);
             }
         }
     }
@@ -59,16 +64,25 @@ final class Definitions {
     }
 
     CompletableFuture<Done> commit(Job job) {
+        return altered.check(job)
+                .thenCompose(_ -> changeCatalog(job))
+                // This frees a dropped table's rows, and makes its source refuse a gateway that still has the old
+                // catalog.
+                .thenCompose(_ -> Futures.all(droppedTables.stream()
+                        .map(table -> tell(cluster, job, table, new Operation.Drop(table)))
+                        .toList()))
+                .thenCompose(_ -> altered.announce(job))
+                .thenCompose(_ -> awaitViewsGone(job));
+    }
+
+    private CompletableFuture<Catalog> changeCatalog(Job job) {
         job.checkpoint();
         return job.await(cluster.controller().changeCatalog(List.copyOf(changes)))
                 .exceptionally(failure -> {
                     throw Futures.hasState(failure, SqlState.QUERY_CANCELED)
                             ? SourceWork.unknown(Futures.toError(failure)).toException()
                             : Futures.toError(failure).toException();
-                })
-                .thenCompose(_ -> Futures.all(
-                        droppedTables.stream().map(table -> erase(job, table)).toList()))
-                .thenCompose(_ -> awaitViewsGone(job));
+                });
     }
 
     /**
@@ -90,14 +104,11 @@ final class Definitions {
     }
 
     /**
-     * Frees a dropped table's rows, and makes its source refuse a gateway that still has the old catalog. The drop has
-     * committed, so this goes on even if the client stops waiting, and its failure is not the client's.
+     * Tells a table's source of a change to the catalog. That has committed, so this goes on even if the client stops waiting, and its failure is not the client's.
      */
-    private CompletableFuture<Done> erase(Job job, TableDef table) {
-        CompletableFuture<Done> erased = new CompletableFuture<>();
-        cluster.writer(table.source())
-                .begin()
-                .commit(List.of(new Operation.Drop(table)), _ -> erased.complete(Done.DONE));
-        return Futures.attempt(() -> job.await(erased)).exceptionally(_ -> Done.DONE);
+    static CompletableFuture<Done> tell(Cluster cluster, Job job, TableDef table, Operation news) {
+        CompletableFuture<Done> told = new CompletableFuture<>();
+        cluster.writer(table.source()).begin().commit(List.of(news), _ -> told.complete(Done.DONE));
+        return Futures.attempt(() -> job.await(told)).exceptionally(_ -> Done.DONE);
     }
 }

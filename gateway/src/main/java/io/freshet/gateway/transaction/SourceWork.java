@@ -111,7 +111,8 @@ public final class SourceWork {
     }
 
     /** Runs operations as a transaction of their own. */
-    CompletableFuture<List<Effect>> executeAlone(Job job, String source, List<Operation> operations) {
+    static CompletableFuture<List<Effect>> executeAlone(
+            Cluster cluster, Job job, String source, List<Operation> operations) {
         return call(job, cluster.writer(source).begin(), operations, true).thenApply(SourceWork::effects);
     }
 

@@ -185,7 +185,7 @@ public final class Transaction implements ReadScope {
     @Override
     public CompletableFuture<List<List<RowBatch>>> read(Job job, String source, List<Operation> reads) {
         return (isSingleStatement() && sources.isUntouched()
-                        ? sources.executeAlone(job, source, reads)
+                        ? SourceWork.executeAlone(cluster, job, source, reads)
                         : sources.execute(job, source, reads))
                 .thenApply(effects ->
                         effects.stream().map(TransactionResult.Effect::rows).toList());

@@ -36,11 +36,13 @@ final class StatementSlots {
                 Slot slot = slotOf(load.table(), new WriterProtocol.LoadTemplate(load.table()));
                 yield step(slot, NO_PARAMETERS, 0, load.rows(), step);
             }
-            case Operation.Drop drop -> {
-                Slot slot = new Slot(WriterProtocol.NO_SLOT, new WriterProtocol.DropTemplate(drop.table()));
-                yield step(slot, NO_PARAMETERS, 0, null, step);
-            }
+            case Operation.Drop drop -> once(new WriterProtocol.DropTemplate(drop.table()), step);
+            case Operation.Alter alter -> once(new WriterProtocol.AlterTemplate(alter.table()), step);
         };
+    }
+
+    private static WriterProtocol.Step once(WriterProtocol.Template template, Recorded recorded) {
+        return step(new Slot(WriterProtocol.NO_SLOT, template), NO_PARAMETERS, 0, null, recorded);
     }
 
     private Slot slotOf(Write write) {

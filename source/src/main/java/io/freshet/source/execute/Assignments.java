@@ -22,7 +22,11 @@ final class Assignments {
 
     private final boolean assignsKey;
 
-    Assignments(TableShape shape, List<Write.Assignment> assignments) {
+    private final int extraInputs;
+
+    /** A clause whose input rows have so many values after the table's columns. */
+    Assignments(TableShape shape, List<Write.Assignment> assignments, int extraInputs) {
+        this.extraInputs = extraInputs;
         this.shape = shape;
         this.values = new RowExpressions(
                 assignments.stream().map(Write.Assignment::value).toList());
@@ -53,6 +57,9 @@ final class Assignments {
                 }
                 at = next;
             }
+            // Columns that were added after the statement was bound keep their values.
+            int unknown = RowFormat.skip(data, at, extraInputs);
+            updated.addEncoded(data, unknown, cursor.offset() + cursor.length() - unknown);
             oldAndNew.accept(new Slice(data, cursor.offset(), at - cursor.offset()), shape.check(Slice.of(updated)));
         }
     }

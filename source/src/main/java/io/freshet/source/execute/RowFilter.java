@@ -6,13 +6,17 @@ import io.freshet.core.storage.Slice;
 import io.freshet.expr.Expr;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
+import io.freshet.plan.Padding;
 import java.util.List;
 
 /** A compiled WHERE clause. */
 final class RowFilter {
     private final RowExpressions condition;
 
-    RowFilter(Expr where) {
+    private final Padding padding;
+
+    RowFilter(Expr where, Padding padding) {
+        this.padding = padding;
         this.condition = new RowExpressions(List.of(where));
     }
 
@@ -37,7 +41,7 @@ final class RowFilter {
         RowBatch one = RowBatch.builder()
                 .add(1, row.data(), row.offset(), row.length())
                 .build();
-        Vector verdict = condition.evaluate(one, bindings)[0];
+        Vector verdict = condition.evaluate(padding.apply(one), bindings)[0];
         return verdict.isError(0) || Evaluator.isTrue(verdict, 0);
     }
 }

@@ -5,6 +5,7 @@ import io.freshet.core.storage.Slice;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.eval.Bindings;
+import io.freshet.plan.Padding;
 import io.freshet.plan.TableDef;
 import io.freshet.source.log.LogEntry;
 import io.freshet.source.state.ColumnIndex;
@@ -23,13 +24,15 @@ final class RowFinder {
 
     private record Lookup(LogEntry.IndexedColumn column, Equalities values) {}
 
+    private final Padding padding;
     private final RowFilter filter;
     private final @Nullable Equalities keys;
     private final List<Lookup> lookups = new ArrayList<>();
     private final boolean candidatesAllPass;
 
     RowFinder(TableDef table, Expr where) {
-        filter = new RowFilter(where);
+        padding = Padding.of(table);
+        filter = new RowFilter(where, padding);
         keys = Equalities.find(where, table.primaryKey(), KeyEncoder.ofPrimaryKey(table));
         List<Expr> conjuncts = Exprs.conjuncts(where);
         candidatesAllPass = keys == null
@@ -72,14 +75,15 @@ final class RowFinder {
                 : new Candidates.All(table.image().underImageOf(work.overlay()), true);
     }
 
-    /** The candidates that pass. */
+    /** The candidates that pass, with at least the columns that the statement knows. */
     RowBatch filter(RowBatch candidates, Bindings bindings) {
-        return candidatesAllPass || candidates.isEmpty() ? candidates : filter.apply(candidates, bindings);
+        RowBatch rows = padding.apply(candidates);
+        return candidatesAllPass || rows.isEmpty() ? rows : filter.apply(rows, bindings);
     }
 
     private void addLookup(TableDef table, Expr where, int column) {
-        LogEntry.IndexedColumn indexed =
-                new LogEntry.IndexedColumn(column, table.columns().get(column).type());
+        LogEntry.IndexedColumn indexed = new LogEntry.IndexedColumn(
+                column, table.columns().get(column).type(), column < table.firstWidth() ? Padding.NONE : padding);
         Equalities values = Equalities.find(where, List.of(column), KeyEncoder.of(indexed));
         if (values != null) {
             lookups.add(new Lookup(indexed, values));

@@ -5,6 +5,7 @@ import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.eval.Bindings;
+import io.freshet.plan.TableDef;
 import io.freshet.plan.Write;
 import io.freshet.source.Operation;
 import io.freshet.source.wire.WriterProtocol;
@@ -31,6 +32,7 @@ public final class Statement {
                     case WriterProtocol.ScanTemplate scan -> scan.scan().table();
                     case WriterProtocol.LoadTemplate load -> load.table();
                     case WriterProtocol.DropTemplate drop -> drop.table();
+                    case WriterProtocol.AlterTemplate alter -> alter.table();
                 });
     }
 
@@ -44,6 +46,11 @@ public final class Statement {
 
     public boolean isDrop() {
         return template instanceof WriterProtocol.DropTemplate;
+    }
+
+    /** The table's new definition, if announcing it is all that this statement does. */
+    public @Nullable TableDef announced() {
+        return template instanceof WriterProtocol.AlterTemplate(TableDef table) ? table : null;
     }
 
     boolean isLoad() {
@@ -74,6 +81,7 @@ public final class Statement {
                 case WriterProtocol.ScanTemplate scan -> compile(scan.scan());
                 case WriterProtocol.LoadTemplate _ -> new Compiled(NewRows::ofLoad, null);
                 case WriterProtocol.DropTemplate _ -> new Compiled(Statement::truncate, null);
+                case WriterProtocol.AlterTemplate _ -> new Compiled(_ -> _ -> true, null);
             };
         }
         return compiled;
@@ -99,7 +107,7 @@ public final class Statement {
             case Write.Returning returning -> compile(returning.write(), new RowExpressions(returning.outputs()));
             case Write.Update update -> {
                 RowFinder finder = new RowFinder(update.table(), update.where());
-                Assignments assignments = new Assignments(shape, update.assignments());
+                Assignments assignments = new Assignments(shape, update.assignments(), 0);
                 yield new Compiled(inputs -> new MatchingRows.Update(inputs, finder, assignments), returned);
             }
             case Write.Delete delete

@@ -13,7 +13,6 @@ import io.freshet.plan.TableDef;
 import io.freshet.source.state.KeyEncoder;
 import java.util.List;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** A table's key and constraints, ready to be applied to rows. Errors are worded as PostgreSQL's are. */
 final class TableShape {
@@ -66,7 +65,7 @@ final class TableShape {
             }
             at = RowFormat.skip(row.data(), at);
         }
-        Check.that(at == row.offset() + row.length(), "a row does not have the columns of %s", definition.name());
+        Check.that(at <= row.offset() + row.length(), "a row does not have the columns of %s", definition.name());
         if (missing >= 0) {
             throw nullIn(missing, row).toException();
         }
@@ -84,12 +83,15 @@ final class TableShape {
     }
 
     private SqlError nullIn(int column, Slice row) {
+        return nullIn(definition, column, "Failing row contains (" + show(row, definition.visiblePlaces()) + ").");
+    }
+
+    static SqlError nullIn(TableDef table, int column, String detail) {
         return new SqlError(
                 SqlState.NOT_NULL_VIOLATION,
-                "null value in column \"" + definition.columns().get(column).name() + "\" of relation \""
-                        + definition.name() + "\" violates not-null constraint",
-                "Failing row contains ("
-                        + show(row, IntStream.range(0, width()).boxed().toList()) + ").");
+                "null value in column \"" + table.columns().get(column).name() + "\" of relation \"" + table.name()
+                        + "\" violates not-null constraint",
+                detail);
     }
 
     private String show(Slice row, List<Integer> columns) {

@@ -1,8 +1,10 @@
 package io.freshet.source.execute;
 
 import io.freshet.core.Check;
+import io.freshet.core.SqlError;
 import io.freshet.core.storage.Slice;
 import io.freshet.expr.eval.Bindings;
+import io.freshet.plan.TableDef;
 import io.freshet.source.log.LogEntry;
 import io.freshet.source.state.Overlay;
 import io.freshet.source.state.Table;
@@ -12,9 +14,11 @@ import org.jspecify.annotations.Nullable;
 final class TableWork {
     private final ExecutionContext context;
     private final Table table;
-    private final TableShape shape;
+
     private final @Nullable ReadSet reads;
     private Overlay overlay = new Overlay(false);
+    private TableShape shape;
+    private int narrowestInsert = Integer.MAX_VALUE;
     private long observed;
     private long loggedRows;
     private long loggedBytes;
@@ -40,8 +44,25 @@ final class TableWork {
         return table;
     }
 
+    /** The table as the running statement knows it. */
     TableShape shape() {
         return shape;
+    }
+
+    void setShape(TableShape next) {
+        shape = next;
+    }
+
+    /** Why the inserted rows can't be stored under the table's latest definition, if they lack a column that it requires. */
+    @Nullable
+    SqlError refusalUnder(TableDef latest) {
+        for (int place = narrowestInsert; place < latest.columns().size(); place++) {
+            if (latest.columns().get(place).notNull()
+                    && latest.backfillOf(place).isNull()) {
+                return TableShape.nullIn(latest, place, "The column was added after the statement was planned.");
+            }
+        }
+        return null;
     }
 
     Overlay overlay() {
@@ -102,6 +123,12 @@ final class TableWork {
         if ((undoable ? read(key) : peek(key)) != null) {
             throw shape.duplicateKey(row).toException();
         }
+        add(key, row);
+    }
+
+    /** Adds a row under a key that is known to be free. */
+    void add(Slice key, Slice row) {
+        narrowestInsert = Math.min(narrowestInsert, shape.width());
         write(key, null, row);
     }
 

@@ -2,7 +2,9 @@ package io.freshet.source.execute;
 
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
+import io.freshet.core.row.RowFormat;
 import io.freshet.core.storage.Slice;
+import io.freshet.plan.Padding;
 import io.freshet.plan.Write;
 import io.freshet.source.execute.Execution.Inputs;
 import java.util.HashSet;
@@ -13,11 +15,15 @@ import org.jspecify.annotations.Nullable;
 /** A compiled ON CONFLICT clause. */
 final class Upserts {
     private final RowFilter where;
+    private final Padding padding;
+    private final int width;
     private final @Nullable Assignments assignments;
 
     Upserts(TableShape shape, Write.Upsert upsert) {
-        this.where = new RowFilter(upsert.where());
-        this.assignments = upsert.assignments().isEmpty() ? null : new Assignments(shape, upsert.assignments());
+        this.where = new RowFilter(upsert.where(), Padding.NONE);
+        this.padding = Padding.of(shape.definition());
+        this.width = shape.width();
+        this.assignments = upsert.assignments().isEmpty() ? null : new Assignments(shape, upsert.assignments(), width);
     }
 
     /** Stores one run's proposed rows. */
@@ -28,7 +34,7 @@ final class Upserts {
             Slice key = work.shape().keyOf(proposed).copy();
             Slice existing = work.read(key);
             if (existing == null) {
-                work.write(key, null, proposed);
+                work.add(key, proposed);
                 inputs.output().add(proposed);
                 affected.add(key);
             } else if (assignments != null) {
@@ -49,10 +55,14 @@ final class Upserts {
         };
     }
 
-    private static RowBatch pair(Slice existing, Slice proposed) {
+    /** The two rows as the clause reads them, and then the stored values of any columns that it doesn't know. */
+    private RowBatch pair(Slice stored, Slice proposed) {
+        Slice existing = padding.apply(stored, new RowBuilder());
+        int known = RowFormat.skip(existing.data(), existing.offset(), width) - existing.offset();
         RowBuilder both = new RowBuilder();
-        both.addEncoded(existing.data(), existing.offset(), existing.length());
+        both.addEncoded(existing.data(), existing.offset(), known);
         both.addEncoded(proposed.data(), proposed.offset(), proposed.length());
+        both.addEncoded(existing.data(), existing.offset() + known, existing.length() - known);
         return RowBatch.builder().add(1, both).build();
     }
 }

@@ -7,6 +7,7 @@ import io.freshet.source.state.Overlay;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** What one transaction has read and written so far. It stays valid only while no other commit touches any of that. */
@@ -87,6 +88,18 @@ public final class Workspace {
         }
     }
 
+    /** Why it can't be committed, if it inserted rows without a column that has since been added as NOT NULL. */
+    public @Nullable SqlError refusalUnder(LongFunction<@Nullable TableDef> latest) {
+        for (TableWork work : tables) {
+            TableDef table = latest.apply(work.table().id());
+            SqlError refusal = table == null ? null : work.refusalUnder(table);
+            if (refusal != null) {
+                return refusal;
+            }
+        }
+        return null;
+    }
+
     /** The ids of the tables that were emptied. */
     public long[] emptiedTables() {
         return tables.stream()
@@ -121,6 +134,7 @@ public final class Workspace {
             tables.add(work);
         }
         work.setUndoable(!saved.isEmpty());
+        work.setShape(statement.shape());
         return work;
     }
 

@@ -1,6 +1,7 @@
 package io.freshet.source.log;
 
 import io.freshet.expr.SqlType;
+import io.freshet.plan.Padding;
 import io.freshet.plan.TableDef;
 import java.util.List;
 
@@ -43,7 +44,7 @@ public sealed interface LogEntry {
     /** Forgets the pieces since the last seal or discard. */
     record Discard() implements LogEntry {}
 
-    /** Comes before a table's first change. */
+    /** Comes before a table's first change, and again for each later revision that the source hears of. */
     record Define(TableDef table) implements LogEntry {}
 
     /** The table takes no more writes. */
@@ -53,7 +54,7 @@ public sealed interface LogEntry {
     record Index(long tableId, IndexedColumn column) implements LogEntry {}
 
     /** A column that has an index. */
-    record IndexedColumn(int column, SqlType type) {}
+    record IndexedColumn(int column, SqlType type, Padding padding) {}
 
     /** The entry as replicas need it. */
     default LogEntry withoutReceipts() {

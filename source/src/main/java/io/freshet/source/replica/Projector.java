@@ -22,6 +22,7 @@ final class Projector {
     private final Long2ObjectMap<IntArrayList> placesOfTable = new Long2ObjectOpenHashMap<>();
 
     private final RowReader reader = new RowReader();
+    private final RowBuilder padded = new RowBuilder();
     private final RowBuilder oldColumns = new RowBuilder();
     private final RowBuilder newColumns = new RowBuilder();
 
@@ -93,7 +94,8 @@ final class Projector {
     }
 
     private RowBuilder project(int table, Slice row, RowBuilder out) {
-        return reader.wrap(row.data(), row.offset(), row.length())
-                .project(selection.tables().get(table).columns(), out.clear());
+        Selection.TableColumns wanted = selection.tables().get(table);
+        Slice whole = wanted.padding().apply(row, padded);
+        return reader.wrap(whole.data(), whole.offset(), whole.length()).project(wanted.columns(), out.clear());
     }
 }

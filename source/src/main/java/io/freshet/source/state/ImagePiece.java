@@ -12,7 +12,7 @@ sealed interface ImagePiece {
     Codec<ImagePiece> CODEC = Codec.of(ImagePiece.class);
 
     /** The format of images, and of the log entries that follow them. */
-    int VERSION = 1;
+    int VERSION = 2;
 
     record Header(
             int version,

@@ -6,6 +6,7 @@ import io.freshet.core.storage.Slice;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.value.ValueType;
+import io.freshet.plan.Padding;
 import io.freshet.plan.TableDef;
 import io.freshet.source.log.LogEntry;
 import java.util.List;
@@ -17,9 +18,12 @@ public final class KeyEncoder {
     /** Null for a type whose equal values always have equal bytes. */
     private final @Nullable ValueType[] canonicalForms;
 
+    private final Padding padding;
+    private final RowBuilder padded = new RowBuilder();
     private final RowBuilder key = new RowBuilder();
 
-    private KeyEncoder(int[] columns, List<SqlType> types) {
+    private KeyEncoder(int[] columns, List<SqlType> types, Padding padding) {
+        this.padding = padding;
         this.columns = columns;
         this.canonicalForms = new ValueType[columns.length];
         for (int part = 0; part < columns.length; part++) {
@@ -33,15 +37,17 @@ public final class KeyEncoder {
                 table.primaryKey().stream().mapToInt(Integer::intValue).toArray(),
                 table.primaryKey().stream()
                         .map(column -> table.columns().get(column).type())
-                        .toList());
+                        .toList(),
+                Padding.NONE);
     }
 
     public static KeyEncoder of(LogEntry.IndexedColumn column) {
-        return new KeyEncoder(new int[] {column.column()}, List.of(column.type()));
+        return new KeyEncoder(new int[] {column.column()}, List.of(column.type()), column.padding());
     }
 
     /** The key of a whole row, valid until the next call. */
-    public Slice ofRow(Slice row) {
+    public Slice ofRow(Slice stored) {
+        Slice row = padding.apply(stored, padded);
         key.clear();
         for (int part = 0; part < columns.length; part++) {
             int at = RowFormat.skip(row.data(), row.offset(), columns[part]);

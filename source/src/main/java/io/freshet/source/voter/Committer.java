@@ -3,6 +3,7 @@ package io.freshet.source.voter;
 import io.freshet.core.SqlError;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Slice;
+import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
 import io.freshet.source.TransactionResult;
 import io.freshet.source.execute.ExecutionContext;
@@ -12,8 +13,8 @@ import io.freshet.source.execute.Workspace;
 import io.freshet.source.log.Changes;
 import io.freshet.source.log.LogEntry;
 import io.freshet.source.state.Table;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,9 @@ final class Committer {
     private final KeptWorkspaces kept;
     private final Capacity capacity;
     private final RowBuilder changes = new RowBuilder();
-    private final LongSet definedTables = new LongOpenHashSet();
+
+    /** The definitions that this leadership has proposed. */
+    private final Long2ObjectMap<TableDef> defined = new Long2ObjectOpenHashMap<>();
 
     /** Whoever may have to be committed before a change can be. */
     @FunctionalInterface
@@ -51,10 +54,11 @@ final class Committer {
     /** Answers a job that failed, or that has written what the source has no room for. Returns false otherwise. */
     boolean refuse(Submission submission, Job job) {
         SqlError error = job.error() == null ? capacity.refusalOf(job.workspace()) : job.error();
-        if (error != null) {
-            proposer.whenAcknowledged(() -> submission.fail(job.effects(), error));
+        SqlError refusal = error == null ? job.workspace().refusalUnder(this::latestDefinition) : error;
+        if (refusal != null) {
+            proposer.whenAcknowledged(() -> submission.fail(job.effects(), refusal));
         }
-        return error != null;
+        return refusal != null;
     }
 
     /**
@@ -96,12 +100,21 @@ final class Committer {
 
     /** Logs the definitions of the tables that the workspace is the first to write. */
     void defineTables(Workspace workspace) {
-        workspace.forEachWrittenTable(table -> {
-            if (definedTables.add(table.id())
-                    && context.database().table(table.id()).definition() == null) {
-                proposer.propose(new LogEntry.Define(table));
-            }
-        });
+        workspace.forEachWrittenTable(this::define);
+    }
+
+    /** Logs a table's definition, unless that revision or a later one has been. */
+    void define(TableDef table) {
+        TableDef known = latestDefinition(table.id());
+        if (known == null || known.revision() < table.revision()) {
+            defined.put(table.id(), table);
+            proposer.propose(new LogEntry.Define(table));
+        }
+    }
+
+    private @Nullable TableDef latestDefinition(long table) {
+        TableDef proposed = defined.get(table);
+        return proposed == null ? context.database().table(table).definition() : proposed;
     }
 
     private void write(long tableId, Slice key, @Nullable Slice oldRow, @Nullable Slice newRow) {

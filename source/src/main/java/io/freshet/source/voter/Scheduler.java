@@ -2,6 +2,7 @@ package io.freshet.source.voter;
 
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
+import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
 import io.freshet.source.execute.ExecutionContext;
 import io.freshet.source.execute.IndexAdvisor;
@@ -89,7 +90,7 @@ final class Scheduler {
             parked.add(submission);
             awaitTurn();
         } else if (!submission.run().repeat() || !answerFromReceipt(submission)) {
-            retireDroppedTables(submission);
+            followCatalog(submission);
             if (submission.run().firstStep() > 0 || submission.run().then() == WriterProtocol.Then.KEEP) {
                 lane.add(submission);
             } else {
@@ -130,10 +131,13 @@ final class Scheduler {
         return true;
     }
 
-    /** The catalog has already dropped them, so this needs no undoing if the transaction or the leadership fails. */
-    private void retireDroppedTables(Submission submission) {
+    /** The catalog has already dropped or altered the tables, so this needs no undoing if the transaction or the leadership fails. */
+    private void followCatalog(Submission submission) {
         for (Job.Call call : submission.calls()) {
-            if (call.statement().isDrop()) {
+            TableDef announced = call.statement().announced();
+            if (announced != null) {
+                committer.define(announced);
+            } else if (call.statement().isDrop()) {
                 context.database().table(call.statement().tableId()).retire();
                 proposer.propose(new LogEntry.Retire(call.statement().tableId()));
             }

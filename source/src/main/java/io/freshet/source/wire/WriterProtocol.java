@@ -90,6 +90,8 @@ public final class WriterProtocol {
 
     public record DropTemplate(TableDef table) implements Template {}
 
+    public record AlterTemplate(TableDef table) implements Template {}
+
     /** What the primary sends about a {@link Run}: any number of {@link Rows}, and then one of the others. */
     public sealed interface Reply {
         long id();

@@ -14,6 +14,7 @@ public sealed interface Statement permits Command, Statement.Unbound {
                     Delete,
                     Truncate,
                     CreateTable,
+                    AlterTable,
                     CreateView,
                     CreateSchema,
                     Drop,
@@ -73,6 +74,15 @@ public sealed interface Statement permits Command, Statement.Unbound {
             TypeName type,
             boolean notNull,
             @Nullable Expression defaultValue) {}
+
+    record AlterTable(Name name, boolean ifExists, List<Alteration> alterations) implements Unbound {}
+
+    /** One action of ALTER TABLE. */
+    sealed interface Alteration {}
+
+    record AddColumn(Column column, boolean ifNotExists) implements Alteration {}
+
+    record DropColumn(String name, boolean ifExists, boolean cascade) implements Alteration {}
 
     /** CREATE MATERIALIZED VIEW, with the text of its query as it was written. */
     record CreateView(Name name, boolean ifNotExists, List<String> columns, Query query, String text)

@@ -112,13 +112,13 @@ final class AccessBinder {
         Relations relations = new Relations(context);
         return relations
                 .findView(name)
-                .map(ViewDef::id)
+                .map(ViewDef::relation)
                 .orElseGet(() -> relations.table(name).id());
     }
 
     private Stream<Long> relationsIn(String schema) {
         if (schema.equals(Catalog.VIEW_SCHEMA)) {
-            return catalog.views().stream().map(ViewDef::id);
+            return catalog.views().stream().map(ViewDef::relation);
         }
         if (!catalog.sources().contains(schema)) {
             throw new SqlException(SqlState.INVALID_SCHEMA_NAME, "schema \"" + schema + "\" does not exist");

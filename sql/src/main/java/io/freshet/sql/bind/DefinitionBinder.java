@@ -18,6 +18,7 @@ import io.freshet.sql.rel.Lists;
 import io.freshet.sql.rel.Rel;
 import io.freshet.sql.syntax.Parser;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -79,7 +80,7 @@ final class DefinitionBinder {
         return key;
     }
 
-    private ColumnDef column(Statement.Column column, boolean inKey) {
+    ColumnDef column(Statement.Column column, boolean inKey) {
         SqlType type = column.type().resolve();
         if (type.kind() == TypeKind.UNKNOWN) {
             throw new SqlException(
@@ -116,9 +117,8 @@ final class DefinitionBinder {
         List<Field> fields =
                 Field.rename(Field.zip(Field.names(query.fields()), rel.columns()), create.columns(), name.name());
         Relations.requireDistinct(Field.names(fields));
-        List<ColumnDef> columns = Lists.map(
-                fields,
-                field -> new ColumnDef(field.name(), field.value().type(), !rel.mayBeNull(field.value()), null));
+        // None is marked NOT NULL: the views that read this one must stay right when it is replaced.
+        List<ColumnDef> columns = Lists.map(fields, Field::toColumn);
         Plan plan = rel.toPlan();
         ViewDef view = new ViewDef(newId(), name.name(), create.text(), columns, plan, catalog.sourcesOf(plan));
         return define(tag, List.of(new CatalogChange.CreateView(view)), List.of());
@@ -156,27 +156,39 @@ final class DefinitionBinder {
         if (!drop.views()) {
             dropped.forEach(id -> changes.add(new CatalogChange.DropTable(id)));
         }
+        return define(
+                "DROP " + kind.toUpperCase(Locale.ROOT),
+                Lists.concat(dropViews(dropped, drop.cascade(), notices), changes),
+                notices);
+    }
+
+    /** Drops the views among these tables and views, and with {@code cascade} every view that depends on any of them. */
+    List<CatalogChange> dropViews(Set<Long> ids, boolean cascade, List<String> notices) {
+        Set<Long> dropped = new HashSet<>(ids);
+        List<CatalogChange> changes = new ArrayList<>();
         for (ViewDef view : catalog.views()) {
-            if (drop.cascade()
-                    && !dropped.contains(view.id())
-                    && dropped.stream().anyMatch(view.plan()::reads)) {
+            if (cascade && !dropped.contains(view.id()) && dropped.stream().anyMatch(view.plan()::reads)) {
                 dropped.add(view.id());
-                notices.add("drop cascades to materialized view " + view.name());
+                notices.add(cascadesTo(view));
             }
             if (dropped.contains(view.id())) {
-                changes.add(new CatalogChange.DropView(view.id()));
+                changes.add(new CatalogChange.DropView(view.relation()));
             }
         }
         // Views come after what they read, so the reverse order drops dependents first.
-        return define("DROP " + kind.toUpperCase(Locale.ROOT), List.copyOf(changes.reversed()), notices);
+        return changes.reversed();
     }
 
-    private Bound define(String tag, List<CatalogChange> changes, List<String> notices) {
+    static String cascadesTo(ViewDef view) {
+        return "drop cascades to materialized view " + view.name();
+    }
+
+    Bound define(String tag, List<CatalogChange> changes, List<String> notices) {
         catalog.apply(changes);
         return new Bound.Define(tag, changes, notices);
     }
 
-    private static Bound skip(String tag, String reason) {
+    static Bound skip(String tag, String reason) {
         return new Bound.Define(tag, List.of(), List.of(reason + ", skipping"));
     }
 

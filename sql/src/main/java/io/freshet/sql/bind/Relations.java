@@ -3,6 +3,7 @@ package io.freshet.sql.bind;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.expr.Expr;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.Plan;
@@ -37,25 +38,32 @@ final class Relations {
         if (system.isPresent()) {
             context.requireSession(name.toString());
             Plan scan = new Plan.SystemScan(schema, name.name(), List.of(), ColumnDef.types(system.get()));
-            return input(schema, name.name(), scan, system.get(), List.of());
+            return input(schema, name.name(), scan, system.get());
         }
         return findView(name).map(this::scan).orElseGet(() -> scan(table(name)));
     }
 
     Input scan(ViewDef view) {
-        Plan scan = new Plan.ViewScan(view.id(), view.name(), view.types());
-        return input(Catalog.VIEW_SCHEMA, view.name(), scan, view.columns(), List.of());
+        return input(Catalog.VIEW_SCHEMA, view.name(), view.scan(), view.columns());
     }
 
     Input scan(TableDef table) {
-        return input(table.source(), table.name(), new Plan.TableScan(table), table.columns(), table.primaryKey());
+        List<ColumnDef> columns = IntStream.range(0, table.columns().size())
+                .mapToObj(place -> new ColumnDef("", table.columns().get(place).type(), table.neverNull(place), null))
+                .toList();
+        Rel rel = Rel.scan(new Plan.TableScan(table), columns, context.ids);
+        List<Field> fields = Lists.map(
+                table.visiblePlaces(),
+                place -> new Field(
+                        table.columns().get(place).name(), rel.columns().get(place)));
+        List<Expr> key = Lists.map(table.primaryKey(), rel.columns()::get);
+        return new Input(rel, Namespace.of(new Namespace.Range(table.source(), table.name(), fields, key)));
     }
 
-    Input input(@Nullable String schema, String name, Plan scan, List<ColumnDef> columns, List<Integer> key) {
+    Input input(@Nullable String schema, String name, Plan scan, List<ColumnDef> columns) {
         Rel rel = Rel.scan(scan, columns, context.ids);
         List<Field> fields = Field.zip(Lists.map(columns, ColumnDef::name), rel.columns());
-        return new Input(
-                rel, Namespace.of(new Namespace.Range(schema, name, fields, Lists.map(key, rel.columns()::get))));
+        return new Input(rel, Namespace.of(new Namespace.Range(schema, name, fields, List.of())));
     }
 
     Optional<ViewDef> findView(Name name) {
@@ -82,7 +90,7 @@ final class Relations {
     /** The places of the named columns, or with no names of all the table's. */
     static List<Integer> columns(TableDef table, List<String> names) {
         if (names.isEmpty()) {
-            return IntStream.range(0, table.columns().size()).boxed().toList();
+            return table.visiblePlaces();
         }
         requireDistinct(names);
         return Lists.map(names, name -> column(table, name));
@@ -90,7 +98,7 @@ final class Relations {
 
     static int column(TableDef table, String name) {
         int place = ColumnDef.indexOf(table.columns(), name);
-        if (place < 0) {
+        if (place < 0 || table.dropped().contains(place)) {
             throw new SqlException(
                     SqlState.UNDEFINED_COLUMN,
                     "column \"" + name + "\" of relation \"" + table.name() + "\" does not exist");

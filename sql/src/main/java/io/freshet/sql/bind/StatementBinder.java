@@ -47,6 +47,7 @@ public final class StatementBinder {
             case Statement.Delete d -> new ChangeBinder(context, d.with(), d.table(), d.using()).delete(d);
             case Statement.Truncate(List<Name> tables) -> truncate(tables);
             case Statement.CreateTable create -> new DefinitionBinder(context).createTable(create);
+            case Statement.AlterTable alter -> new AlterationBinder(context).bind(alter);
             case Statement.CreateView create -> new DefinitionBinder(context).createView(create);
             case Statement.CreateSchema create -> new DefinitionBinder(context).createSchema(create);
             case Statement.Drop drop -> new DefinitionBinder(context).drop(drop);

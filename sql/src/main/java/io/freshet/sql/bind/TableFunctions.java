@@ -61,7 +61,7 @@ final class TableFunctions {
                     .sessionArguments(name, call.arguments(), function.get().parameters());
             List<ColumnDef> columns = function.get().columns();
             Plan scan = new Plan.SystemScan(schema, name.name(), arguments, ColumnDef.types(columns));
-            return new Relations(context).input(null, name.name(), scan, columns, List.of());
+            return new Relations(context).input(null, name.name(), scan, columns);
         }
         Rel rel;
         if (schema.equals(Relations.SYSTEM_SCHEMA) && name.name().equals("generate_series")) {

@@ -7,5 +7,11 @@ import java.util.function.LongSupplier;
  * What a statement's names are looked up in.
  *
  * @param newIds draws the id of each table and view that a statement creates
+ * @param nowMicros the time for a column that is added with a default of {@code now()}
  */
-public record Environment(Catalog catalog, SystemObjects system, LongSupplier newIds) {}
+public record Environment(Catalog catalog, SystemObjects system, LongSupplier newIds, long nowMicros) {
+    /** For statements that need no time when they are bound. */
+    public Environment(Catalog catalog, SystemObjects system, LongSupplier newIds) {
+        this(catalog, system, newIds, 0);
+    }
+}

@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 
-/** CREATE and DROP, each from after its first keyword. */
+/** CREATE, ALTER and DROP, each from after its first keyword. */
 final class DefinitionParser {
     private final Tokens in;
     private final QueryParser queries;
@@ -42,10 +42,45 @@ final class DefinitionParser {
         }
         boolean ifExists = in.accept("if", "exists");
         List<Name> names = in.commaList(in::qualifiedName);
-        return new Statement.Drop(views, names, ifExists, !in.accept("restrict") && in.accept("cascade"));
+        return new Statement.Drop(views, names, ifExists, cascade());
     }
 
-    SqlException unsupportedObject(String verb) {
+    Statement alter() {
+        if (!in.accept("table")) {
+            throw unsupportedObject("ALTER");
+        }
+        boolean ifExists = in.accept("if", "exists");
+        in.accept("only");
+        return new Statement.AlterTable(in.qualifiedName(), ifExists, in.commaList(this::alteration));
+    }
+
+    private Statement.Alteration alteration() {
+        boolean adds = in.accept("add");
+        if (!adds && !in.accept("drop")) {
+            throw unsupportedObject("ALTER TABLE ...");
+        }
+        if (!in.accept("column") && !in.peek().isName()) {
+            throw unsupportedObject(adds ? "ALTER TABLE ... ADD" : "ALTER TABLE ... DROP");
+        }
+        if (!adds) {
+            boolean ifExists = in.accept("if", "exists");
+            return new Statement.DropColumn(in.name(), ifExists, cascade());
+        }
+        boolean ifNotExists = ifNotExists();
+        List<List<String>> keys = new ArrayList<>();
+        Statement.Column column = column(keys);
+        if (!keys.isEmpty()) {
+            throw new SqlException(
+                    SqlState.INVALID_TABLE_DEFINITION, "multiple primary keys for a table are not allowed");
+        }
+        return new Statement.AddColumn(column, ifNotExists);
+    }
+
+    private boolean cascade() {
+        return !in.accept("restrict") && in.accept("cascade");
+    }
+
+    private SqlException unsupportedObject(String verb) {
         String object = in.label();
         if (object.equals("materialized") || object.equals("unique") || object.startsWith("temp")) {
             object += " " + in.label();
@@ -105,7 +140,7 @@ final class DefinitionParser {
         boolean notNull = false;
         boolean nullable = false;
         Expression defaultValue = null;
-        while (!in.sees(",") && !in.sees(")")) {
+        while (!in.sees(",") && !in.sees(")") && !in.sees(";") && !in.sees(Token.Kind.END)) {
             startConstraint();
             if (in.accept("not", "null")) {
                 notNull = true;

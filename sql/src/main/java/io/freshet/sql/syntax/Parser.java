@@ -88,9 +88,7 @@ public final class Parser {
         if (access.seesStatement()) {
             return access.statement();
         }
-        if (in.accept("alter")) {
-            throw definitions.unsupportedObject("ALTER");
-        }
+
         Supplier<Statement> rest = switch (keyword) {
             case "begin" -> commands::begin;
             case "start" -> commands::start;
@@ -112,6 +110,7 @@ public final class Parser {
             case "declare" -> streams::declare;
             case "truncate" -> writes::truncate;
             case "create" -> definitions::create;
+            case "alter" -> definitions::alter;
             case "drop" -> definitions::drop;
 
             default -> null;

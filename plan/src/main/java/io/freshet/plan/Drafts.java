@@ -1,0 +1,86 @@
+package io.freshet.plan;
+
+import io.freshet.core.Hashing;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Works out the drafts that some requests need: their own, and one for every view that reads them at any depth. */
+final class Drafts {
+    /** Lower ids are kept for what is built in. */
+    private static final long DERIVED_ID_BIT = 1L << 62;
+
+    private final ViewNames named;
+    private final ViewNames earlier;
+    private final long version;
+    private final ViewNames drafts = new ViewNames(List.of());
+
+    /** The definitions that have yet to get a draft, by name. */
+    private final Map<String, ViewDef> waiting = new LinkedHashMap<>();
+
+    private Drafts(ViewNames named, ViewNames earlier, long version) {
+        this.named = named;
+        this.earlier = earlier;
+        this.version = version;
+    }
+
+    /**
+     * The drafts for the requested definitions.
+     *
+     * @param earlier drafts to keep where they still suit, since they may be half filled
+     * @param version the catalog's, which makes the ids of new drafts differ from all before
+     * @throws SqlException if a view can't follow, or would read itself
+     */
+    static ViewNames derive(ViewNames named, ViewNames requested, ViewNames earlier, long version) {
+        return new Drafts(named, earlier, version).derive(requested);
+    }
+
+    private ViewNames derive(ViewNames requested) {
+        for (ViewDef view : named.all()) {
+            ViewDef request = requested.ofRelation(view.relation());
+            if (request != null || readsWaiting(view)) {
+                waiting.put(view.name(), request == null ? view : request);
+            }
+        }
+        while (!waiting.isEmpty()) {
+            ViewDef next = waiting.values().stream()
+                    .filter(view -> !readsWaiting(view))
+                    .findFirst()
+                    .orElseThrow(this::cycle);
+            drafts.put(draftOf(next));
+            waiting.remove(next.name());
+        }
+        return drafts;
+    }
+
+    private boolean readsWaiting(ViewDef view) {
+        return !waiting.isEmpty()
+                && view.plan().find(Plan.ViewScan.class).stream().anyMatch(scan -> waiting.containsKey(scan.name()));
+    }
+
+    private ViewDef draftOf(ViewDef base) {
+        Plan plan = Rebinding.of(base, this::resolve);
+        ViewDef kept = earlier.ofRelation(base.relation());
+        if (kept != null
+                && kept.plan().equals(plan)
+                && kept.columns().equals(base.columns())
+                && kept.sql().equals(base.sql())) {
+            return kept;
+        }
+        long id = (Hashing.combine(base.id(), version) >>> 2) | DERIVED_ID_BIT;
+        return base.withPlan(id, plan, Catalog.sourcesOf(plan, this::resolve));
+    }
+
+    private ViewDef resolve(String name) {
+        ViewDef draft = drafts.named(name);
+        return draft == null ? named.require(name) : draft;
+    }
+
+    private SqlException cycle() {
+        return new SqlException(
+                SqlState.INVALID_OBJECT_DEFINITION,
+                "materialized view " + waiting.keySet().iterator().next() + " would depend on itself");
+    }
+}

@@ -1,0 +1,28 @@
+package io.freshet.plan;
+
+import java.util.List;
+
+/**
+ * An ordered index on a view. It names its columns, so it carries over to a replacement that has them.
+ *
+ * @param relation the view's {@link ViewDef#relation}
+ */
+public record IndexDef(long id, String name, long relation, List<Key> keys) {
+    /** One column of the index, and its order. */
+    public record Key(String column, boolean descending, boolean nullsFirst) {}
+
+    /** Its order of the rows of a view that it {@link #fits}. */
+    public List<SortKey> order(ViewDef view) {
+        return keys.stream()
+                .map(key -> new SortKey(ColumnDef.indexOf(view.columns(), key.column), key.descending, key.nullsFirst))
+                .toList();
+    }
+
+    /** Whether this definition of its view has all its columns, with types that can be ordered. */
+    boolean fits(ViewDef view) {
+        return view.relation() == relation
+                && order(view).stream()
+                        .allMatch(key -> key.column() >= 0
+                                && view.types().get(key.column()).isComparable());
+    }
+}

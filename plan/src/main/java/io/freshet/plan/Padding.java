@@ -1,0 +1,54 @@
+package io.freshet.plan;
+
+import io.freshet.core.row.RowBatch;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.core.row.RowFormat;
+import io.freshet.core.storage.Slice;
+
+/**
+ * Completes the rows that were stored before some of a table's columns were added. It is immutable.
+ *
+ * @param firstWidth how many values every row has
+ * @param backfill the encoded values of the columns after those
+ */
+public record Padding(int firstWidth, byte[] backfill) {
+    /** For rows that are known to be complete. */
+    public static final Padding NONE = new Padding(0, new byte[0]);
+
+    public static Padding of(TableDef table) {
+        RowBuilder values = new RowBuilder();
+        table.backfill().forEach(value -> value.addTo(values));
+        return new Padding(table.firstWidth(), values.toBytes());
+    }
+
+    /** The row itself if it is complete, and otherwise a completed copy in {@code scratch}. */
+    public Slice apply(Slice row, RowBuilder scratch) {
+        if (backfill.length == 0) {
+            return row;
+        }
+        int end = row.offset() + row.length();
+        int missing = 0;
+        for (int at = RowFormat.skip(row.data(), row.offset(), firstWidth); at < end && missing < backfill.length; ) {
+            at = RowFormat.skip(row.data(), at);
+            missing = RowFormat.skip(backfill, missing);
+        }
+        if (missing == backfill.length) {
+            return row;
+        }
+        scratch.clear().addEncoded(row.data(), row.offset(), row.length());
+        return Slice.of(scratch.addEncoded(backfill, missing, backfill.length - missing));
+    }
+
+    public RowBatch apply(RowBatch rows) {
+        if (backfill.length == 0) {
+            return rows;
+        }
+        RowBatch.Builder padded = RowBatch.builder();
+        RowBuilder scratch = new RowBuilder();
+        for (RowBatch.Cursor entry = rows.cursor(); entry.next(); ) {
+            Slice row = apply(Slice.of(entry), scratch);
+            padded.add(entry.diff(), row.data(), row.offset(), row.length());
+        }
+        return padded.build();
+    }
+}

@@ -1,0 +1,71 @@
+package io.freshet.plan;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
+import io.freshet.expr.SqlType;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** Points a view's plan at other definitions of the views that it reads. Their columns are matched by name. */
+final class Rebinding {
+    private final ViewDef reader;
+    private final Function<String, ViewDef> definitions;
+
+    private Rebinding(ViewDef reader, Function<String, ViewDef> definitions) {
+        this.reader = reader;
+        this.definitions = definitions;
+    }
+
+    /**
+     * The reader's plan, over the definitions that these names stand for.
+     *
+     * @throws SqlException if a column that it uses is gone, or has another type
+     */
+    static Plan of(ViewDef reader, Function<String, ViewDef> definitions) {
+        boolean current = reader.plan().find(Plan.ViewScan.class).stream()
+                .allMatch(scan -> definitions.apply(scan.name()).id() == scan.viewId());
+        return current
+                ? reader.plan()
+                : new Rebinding(reader, definitions).rewrite(reader.plan(), ColumnUse.ofScans(reader.plan()));
+    }
+
+    private Plan rewrite(Plan node, Map<Plan, BitSet> used) {
+        if (!(node instanceof Plan.ViewScan scan)) {
+            return node.mapInputs(input -> rewrite(input, used));
+        }
+        ViewDef view = definitions.apply(scan.name());
+        if (view.relation() != scan.relation()) {
+            throw Catalog.missing(scan.name());
+        }
+        if (view.columns().equals(scan.columns())) {
+            return view.scan();
+        }
+        BitSet needed = used.getOrDefault(scan, new BitSet());
+        List<Expr> outputs = new ArrayList<>();
+        for (ColumnDef column : scan.columns()) {
+            outputs.add(needed.get(outputs.size()) ? find(column, view) : Exprs.nullOf(column.type()));
+        }
+        return new Plan.Project(view.scan(), outputs);
+    }
+
+    private Expr find(ColumnDef column, ViewDef view) {
+        int place = ColumnDef.indexOf(view.columns(), column.name());
+        String what = "column " + column.name() + " of materialized view " + view.name();
+        if (place < 0) {
+            throw Catalog.dependedOn(what, reader);
+        }
+        SqlType type = view.types().get(place);
+        if (!type.equals(column.type())) {
+            throw new SqlException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "cannot alter type of " + what + " from " + column.type() + " to " + type
+                            + " because materialized view " + reader.name() + " depends on it");
+        }
+        return new Expr.Column(place, type);
+    }
+}

@@ -1,0 +1,254 @@
+package io.freshet.plan;
+
+import io.freshet.core.Frontier;
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The views that are being replaced, as part of a {@link Catalog}.
+ *
+ * <ol>
+ *   <li>A <em>request</em> gets a <em>draft</em>, and so does every view that depends on it. Drafts are computed and stored
+ *       like any view, but have no name.
+ *   <li>When the drafts of one {@link #switches switch} are current, it is <em>closing</em>: the stores stop showing the old
+ *       definitions.
+ *   <li>Once they all have, the drafts take the names, from the next moment on. So no old definition was shown after that
+ *       moment, and no new one before it.
+ *   <li>The old definitions are <em>retired</em>: computed a little longer, for transactions and subscribers that began
+ *       before the switch.
+ * </ol>
+ */
+public final class Replacements {
+    /** Far more than can end while a gateway waits to hear of one, or repeats its request. */
+    private static final int KEPT_ENDINGS = 256;
+
+    private final ViewNames named;
+    private final List<Request> requests;
+    private final SortedSet<Long> closing;
+    private final List<Ending> endings;
+    private final List<ViewDef> retired;
+    private ViewNames drafts;
+
+    /** A definition that was asked for. Those of one {@code batch} came from one transaction. */
+    public record Request(ViewDef view, long batch) {}
+
+    /** How a request ended: with a switch, or else with the error. */
+    public record Ending(long request, @Nullable SqlError error) {}
+
+    /**
+     * All of it, in a form that {@code Codec} can encode.
+     *
+     * @param closing ids of drafts
+     * @param retired each after those that it reads
+     */
+    public record Saved(
+            List<Request> requests,
+            List<ViewDef> drafts,
+            List<Long> closing,
+            List<ViewDef> retired,
+            List<Ending> endings) {
+        static final Saved NONE = new Saved(List.of(), List.of(), List.of(), List.of(), List.of());
+    }
+
+    Replacements(ViewNames named, Saved saved) {
+        this.named = named;
+        this.requests = new ArrayList<>(saved.requests);
+        this.drafts = new ViewNames(saved.drafts);
+        this.closing = new TreeSet<>(saved.closing);
+        this.retired = new ArrayList<>(saved.retired);
+        this.endings = new ArrayList<>(saved.endings);
+    }
+
+    Saved save() {
+        return new Saved(
+                List.copyOf(requests),
+                List.copyOf(drafts()),
+                List.copyOf(closing),
+                List.copyOf(retired),
+                List.copyOf(endings));
+    }
+
+    public Collection<ViewDef> drafts() {
+        return drafts.all();
+    }
+
+    public Optional<ViewDef> draftOf(ViewDef view) {
+        return Optional.ofNullable(drafts.ofRelation(view.relation()));
+    }
+
+    public List<ViewDef> retired() {
+        return Collections.unmodifiableList(retired);
+    }
+
+    public boolean isClosing(ViewDef draft) {
+        return closing.contains(draft.id());
+    }
+
+    /** The ids of the definitions that the stores must no longer show as their views' latest. */
+    public List<Long> closed() {
+        Stream<ViewDef> replaced = named.all().stream()
+                .filter(view -> draftOf(view).filter(this::isClosing).isPresent());
+        return Stream.concat(replaced, retired.stream()).map(ViewDef::id).toList();
+    }
+
+    public boolean isPending(long request) {
+        return requests.stream().anyMatch(pending -> pending.view.id() == request);
+    }
+
+    /** How a request ended, if it did so recently. */
+    public Optional<Ending> ending(long request) {
+        return endings.stream().filter(ending -> ending.request == request).findFirst();
+    }
+
+    /** The drafts, in sets that must take their names together: they read each other, or were asked for together. */
+    public List<List<ViewDef>> switches() {
+        List<List<ViewDef>> switches = new ArrayList<>();
+        for (ViewDef draft : drafts()) {
+            List<ViewDef> merged = new ArrayList<>();
+            switches.removeIf(
+                    other -> other.stream().anyMatch(member -> areLinked(draft, member)) && merged.addAll(other));
+            merged.add(draft);
+            switches.add(merged);
+        }
+        return switches;
+    }
+
+    List<ViewDef> requested() {
+        return requests.stream().map(Request::view).toList();
+    }
+
+    @Nullable
+    ViewDef unnamed(long id) {
+        ViewDef draft = drafts.withId(id);
+        return draft != null
+                ? draft
+                : retired.stream().filter(view -> view.id() == id).findFirst().orElse(null);
+    }
+
+    void request(ViewDef view, long batch) {
+        if (isPending(view.id()) || ending(view.id()).isPresent()) {
+            return;
+        }
+        ViewDef current = named.ofRelation(view.relation());
+        if (current == null) {
+            throw Catalog.missing(view.name());
+        }
+        end(earlier -> earlier.view.relation() == view.relation() && earlier.batch == batch, null);
+        end(earlier -> earlier.view.relation() == view.relation(), concurrent(view, "replaced again"));
+        requests.add(new Request(view, batch));
+        if (view.sql().equals(current.sql())
+                && view.plan().equals(current.plan())
+                && view.columns().equals(current.columns())) {
+            end(request -> request.view.id() == view.id(), null);
+        }
+    }
+
+    void abandon(long id, SqlError reason) {
+        for (List<ViewDef> members : switches()) {
+            boolean meant = members.stream()
+                    .anyMatch(draft -> draft.id() == id
+                            || requestFor(draft)
+                                    .filter(own -> own.view.id() == id)
+                                    .isPresent());
+            if (meant && members.stream().noneMatch(this::isClosing)) {
+                members.forEach(draft -> end(request -> request.view.relation() == draft.relation(), reason));
+            }
+        }
+    }
+
+    void close(List<Long> ids) {
+        if (switches().stream()
+                .anyMatch(members -> members.stream().map(ViewDef::id).toList().equals(ids))) {
+            closing.addAll(ids);
+        }
+    }
+
+    void complete(CatalogChange.SwitchViews change) {
+        List<ViewDef> replaced = new ArrayList<>();
+        List<ViewDef> before = List.copyOf(named.all());
+        for (ViewDef draft : List.copyOf(drafts())) {
+            Frontier frontier = change.frontiers().get(draft.id());
+            if (frontier != null && closing.remove(draft.id())) {
+                ViewDef old = named.require(draft.name());
+                replaced.add(old);
+                promote(draft.succeeding(old, change.seq(), frontier));
+            }
+        }
+        // At the front, since those that were retired earlier may read them.
+        retired.addAll(0, before.stream().filter(replaced::contains).toList());
+    }
+
+    /** Gives a draft its name. */
+    void promote(ViewDef draft) {
+        named.put(draft);
+        drafts.remove(draft.relation());
+        end(request -> request.view.relation() == draft.relation(), null);
+    }
+
+    /** Lets go of all that belongs to a view that has been dropped. */
+    void dropped(ViewDef view) {
+        end(request -> request.view.relation() == view.relation(), concurrent(view, "dropped"));
+        draftOf(view).ifPresent(draft -> closing.remove(draft.id()));
+        forget(old -> old.relation() == view.relation() || old.plan().reads(view.id()));
+    }
+
+    /** Forgets these retired definitions, and those that read them. */
+    void forget(Predicate<ViewDef> which) {
+        List<Long> gone = new ArrayList<>();
+        retired.removeIf(
+                view -> (which.test(view) || gone.stream().anyMatch(view.plan()::reads)) && gone.add(view.id()));
+    }
+
+    /** Brings the drafts into line with the requests and the named views, after a batch of changes. */
+    void settle(long version) {
+        if (requests.isEmpty() && closing.isEmpty()) {
+            drafts = new ViewNames(List.of());
+            return;
+        }
+        drafts = Drafts.derive(named, new ViewNames(requested()), drafts, version);
+        // Clients are waiting for a closing switch, so nothing may make it start again or wait for another fill.
+        boolean disturbed = closing.stream().anyMatch(id -> drafts.withId(id) == null)
+                || switches().stream()
+                        .anyMatch(members ->
+                                members.stream().map(this::isClosing).distinct().count() > 1);
+        if (disturbed) {
+            throw new SqlException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "could not serialize access because a view is being replaced just now");
+        }
+    }
+
+    private boolean areLinked(ViewDef later, ViewDef earlier) {
+        Optional<Long> batch = requestFor(later).map(Request::batch);
+        return later.plan().reads(earlier.id())
+                || (batch.isPresent() && batch.equals(requestFor(earlier).map(Request::batch)));
+    }
+
+    private Optional<Request> requestFor(ViewDef draft) {
+        return requests.stream()
+                .filter(request -> request.view.relation() == draft.relation())
+                .findFirst();
+    }
+
+    private void end(Predicate<Request> which, @Nullable SqlError error) {
+        requests.removeIf(request -> which.test(request) && endings.add(new Ending(request.view.id(), error)));
+        endings.subList(0, Math.max(0, endings.size() - KEPT_ENDINGS)).clear();
+    }
+
+    private static SqlError concurrent(ViewDef view, String fate) {
+        return new SqlError(
+                SqlState.SERIALIZATION_FAILURE,
+                "materialized view " + view.name() + " was " + fate + " before the switch");
+    }
+}

@@ -1,0 +1,62 @@
+package io.freshet.plan;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The definitions that the views' names stand for, each after those that it reads. It is mutable. */
+final class ViewNames {
+    private final Map<Long, ViewDef> byId = new LinkedHashMap<>();
+    private final Map<Long, ViewDef> byRelation = new HashMap<>();
+    private final Map<String, ViewDef> byName = new HashMap<>();
+
+    ViewNames(Collection<ViewDef> views) {
+        views.forEach(this::put);
+    }
+
+    Collection<ViewDef> all() {
+        return Collections.unmodifiableCollection(byId.values());
+    }
+
+    @Nullable
+    ViewDef withId(long id) {
+        return byId.get(id);
+    }
+
+    @Nullable
+    ViewDef ofRelation(long relation) {
+        return byRelation.get(relation);
+    }
+
+    @Nullable
+    ViewDef named(String name) {
+        return byName.get(name);
+    }
+
+    ViewDef require(String name) {
+        ViewDef view = named(name);
+        if (view == null) {
+            throw Catalog.missing(name);
+        }
+        return view;
+    }
+
+    /** Adds a definition at the end, in place of any other of its relation. */
+    void put(ViewDef view) {
+        remove(view.relation());
+        byId.put(view.id(), view);
+        byRelation.put(view.relation(), view);
+        byName.put(view.name(), view);
+    }
+
+    void remove(long relation) {
+        ViewDef view = byRelation.remove(relation);
+        if (view != null) {
+            byId.remove(view.id());
+            byName.remove(view.name());
+        }
+    }
+}

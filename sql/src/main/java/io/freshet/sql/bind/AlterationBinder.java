@@ -1,0 +1,100 @@
+package io.freshet.sql.bind;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.expr.eval.Bindings;
+import io.freshet.expr.eval.Evaluator;
+import io.freshet.plan.CatalogChange;
+import io.freshet.plan.ColumnDef;
+import io.freshet.plan.TableDef;
+import io.freshet.plan.ViewDef;
+import io.freshet.sql.ast.Name;
+import io.freshet.sql.ast.Statement;
+import io.freshet.sql.bound.Bound;
+import io.freshet.sql.rel.Lists;
+import io.freshet.sql.syntax.Parser;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Binds one ALTER TABLE. */
+final class AlterationBinder {
+    private static final String TAG = "ALTER TABLE";
+
+    private final Context context;
+    private final DefinitionBinder definitions;
+    private final List<String> notices = new ArrayList<>();
+    private final Set<Long> droppedViews = new HashSet<>();
+
+    AlterationBinder(Context context) {
+        this.context = context;
+        this.definitions = new DefinitionBinder(context);
+    }
+
+    Bound bind(Statement.AlterTable alter) {
+        Relations relations = new Relations(context);
+        Name name = alter.name();
+        if (alter.ifExists()
+                && relations.findTable(name).isEmpty()
+                && relations.findView(name).isEmpty()) {
+            return DefinitionBinder.skip(TAG, "relation \"" + name.name() + "\" does not exist");
+        }
+        context.storeIn("a default");
+        TableDef before = relations.table(name);
+        TableDef table = before;
+        // As in PostgreSQL, columns are dropped before any is added.
+        for (Statement.Alteration alteration : alter.alterations()) {
+            table = alteration instanceof Statement.DropColumn drop ? drop(table, drop) : table;
+        }
+        for (Statement.Alteration alteration : alter.alterations()) {
+            table = alteration instanceof Statement.AddColumn add ? add(table, add) : table;
+        }
+        List<CatalogChange> changes = definitions.dropViews(droppedViews, true, notices);
+        return definitions.define(
+                TAG,
+                table.equals(before) ? changes : Lists.append(changes, new CatalogChange.AlterTable(table)),
+                notices);
+    }
+
+    private TableDef add(TableDef table, Statement.AddColumn add) {
+        if (ColumnDef.indexOf(table.columns(), add.column().name()) >= 0) {
+            String message = describe(table, add.column().name()) + " already exists";
+            if (!add.ifNotExists()) {
+                throw new SqlException(SqlState.DUPLICATE_COLUMN, message);
+            }
+            notices.add(message + ", skipping");
+            return table;
+        }
+        if (table.columns().size() >= Parser.MAX_COLUMNS) {
+            throw Parser.tooManyColumns("a table");
+        }
+        ColumnDef column = definitions.column(add.column(), false);
+        Bindings now = new Bindings(List.of(), context.environment.nowMicros());
+        return table.withColumn(
+                column, Evaluator.compile(column.defaultOrNull()).value(now));
+    }
+
+    private TableDef drop(TableDef table, Statement.DropColumn drop) {
+        if (drop.ifExists() && ColumnDef.indexOf(table.visibleColumns(), drop.name()) < 0) {
+            notices.add(describe(table, drop.name()) + " does not exist, skipping");
+            return table;
+        }
+        int place = Relations.column(table, drop.name());
+        if (table.primaryKey().contains(place)) {
+            throw SqlException.unsupported("dropping a column of the primary key");
+        }
+        if (drop.cascade()) {
+            for (ViewDef reader : context.catalog().readersOf(table, place)) {
+                if (droppedViews.add(reader.id())) {
+                    notices.add(DefinitionBinder.cascadesTo(reader));
+                }
+            }
+        }
+        return table.withoutColumn(place);
+    }
+
+    private static String describe(TableDef table, String column) {
+        return "column \"" + column + "\" of relation \"" + table.name() + "\"";
+    }
+}
