@@ -4,8 +4,10 @@ import io.freshet.controller.client.ControllerClient;
 import io.freshet.gateway.auth.Users;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.cluster.Meters;
+import io.freshet.gateway.console.Exhibitor;
 import io.freshet.gateway.http.HttpServer;
-import io.freshet.gateway.http.Metrics;
+import io.freshet.gateway.monitor.Metrics;
+import io.freshet.gateway.monitor.Monitor;
 import io.freshet.gateway.net.ClientTls;
 import io.freshet.gateway.net.Listener;
 import io.freshet.gateway.session.CancelKeys;
@@ -38,6 +40,9 @@ public final class GatewayNode implements Node {
         catalog = controller.catalog();
         meters = Meters.in(env.metrics());
         Metrics metrics = new Metrics(env.metrics());
+        NettyEnv watching = env.fork("monitor");
+        Monitor monitor = new Monitor(new Cluster(watching, controller, mirror, meters));
+        Exhibitor exhibitor = new Exhibitor(watching);
         Users users =
                 new Users(env.config().setting("password", ""), env.config().secret());
         Optional<ClientTls> tls = ClientTls.of(env.config(), env.self());
@@ -49,7 +54,7 @@ public final class GatewayNode implements Node {
             Cluster cluster = new Cluster(loop, controller, mirror, meters);
             Feeds feeds = new Feeds(cluster);
             sql.add(new Listener.Server(loop, new SqlServer(cluster, feeds, users, cancelKeys, tls)::serve));
-            HttpServer web = new HttpServer(cluster, feeds, users, metrics);
+            HttpServer web = new HttpServer(cluster, feeds, users, monitor, metrics, exhibitor);
             http.add(new Listener.Server(loop, channel -> {
                 tls.ifPresent(encryption -> encryption.start(channel));
                 web.serve(channel);

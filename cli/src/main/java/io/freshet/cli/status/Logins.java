@@ -2,12 +2,15 @@ package io.freshet.cli.status;
 
 import io.freshet.bench.wire.Endpoint;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
+import io.freshet.runtime.tls.Tls;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
 
 /** How the cluster's first user connects. */
@@ -43,8 +46,19 @@ public final class Logins {
     /** The first gateway's URL, with the password. */
     public static String url(ClusterConfig config) {
         Endpoint first = gateways(config).firstEntry().getValue();
-        String password =
-                URLEncoder.encode(first.password(), StandardCharsets.UTF_8).replace("+", "%20");
-        return "postgresql://" + first.user() + ":" + password + "@" + first + "/" + first.database();
+        return "postgresql://" + credentials(first) + "@" + first + "/" + first.database();
+    }
+
+    /** The address of the first gateway's console, with the password. */
+    public static String consoleUrl(ClusterConfig config) {
+        Map.Entry<String, Endpoint> first = gateways(config).firstEntry();
+        NodeSpec gateway = config.node(first.getKey());
+        String scheme = Tls.isOn("client_tls", gateway, config) ? "https" : "http";
+        return scheme + "://" + credentials(first.getValue()) + "@" + gateway.host() + ":" + gateway.httpPort() + "/";
+    }
+
+    private static String credentials(Endpoint endpoint) {
+        return endpoint.user() + ":"
+                + URLEncoder.encode(endpoint.password(), StandardCharsets.UTF_8).replace("+", "%20");
     }
 }

@@ -6,13 +6,18 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.async.Job;
 import io.freshet.gateway.net.Output;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -20,17 +25,27 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.zip.GZIPOutputStream;
 
 /** One request and its response. */
 final class Exchange {
     static final String TEXT = "text/plain; charset=utf-8";
     static final String JSON = "application/json";
 
+    /** Scripts and styles come from the gateway's own files alone, and no text may be parsed as markup. */
+    private static final String SECURITY_POLICY = "default-src 'none'; script-src 'self'; style-src 'self';"
+            + " img-src 'self'; connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
+            + " require-trusted-types-for 'script'; trusted-types 'none'";
+
     private final Channel channel;
     private final HttpRequest request;
     private final Output body;
+    private final HttpHeaders moreHeaders = new DefaultHttpHeaders();
     private boolean begun;
 
     Exchange(Channel channel, HttpRequest request, Output body) {
@@ -59,6 +74,26 @@ final class Exchange {
         }
     }
 
+    void requireMethod(HttpMethod method) {
+        if (!request.method().equals(method)) {
+            moreHeaders.set(HttpHeaderNames.ALLOW, method);
+            throw new HttpFailure(
+                    HttpResponseStatus.METHOD_NOT_ALLOWED,
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "only " + method + " is supported");
+        }
+    }
+
+    /**
+     * Lets a page of any site read the response, if the page itself sends the password. Browsers don't let a wildcard
+     * open a response that was got with a password that they remembered.
+     */
+    void allowOtherSites() {
+        moreHeaders
+                .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
+                .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "authorization, last-event-id");
+    }
+
     /** Reads part of the request. What can't be read is the client's fault. */
     static <T> T wellFormed(Supplier<T> reader) {
         try {
@@ -79,7 +114,30 @@ final class Exchange {
     }
 
     CompletableFuture<Done> reply(String contentType, String text) {
-        return send(whole(HttpResponseStatus.OK, contentType, text));
+        return send(whole(HttpResponseStatus.OK, contentType, text.getBytes(UTF_8)));
+    }
+
+    /** Makes the text on another thread, and compresses it there if the client takes that. */
+    CompletableFuture<Done> replyLarge(Job job, String contentType, Supplier<String> text) {
+        boolean compress =
+                request.headers().containsValue(HttpHeaderNames.ACCEPT_ENCODING, HttpHeaderValues.GZIP, true);
+        return job.offload(() -> compress ? gzip(text.get()) : text.get().getBytes(UTF_8))
+                .thenCompose(bytes -> {
+                    if (compress) {
+                        moreHeaders.set(HttpHeaderNames.CONTENT_ENCODING, HttpHeaderValues.GZIP);
+                    }
+                    return send(whole(HttpResponseStatus.OK, contentType, bytes));
+                });
+    }
+
+    private static byte[] gzip(String text) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (GZIPOutputStream out = new GZIPOutputStream(bytes)) {
+            out.write(text.getBytes(UTF_8));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return bytes.toByteArray();
     }
 
     /** Starts a response whose length isn't known, and gives the place to write it. */
@@ -110,11 +168,9 @@ final class Exchange {
             body.close();
             return Futures.done();
         }
-        FullHttpResponse response = whole(failure.status(), JSON, failure.toJson() + "\n");
+        FullHttpResponse response = whole(failure.status(), JSON, (failure.toJson() + "\n").getBytes(UTF_8));
         if (failure.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
             response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"Freshet\", charset=\"UTF-8\"");
-        } else if (failure.status().equals(HttpResponseStatus.METHOD_NOT_ALLOWED)) {
-            response.headers().set(HttpHeaderNames.ALLOW, "GET");
         }
         HttpUtil.setKeepAlive(response, request.decoderResult().isSuccess());
         return send(response);
@@ -125,18 +181,19 @@ final class Exchange {
         return Futures.done();
     }
 
-    private static FullHttpResponse whole(HttpResponseStatus status, String contentType, String text) {
+    private FullHttpResponse whole(HttpResponseStatus status, String contentType, byte[] content) {
         FullHttpResponse response =
-                new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(text.getBytes(UTF_8)));
+                new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(content));
         HttpUtil.setContentLength(response, response.content().readableBytes());
         return withHeaders(response, contentType);
     }
 
-    private static <T extends HttpResponse> T withHeaders(T response, String contentType) {
+    private <T extends HttpResponse> T withHeaders(T response, String contentType) {
         response.headers()
                 .set(HttpHeaderNames.CONTENT_TYPE, contentType)
                 .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
-                .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, "default-src 'self'; frame-ancestors 'none'")
+                .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, SECURITY_POLICY)
+                .add(moreHeaders)
                 .set("x-content-type-options", "nosniff");
         return response;
     }

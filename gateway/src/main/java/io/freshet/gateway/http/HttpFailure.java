@@ -18,6 +18,10 @@ final class HttpFailure extends RuntimeException {
         this.error = new SqlError(state, message);
     }
 
+    static HttpFailure noSuchPage() {
+        return new HttpFailure(HttpResponseStatus.NOT_FOUND, SqlState.UNDEFINED_OBJECT, "there is no such page");
+    }
+
     static HttpFailure of(Throwable failure) {
         if (Futures.cause(failure) instanceof HttpFailure known) {
             return known;

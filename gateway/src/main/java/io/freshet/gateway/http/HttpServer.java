@@ -8,6 +8,9 @@ import io.freshet.gateway.async.Job;
 import io.freshet.gateway.auth.User;
 import io.freshet.gateway.auth.Users;
 import io.freshet.gateway.cluster.Cluster;
+import io.freshet.gateway.console.Exhibitor;
+import io.freshet.gateway.monitor.Metrics;
+import io.freshet.gateway.monitor.Monitor;
 import io.freshet.gateway.subscribe.Feeds;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -29,13 +32,18 @@ public final class HttpServer {
 
     private final Cluster cluster;
     private final Users users;
+    private final Monitor monitor;
     private final Metrics metrics;
+    private final ConsoleRoutes console;
     private final ViewRoutes views;
 
-    public HttpServer(Cluster cluster, Feeds feeds, Users users, Metrics metrics) {
+    public HttpServer(
+            Cluster cluster, Feeds feeds, Users users, Monitor monitor, Metrics metrics, Exhibitor exhibitor) {
         this.cluster = cluster;
         this.users = users;
+        this.monitor = monitor;
         this.metrics = metrics;
+        this.console = new ConsoleRoutes(cluster, monitor, exhibitor);
         this.views = new ViewRoutes(cluster, feeds);
     }
 
@@ -52,11 +60,14 @@ public final class HttpServer {
 
     private CompletableFuture<Done> answer(Job job, Exchange exchange) {
         HttpMethod method = exchange.request().method();
-        if (!method.equals(HttpMethod.GET)) {
-            throw new HttpFailure(
-                    HttpResponseStatus.METHOD_NOT_ALLOWED, SqlState.FEATURE_NOT_SUPPORTED, "only GET is supported");
-        }
         List<String> path = segments(exchange.uri().rawPath());
+        if (path.size() > 1 && path.getFirst().equals("views")) {
+            exchange.allowOtherSites();
+            if (method.equals(HttpMethod.OPTIONS)) {
+                return exchange.reply(Exchange.TEXT, "");
+            }
+        }
+        exchange.requireMethod(isDrill(path) ? HttpMethod.POST : HttpMethod.GET);
         if (path.equals(List.of("healthz"))) {
             return exchange.reply(Exchange.TEXT, "ok\n");
         }
@@ -75,9 +86,24 @@ public final class HttpServer {
             return views.follow(job, exchange, path.get(1), user);
         }
         if (path.equals(List.of("metrics"))) {
-            return metrics.scrape(cluster, job, user).thenCompose(text -> exchange.reply(Metrics.CONTENT_TYPE, text));
+            return monitor.overview(job, user)
+                    .thenCompose(
+                            overview -> exchange.replyLarge(job, Metrics.CONTENT_TYPE, () -> metrics.scrape(overview)));
         }
-        throw new HttpFailure(HttpResponseStatus.NOT_FOUND, SqlState.UNDEFINED_OBJECT, "there is no such page");
+        if (path.isEmpty()) {
+            return console.get(job, exchange, "index.html", user);
+        }
+        if (path.size() == 2 && path.getFirst().equals("console")) {
+            return console.get(job, exchange, path.getLast(), user);
+        }
+        if (isDrill(path)) {
+            return console.startDrill(exchange, path.getLast(), user);
+        }
+        throw HttpFailure.noSuchPage();
+    }
+
+    private static boolean isDrill(List<String> path) {
+        return path.size() == 3 && path.subList(0, 2).equals(List.of("console", "drills"));
     }
 
     /** Split before decoding, so that a view's name may hold a slash. */

@@ -1,0 +1,104 @@
+package io.freshet.gateway.monitor;
+
+import io.freshet.controller.load.RunLoad;
+import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.auth.User;
+import io.freshet.gateway.cluster.Cluster;
+import io.freshet.gateway.system.ViewState;
+import io.freshet.plan.Catalog;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.roll.Heard;
+import io.freshet.runtime.roll.RollReader;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Samples the cluster. Any thread may ask it for an overview. */
+public final class Monitor {
+    /** How far back freshness is remembered, and so the longest lag of a replica that can be told. */
+    static final Duration MEMORY = Duration.ofMinutes(5);
+
+    private static final Duration PERIOD = Duration.ofSeconds(1);
+    private static final Duration HEAD_PERIOD = Duration.ofMillis(100);
+
+    /** How long before a sample the controller is asked, so that the sample has its answers. */
+    private static final Duration LEAD = Duration.ofMillis(100);
+
+    private final Cluster cluster;
+    private final Env env;
+    private final RollReader roll;
+    private final HeadHistory heads = new HeadHistory();
+    private final LagHistory lags = new LagHistory();
+    private volatile List<RunLoad> load = List.of();
+    private CompletableFuture<?> askingLoad = Futures.done();
+    private volatile @Nullable Sample latest;
+    private volatile CompletableFuture<Sample> next = new CompletableFuture<>();
+
+    /** Starts sampling on the cluster's loop. */
+    public Monitor(Cluster cluster) {
+        this.cluster = cluster;
+        this.env = cluster.env();
+        this.roll = new RollReader(env);
+        env.execute(() -> {
+            env.every(
+                    HEAD_PERIOD,
+                    () -> heads.add(env.nanoTime(), cluster.controller().heads()));
+            env.every(PERIOD, () -> {
+                roll.refresh();
+                refreshLoad();
+                env.schedule(LEAD, this::sample);
+            });
+        });
+    }
+
+    /** What the user may see now. Just after a change of the catalog, it waits for the next sample. */
+    public CompletableFuture<Overview> overview(Job job, User user) {
+        Sample known = latest;
+        CompletableFuture<Sample> sample =
+                known != null && known.catalogVersion() == cluster.catalog().version()
+                        ? CompletableFuture.completedFuture(known)
+                        : job.await(next.copy());
+        return sample.thenCompose(taken -> job.offload(() -> Overview.of(taken, cluster.catalog(), user)));
+    }
+
+    private void refreshLoad() {
+        if (askingLoad.isDone()) {
+            askingLoad =
+                    cluster.controller().load().exceptionally(_ -> List.of()).thenAccept(runs -> load = runs);
+        }
+    }
+
+    private void sample() {
+        Catalog catalog = cluster.catalog();
+        CompletableFuture<Sample> promised = next;
+        next = new CompletableFuture<>();
+        Futures.forward(
+                ViewState.fetch(cluster, new Job(env), catalog.views())
+                        .thenApply(views -> latest = assemble(catalog, views)),
+                promised);
+    }
+
+    private Sample assemble(Catalog catalog, List<ViewState> views) {
+        long now = env.nanoTime();
+        List<RunLoad> runs = load;
+        Map<String, Heard> heard = roll.heard();
+        List<NodeState> nodes = env.config().nodes().stream()
+                .map(node -> NodeState.of(node, heard.get(node.name()), now))
+                .toList();
+        List<SourceState> sources = catalog.sources().stream()
+                .map(name -> SourceState.of(name, nodes, heard, heads))
+                .toList();
+        return new Sample(
+                catalog.version(),
+                cluster.controller().isConnected(),
+                views,
+                sources,
+                nodes,
+                LeaseState.of(runs, catalog),
+                LeaseState.hotKeys(runs),
+                lags.add(now / 1_000_000, views));
+    }
+}

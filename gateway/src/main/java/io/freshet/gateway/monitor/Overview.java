@@ -1,0 +1,68 @@
+package io.freshet.gateway.monitor;
+
+import io.freshet.controller.load.HotKey;
+import io.freshet.gateway.auth.User;
+import io.freshet.gateway.system.ViewState;
+import io.freshet.plan.Catalog;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What one user may see of the cluster: its views and their sources. Only a superuser's has any nodes, leases or
+ * hot keys.
+ *
+ * @param catalog the one whose grants were applied
+ */
+public record Overview(
+        Catalog catalog,
+        User user,
+        boolean controllerReachable,
+        List<ViewState> views,
+        List<SourceState> sources,
+        List<NodeState> nodes,
+        List<LeaseState> leases,
+        List<HotKey> hotKeys,
+        History history) {
+
+    /** The freshness of the user's views over the last few minutes. */
+    @FunctionalInterface
+    public interface History {
+        /** The seconds that are later than this {@link Freshness#atMs}. */
+        List<Freshness> after(long millis);
+    }
+
+    static Overview of(Sample sample, Catalog catalog, User user) {
+        List<ViewState> views = sample.views().stream()
+                .filter(state -> user.mayRead(catalog, state.view().id()))
+                .toList();
+        List<String> sources = user.sources(catalog);
+        boolean seesAll = user.isSuperuser(catalog);
+        return new Overview(
+                catalog,
+                user,
+                sample.controllerReachable(),
+                views,
+                sample.sources().stream()
+                        .filter(source -> sources.contains(source.name()))
+                        .toList(),
+                seesAll ? sample.nodes() : List.of(),
+                seesAll ? sample.leases() : List.of(),
+                seesAll ? sample.hotKeys() : List.of(),
+                millis -> freshness(sample.history(), views, millis));
+    }
+
+    public boolean isAdministrator() {
+        return user.isSuperuser(catalog);
+    }
+
+    private static List<Freshness> freshness(List<LagHistory.Second> history, List<ViewState> views, long after) {
+        Map<Long, String> sourcesOf = new HashMap<>();
+        views.forEach(state ->
+                sourcesOf.put(state.view().id(), String.join(" + ", state.view().sources())));
+        return history.stream()
+                .filter(second -> second.atMillis() > after)
+                .flatMap(second -> Freshness.of(second, sourcesOf).stream())
+                .toList();
+    }
+}

@@ -1,0 +1,16 @@
+package io.freshet.gateway.monitor;
+
+import io.freshet.controller.load.HotKey;
+import io.freshet.gateway.system.ViewState;
+import java.util.List;
+
+/** The whole cluster at one time, and its views' lags until then. */
+record Sample(
+        long catalogVersion,
+        boolean controllerReachable,
+        List<ViewState> views,
+        List<SourceState> sources,
+        List<NodeState> nodes,
+        List<LeaseState> leases,
+        List<HotKey> hotKeys,
+        List<LagHistory.Second> history) {}

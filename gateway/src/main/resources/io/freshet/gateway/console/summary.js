@@ -1,0 +1,76 @@
+// The verdict at the top, the headline figures, and what stalled views wait for.
+
+import { Refusal } from "./api.js";
+import { byId, el, show } from "./dom.js";
+import { count, counted, duration, lagTone, viewLink } from "./format.js";
+
+const MAX_REASONS = 4;
+
+export function showSummary(state, latest) {
+  const waiting = state.views.filter((view) => view.waiting_for);
+  const up = state.nodes.filter((node) => node.usage);
+  const cores = up.reduce((sum, node) => sum + node.usage.cores, 0);
+  const lags = state.views.some((view) => view.lag_ms !== undefined) ? latest : undefined;
+  document.body.classList.remove("out-of-date");
+  showVerdict(...verdict(state, waiting, state.nodes.length - up.length));
+  show(byId("session"), `${state.user} on ${state.gateway}`);
+  show(
+    byId("summary"),
+    lagTile("Median lag", lags?.median_ms),
+    lagTile("Worst lag", lags?.worst_ms),
+    shareTile("Views keeping up", state.views.length - waiting.length, state.views.length),
+    shareTile("Sources heard", state.sources.filter((source) => source.reachable).length, state.sources.length),
+    state.administrator && shareTile("Nodes heard", up.length, state.nodes.length),
+    state.administrator && tile("Cores in use", false, cores.toFixed(1)),
+  );
+  showReasons(waiting);
+}
+
+export function showLostContact(failure) {
+  document.body.classList.add("out-of-date");
+  showVerdict("bad", failure instanceof Refusal ? failure.message : "The gateway doesn't answer. Trying again");
+}
+
+function verdict(state, waiting, silent) {
+  if (!state.controller_reachable) return ["bad", "This gateway can't reach the controller"];
+  if (waiting.length > 0) {
+    const stalled = waiting.some((view) => view.lag_ms !== undefined);
+    return [stalled ? "bad" : "late", `${counted(waiting.length, "view")} waiting`];
+  }
+  const views = state.views.length > 0 ? "All views are fresh" : "No views yet";
+  return silent > 0 ? ["late", `${views}, with ${counted(silent, "node")} silent`] : ["good", views];
+}
+
+function showVerdict(tone, text) {
+  byId("verdict").className = `pill dot ${tone}`;
+  show(byId("verdict"), text);
+  document.title = tone === "good" ? "Freshet" : `${text} · Freshet`;
+}
+
+function showReasons(waiting) {
+  const reasons = [...Map.groupBy(waiting, (view) => view.waiting_for)].sort((a, b) => b[1].length - a[1].length);
+  show(
+    byId("stalls"),
+    reasons
+      .slice(0, MAX_REASONS)
+      .map(([reason, views]) =>
+        el(
+          "li",
+          { class: `notice ${views[0].lag_ms === undefined ? "late" : "bad"}` },
+          viewLink(views[0].name),
+          views.length > 1 ? ` and ${counted(views.length - 1, "other")} wait for ` : " waits for ",
+          el("strong", {}, reason),
+        ),
+      ),
+    reasons.length > MAX_REASONS &&
+      el("li", { class: "quiet" }, `and ${counted(reasons.length - MAX_REASONS, "other reason")}`),
+  );
+}
+
+const tile = (label, tone, ...value) =>
+  el("p", { class: `card tile ${tone || ""}` }, el("span", { class: "quiet" }, label), el("strong", {}, value));
+
+const lagTile = (label, ms) => tile(label, lagTone(ms) !== "good" && lagTone(ms), duration(ms));
+
+const shareTile = (label, part, whole) =>
+  tile(label, part < whole && "bad", count(part), el("small", {}, ` of ${count(whole)}`));

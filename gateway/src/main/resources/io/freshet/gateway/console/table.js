@@ -1,0 +1,121 @@
+import { el, show } from "./dom.js";
+
+const ROW_HEIGHT = 30;
+const SPARE_ROWS = 8;
+
+/**
+ * A sortable table that draws only the rows in sight, so that its size costs little.
+ *
+ * A column has a `title`, a `value` to sort by and optionally a `cell` to show, a `width` in pixels, and `number` if it
+ * is aligned right and sorted from the biggest. Unknown values come last.
+ */
+export class Table {
+  #scroller;
+  #columns;
+  #options;
+  #rows = [];
+  #sort;
+
+  /** The options are `empty` (the text for no rows), `sortBy` (a column's place) and `rowClass`. */
+  constructor(scroller, columns, options) {
+    this.#scroller = scroller;
+    this.#options = options;
+    this.setColumns(columns);
+    scroller.addEventListener("scroll", () => this.draw());
+    scroller.addEventListener("click", ({ target }) => {
+      if (target.dataset.column) this.#sortBy(Number(target.dataset.column));
+    });
+    new ResizeObserver(() => this.draw()).observe(scroller);
+  }
+
+  setColumns(columns) {
+    const place = this.#options.sortBy ?? 0;
+    this.#columns = columns;
+    this.#sort = { place, descending: "sortBy" in this.#options && columns[place].number };
+    this.#rows = [];
+  }
+
+  setRows(rows) {
+    const { value } = this.#columns[this.#sort.place] ?? { value: () => 0 };
+    const sign = this.#sort.descending ? -1 : 1;
+    this.#rows = rows
+      .map((row) => ({ row, key: value(row) }))
+      .sort((a, b) => (a.key === undefined) - (b.key === undefined) || sign * compare(a.key, b.key))
+      .map(({ row }) => row);
+    this.draw();
+  }
+
+  draw() {
+    const { scrollTop, clientHeight } = this.#scroller;
+    const size = Math.ceil(clientHeight / ROW_HEIGHT) + 2 * SPARE_ROWS;
+    const first = Math.max(Math.min(Math.floor(scrollTop / ROW_HEIGHT) - SPARE_ROWS, this.#rows.length - size), 0);
+    const inSight = this.#rows.slice(first, first + size);
+    const width = this.#columns.reduce((sum, column) => sum + (column.width ?? 110), 0);
+    show(
+      this.#scroller,
+      el(
+        "table",
+        { "aria-rowcount": this.#rows.length + 1, style: `min-width: ${width}px` },
+        el(
+          "thead",
+          {},
+          el(
+            "tr",
+            {},
+            this.#columns.map((column, place) => this.#heading(column, place)),
+          ),
+        ),
+        el(
+          "tbody",
+          {},
+          spacer(first),
+          inSight.map((row) => this.#line(row)),
+          spacer(this.#rows.length - first - inSight.length),
+        ),
+      ),
+      this.#rows.length === 0 && el("p", { class: "empty" }, this.#options.empty),
+    );
+  }
+
+  #sortBy(place) {
+    const descending = place === this.#sort.place ? !this.#sort.descending : this.#columns[place].number;
+    this.#sort = { place, descending };
+    this.#scroller.scrollTop = 0;
+    this.setRows(this.#rows);
+  }
+
+  #heading({ title, width, number }, place) {
+    const order = place === this.#sort.place && (this.#sort.descending ? "descending" : "ascending");
+    return el(
+      "th",
+      { class: number && "number", style: width && `width: ${width}px`, "aria-sort": order },
+      el("button", { type: "button", "data-column": place }, title),
+    );
+  }
+
+  #line(row) {
+    const cells = this.#columns.map(({ value, cell = value, number }) => {
+      const made = el("td", { class: number && "number" }, cell(row));
+      if (!number) made.title = made.textContent;
+      return made;
+    });
+    return el("tr", { class: `line ${this.#options.rowClass?.(row) || ""}` }, cells);
+  }
+}
+
+const spacer = (rows) => el("tr", { class: "spacer", style: `height: ${rows * ROW_HEIGHT}px` }, el("td", {}));
+
+function compare(a, b) {
+  if (a < b) return -1;
+  return a > b ? 1 : 0;
+}
+
+/** Keeps the rows whose text has every word that was typed. */
+export function search(rows, typed, textOf) {
+  const words = typed.toLowerCase().split(/\s+/).filter(Boolean);
+  if (words.length === 0) return rows;
+  return rows.filter((row) => {
+    const text = textOf(row).toLowerCase();
+    return words.every((word) => text.includes(word));
+  });
+}

@@ -1,0 +1,56 @@
+// The list of views.
+
+import { pickedView } from "./detail.js";
+import { byId, el, show } from "./dom.js";
+import { bytes, count, cpu, lagPill, viewLink } from "./format.js";
+import { search, Table } from "./table.js";
+
+const table = new Table(
+  byId("views"),
+  [
+    { title: "Name", value: (view) => view.name, cell: (view) => viewLink(view.name) },
+    { title: "Lag", width: 84, number: true, value: lagToSortBy, cell: (view) => lagPill(view.lag_ms) },
+    { title: "CPU", width: 68, number: true, value: (view) => view.cores, cell: (view) => cpu(view.cores) },
+    {
+      title: "State",
+      width: 76,
+      number: true,
+      value: (view) => view.state_bytes,
+      cell: (view) => bytes(view.state_bytes),
+    },
+    { title: "Sources, or its wait", value: (view) => view.waiting_for ?? view.sources.join(), cell: standing },
+  ],
+  { empty: "No views match.", rowClass: (view) => view.name === pickedView() && "picked" },
+);
+
+const typed = byId("view-search");
+let views = [];
+
+typed.addEventListener("input", list);
+addEventListener("hashchange", () => table.draw());
+
+export function showViews(state) {
+  views = state.views;
+  list();
+}
+
+function list() {
+  const found = search(
+    views,
+    typed.value,
+    (view) => `${view.name} ${view.sources.join(" ")} ${view.waiting_for ?? ""}`,
+  );
+  table.setRows(found);
+  show(byId("view-count"), found === views ? count(views.length) : `${count(found.length)} of ${count(views.length)}`);
+}
+
+/** A view that has no frontier yet is further behind than any that has. */
+function lagToSortBy(view) {
+  return view.lag_ms ?? Number.POSITIVE_INFINITY;
+}
+
+function standing(view) {
+  return view.waiting_for
+    ? el("span", { class: `toned ${view.lag_ms === undefined ? "late" : "bad"}` }, view.waiting_for)
+    : el("span", { class: "quiet" }, view.sources.join(", "));
+}
