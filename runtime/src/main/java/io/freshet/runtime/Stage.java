@@ -24,7 +24,10 @@ public enum Stage {
 
     /** Records durations of this stage, in nanoseconds. */
     public LongConsumer recorder(Env env) {
-        var timer = env.metrics().timer(METER, "stage", name().toLowerCase(Locale.ROOT));
+        var timer = io.micrometer.core.instrument.Timer.builder(METER)
+                .description("A part of a change's way from commit to subscriber")
+                .tag("stage", name().toLowerCase(Locale.ROOT))
+                .register(env.metrics());
         return nanos -> timer.record(nanos, TimeUnit.NANOSECONDS);
     }
 }

@@ -64,7 +64,7 @@ public final class Show {
                 "Lumen Freight: a dispatcher's board",
                 List.of(
                         figure("dispatchers", "%,d", demo.dispatchers()),
-                        figure("p99 from commit to dispatcher", "%,d ms", Math.round(tick.freshnessP99Ms())),
+                        figure("longest wait for a commit", "%,d ms", Math.round(tick.worstMs())),
                         figure("phantom rows seen", "%,d", demo.phantoms())),
                 BOARDS,
                 drills.stream().map(Drill::describe).toList());

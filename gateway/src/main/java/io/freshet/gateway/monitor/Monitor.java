@@ -49,7 +49,8 @@ public final class Monitor {
             env.every(PERIOD, () -> {
                 roll.refresh();
                 refreshLoad();
-                env.schedule(LEAD, this::sample);
+                // At an even pace, samples would keep step with the moments, and see only one part of their cycle.
+                env.schedule(LEAD.plusMillis(env.random().nextLong(LEAD.toMillis())), this::sample);
             });
         });
     }

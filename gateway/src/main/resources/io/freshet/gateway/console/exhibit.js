@@ -67,7 +67,7 @@ function panel({ title, view, label_column, value_column }) {
     "article",
     { class: waiting_for ? "panel bad" : "panel" },
     el("header", {}, el("h3", { class: "clipped" }, viewLink(view, title)), lagPill(lag_ms)),
-    el("p", { class: `clipped ${waiting_for ? "toned" : "quiet"}`, title: note }, note),
+    el("p", { class: `note ${waiting_for ? "toned" : "quiet"}`, title: note }, note),
     el(
       "div",
       { class: "bars" },

@@ -62,7 +62,7 @@ public record Readings(long pid, Map<String, long[]> stages, Map<String, Long> r
         return registry;
     }
 
-    /** The present value of each gauge and counter. A timer gives two counters: of its durations, and their number. */
+    /** The present value of each gauge and counter. A timer gives its total and its count, without its buckets. */
     static List<Vitals.Meter> values(MeterRegistry registry) {
         List<Vitals.Meter> values = new ArrayList<>();
         registry.forEachMeter(meter -> {
@@ -70,7 +70,7 @@ public record Readings(long pid, Map<String, long[]> stages, Map<String, Long> r
             if (meter instanceof Timer timer) {
                 values.add(value(id, ".busy.seconds", timer.totalTime(TimeUnit.SECONDS)));
                 values.add(value(id, ".runs", (double) timer.count()));
-            } else {
+            } else if (id.syntheticAssociation() == null) {
                 values.add(value(id, "", meter.measure().iterator().next().getValue()));
             }
         });
@@ -87,7 +87,7 @@ public record Readings(long pid, Map<String, long[]> stages, Map<String, Long> r
                 : "." + id.getBaseUnit();
         return new Vitals.Meter(
                 id.getName() + unit + suffix,
-                Objects.requireNonNullElse(id.getDescription(), ""),
+                Objects.requireNonNullElse(id.getDescription(), id.getName()),
                 id.getType() != Meter.Type.GAUGE,
                 tags,
                 value);
