@@ -3,6 +3,7 @@ package io.freshet.controller;
 import io.freshet.controller.placement.Group;
 import io.freshet.controller.placement.RangeReport;
 import io.freshet.controller.placement.Run;
+import io.freshet.controller.placement.Succession;
 import io.freshet.controller.placement.WorkerId;
 import io.freshet.controller.placement.Workers;
 import io.freshet.controller.protocol.PackedViews;
@@ -24,12 +25,14 @@ final class Dispatcher {
     private record Duty(Run run, Work.Standing standing) {}
 
     private final Workers workers;
+    private final Succession succession;
     private final LongSupplier epoch;
     private final Set<Session> sessions = new LinkedHashSet<>();
     /** The definitions that one round of orders needs, by the views of a run. */
     private final Map<List<Long>, PackedViews> packed = new HashMap<>();
 
-    Dispatcher(Workers workers, LongSupplier epoch) {
+    Dispatcher(Workers workers, Succession succession, LongSupplier epoch) {
+        this.succession = succession;
         this.epoch = epoch;
         this.workers = workers;
     }
@@ -44,11 +47,11 @@ final class Dispatcher {
     void dispatch(List<Group> groups, Catalog catalog, long rank) {
         Map<WorkerId, List<Duty>> duties = new HashMap<>();
         for (Group group : groups) {
+            long heir = succession.heir(group).map(Run::id).orElse(Run.NONE);
             for (Group.Member member : group.members()) {
                 Run run = member.run();
                 // Only range 0 publishes, so the others' orders don't change while their run lasts.
-                Work.Standing standing =
-                        new Work.Standing(run.id(), shouldTakeLeases(group, run) ? rank : 0, dropped(group, run));
+                Work.Standing standing = new Work.Standing(run.id(), run.id() == heir ? rank : 0, dropped(group, run));
                 for (WorkerId worker : run.workers()) {
                     duties.computeIfAbsent(worker, _ -> new ArrayList<>()).add(new Duty(run, standing));
                     standing = new Work.Standing(run.id(), 0, List.of());
@@ -61,16 +64,6 @@ final class Dispatcher {
             }
         }
         packed.clear();
-    }
-
-    /**
-     * A run is told to take the leases only while its group lacks them. After that, the runs settle a failure between
-     * themselves, sooner than the controller could, and a holder that comes back doesn't take its leases again.
-     */
-    private static boolean shouldTakeLeases(Group group, Run run) {
-        return !group.superseded()
-                && !group.isPublishing()
-                && group.speaker().run().id() == run.id();
     }
 
     private PackedViews definitions(Run run, Catalog catalog) {

@@ -9,6 +9,7 @@ import io.freshet.controller.moments.VoterClocks;
 import io.freshet.controller.placement.Group;
 import io.freshet.controller.placement.Placement;
 import io.freshet.controller.placement.Planner;
+import io.freshet.controller.placement.Succession;
 import io.freshet.controller.placement.TableSizes;
 import io.freshet.controller.placement.Workers;
 import io.freshet.controller.protocol.ControllerCalls;
@@ -55,6 +56,7 @@ final class Leadership {
     private final Workers workers;
     private final TableSizes sizes;
     private final Planner planner;
+    private final Succession succession = new Succession();
     private final Dispatcher dispatcher;
     private final Watchers watchers;
     private final StoreAdmin stores;
@@ -83,7 +85,7 @@ final class Leadership {
                 env.config().names(Role.WORKER).size(), standbys > 0 ? PATIENCE_WITH_STANDBY : PATIENCE_ALONE);
         sizes = new TableSizes(env, probes);
         planner = new Planner(state.moments(), 1 + standbys, env.random());
-        dispatcher = new Dispatcher(workers, () -> env.config().epoch());
+        dispatcher = new Dispatcher(workers, succession, () -> env.config().epoch());
         watchers = new Watchers(env, state, finder, tick);
         stores = new StoreAdmin(env, this::confirmLastSeq);
         admissions = new Admissions(
@@ -203,6 +205,7 @@ final class Leadership {
             return;
         }
         List<Group> groups = groups();
+        succession.tick(groups, TICK);
         dispatcher.dispatch(groups, state.catalog(), state.moments().lastSeq());
         watchers.describe(groups);
         admissions.remap(moves.next(state.moments().lastSeq(), state.catalog(), groups));
@@ -211,12 +214,7 @@ final class Leadership {
             return;
         }
         Placement.Change change = planner.plan(new Planner.Situation(
-                state.catalog(),
-                groups,
-                state.placement().nextGroup(),
-                workers.live(),
-                sizes.rows(),
-                env.config().shardMap()));
+                state.catalog(), groups, state.placement().nextGroup(), workers.live(), env.config(), sizes.rows()));
         if (!change.isEmpty()) {
             change.stopped().forEach(run -> LOG.info("Stopping run {}", run));
             change.started()

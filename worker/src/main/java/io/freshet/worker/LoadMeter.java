@@ -23,6 +23,7 @@ final class LoadMeter {
     private long sampledSince;
     private long cpuBefore;
     private long rows;
+    private boolean wasLevel;
 
     LoadMeter(Env env, KeySampler sampler, long stateLimitBytes) {
         this.env = env;
@@ -41,7 +42,8 @@ final class LoadMeter {
         }
     }
 
-    RangeLoad read(long stateBytes, long stepNanos) {
+    /** @param isLevel whether the range is past its fill and, as far as it knows, its catching up */
+    RangeLoad read(long stateBytes, long stepNanos, boolean isLevel) {
         long now = env.nanoTime();
         long cpu = env.cpuNanos();
         if (now - sampledSince >= SAMPLE_NANOS) {
@@ -56,7 +58,9 @@ final class LoadMeter {
                 stateBytes,
                 stateLimitBytes,
                 stepNanos / 1000,
-                hotKeys);
+                hotKeys,
+                wasLevel && isLevel);
+        wasLevel = isLevel;
         readAt = now;
         cpuBefore = cpu;
         rows = 0;

@@ -112,16 +112,24 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
         String waitingFor = gate.waitingFor();
         String peer = state == State.EXCHANGING || !exchange.isConnected() ? exchange.overduePeer() : null;
         if (lead == null) {
-            return new RangeReport(run.id(), computed == 0 ? Phase.FILLING : Phase.READY, false, waitingFor, peer);
+            return new RangeReport(run.id(), phase(), false, waitingFor, peer);
         }
         leased = lead.holdsLeases();
         return new RangeReport(
                 run.id(), lead.phase(), leased, waitingFor == null ? lead.waitingFor() : waitingFor, peer);
     }
 
+    /** Only range 0 knows whether the run has caught up. */
+    private Phase phase() {
+        if (lead != null) {
+            return lead.phase();
+        }
+        return computed == 0 ? Phase.FILLING : Phase.READY;
+    }
+
     /** What the range has cost since the last call. */
     RangeLoad measure() {
-        return meter.read(dataflow.stateBytes(), times.takeMedianNanos());
+        return meter.read(dataflow.stateBytes(), times.takeMedianNanos(), phase() == Phase.READY);
     }
 
     @Nullable

@@ -9,6 +9,7 @@ import java.util.List;
  * @param rowsPerSecond the rows that it read from replicas, where an update counts as two
  * @param stateLimitBytes the state at which it would be stopped
  * @param stepMicros the median time of a step, once every range had its input
+ * @param isSteady whether it was filled and had caught up for all of that time
  */
 public record RangeLoad(
         double cores,
@@ -16,7 +17,8 @@ public record RangeLoad(
         long stateBytes,
         long stateLimitBytes,
         long stepMicros,
-        List<HotKey> hotKeys) {
+        List<HotKey> hotKeys,
+        boolean isSteady) {
     /** That of a range which has yet to report. */
-    public static final RangeLoad UNKNOWN = new RangeLoad(0, 0, 0, Long.MAX_VALUE, 0, List.of());
+    public static final RangeLoad UNKNOWN = new RangeLoad(0, 0, 0, Long.MAX_VALUE, 0, List.of(), false);
 }

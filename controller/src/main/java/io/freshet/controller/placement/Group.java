@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -23,7 +24,13 @@ import java.util.function.Predicate;
  */
 public record Group(long id, List<Long> views, List<Member> members, boolean superseded) {
     /** A run, its health and its load. */
-    public record Member(Run run, RunHealth health, RunLoad load) {}
+    public record Member(Run run, RunHealth health, RunLoad load) {
+        /** Whether its load is that of its steps, rather than unknown or that of its fill. */
+        boolean isMeasured() {
+            return health.isReady()
+                    && load.ranges().stream().allMatch(range -> range.load().isSteady());
+        }
+    }
 
     /** The groups of a placement, oldest first. */
     public static List<Group> all(Placement placement, Catalog catalog, Workers workers) {
@@ -55,8 +62,48 @@ public record Group(long id, List<Long> views, List<Member> members, boolean sup
                 .max(Comparator.comparing((Member member) -> member.health().isSound())
                         .thenComparing(member -> member.health().leased())
                         .thenComparing(member -> member.health().phase() == Phase.READY)
-                        .thenComparing(member -> member.health().phase() == Phase.BROKEN))
+                        .thenComparing(member -> member.health().phase() == Phase.BROKEN)
+                        .thenComparing(member -> successorOf(member).isEmpty())
+                        .thenComparing(member -> member.run().primary()))
                 .orElseThrow();
+    }
+
+    /** The run that is meant to hold the leases. If none that works was built for that, it is the speaker. */
+    Member primary() {
+        return staying().stream()
+                .filter(member -> member.run().primary())
+                .findFirst()
+                .orElseGet(this::speaker);
+    }
+
+    boolean isPrimary(Member member) {
+        return primary().run().id() == member.run().id() && (member.run().primary() || isSettled());
+    }
+
+    List<Member> primaryFirst() {
+        return members.stream()
+                .sorted(Comparator.comparing(member -> !isPrimary(member)))
+                .toList();
+    }
+
+    /** The working run that is being built to take this one's place. */
+    Optional<Member> successorOf(Member member) {
+        return members.stream()
+                .filter(next -> next.run().replaces() == member.run().id()
+                        && next.health().isSound())
+                .findFirst();
+    }
+
+    /** The runs that work, or are on their way to, and that no other is about to replace. */
+    List<Member> staying() {
+        return members.stream()
+                .filter(member ->
+                        member.health().isSound() && successorOf(member).isEmpty())
+                .toList();
+    }
+
+    boolean isMoving() {
+        return members.stream().anyMatch(member -> successorOf(member).isPresent());
     }
 
     public boolean isPublishing() {
@@ -72,9 +119,9 @@ public record Group(long id, List<Long> views, List<Member> members, boolean sup
                 .orElse(0);
     }
 
-    /** Whether every run is built, and one of them publishes. */
+    /** Whether every run is built, none is being replaced, and one of them publishes. */
     public boolean isSettled() {
-        return !superseded && isPublishing() && !any(health -> !health.isReady());
+        return !superseded && isPublishing() && !any(health -> !health.isReady()) && !isMoving();
     }
 
     /** Whether its views can't be computed, and no run is left to say otherwise. */

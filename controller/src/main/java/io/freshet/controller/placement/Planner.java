@@ -1,9 +1,12 @@
 package io.freshet.controller.placement;
 
 import io.freshet.controller.moments.MomentLog;
+import io.freshet.controller.placement.Group.Member;
+import io.freshet.controller.placement.RunFactory.Shortage;
 import io.freshet.core.Moment;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.ViewDef;
+import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.ShardMap;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,12 +18,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides which runs to start and stop, so that every view has a group, and every group a holder and its standbys. It
  * has one way to change anything: start a run beside the old one, and stop the old one when the new has caught up.
  */
 public final class Planner {
+    private static final Logger LOG = LoggerFactory.getLogger(Planner.class);
     /** A run that fails as soon as it starts is not tried again more often than this. */
     private static final Duration SHORTEST_LIFE = Duration.ofMillis(500);
     /** A new view that has waited longer starts from the latest moment instead, to bound its catching up. */
@@ -28,11 +35,17 @@ public final class Planner {
 
     private static final Duration RETRY_BROKEN = Duration.ofSeconds(30);
     private static final Duration MERGE_AFTER_BREAK = Duration.ofMinutes(30);
+    /** One group is examined for a move this often, so that hundreds of them never hold up a moment. */
+    private static final Duration EXAMINE_EVERY = Duration.ofMillis(100);
+
+    private static final long DEFAULT_PATIENCE_MILLIS = 10_000;
 
     /**
      * The cluster as it stands.
      *
      * @param nextGroup the least id for a new group; ids order groups by age
+     * @param workers those that are live
+     * @param config says where each worker is, and which are draining
      * @param tableRows the rows of each table, by its id
      */
     public record Situation(
@@ -40,8 +53,8 @@ public final class Planner {
             List<Group> groups,
             long nextGroup,
             List<WorkerId> workers,
-            Map<Long, Long> tableRows,
-            ShardMap shards) {}
+            ClusterConfig config,
+            Map<Long, Long> tableRows) {}
 
     private record Birth(Moment moment, Duration at) {}
 
@@ -51,6 +64,9 @@ public final class Planner {
     private final Set<Long> unborn = new HashSet<>();
     private final Map<Long, Birth> births = new HashMap<>();
     private final Map<Long, Duration> startedAt = new HashMap<>();
+    private final Rebalancer rebalancer;
+    private Duration examinedAt = Duration.ZERO;
+    private int examinations;
     private Duration mergeAfter = Duration.ZERO;
     private Duration now = Duration.ZERO;
     private Duration catalogChangedAt = Duration.ZERO;
@@ -60,6 +76,7 @@ public final class Planner {
         this.moments = moments;
         this.copies = copies;
         this.random = random;
+        this.rebalancer = new Rebalancer(copies);
     }
 
     public void tick(Duration elapsed) {
@@ -93,7 +110,7 @@ public final class Planner {
 
     private final class Round {
         private final Situation situation;
-        private final RunFactory factory;
+        private final List<Shortage> shortages = new ArrayList<>();
         private final List<Run> started = new ArrayList<>();
         private final List<Long> stopped = new ArrayList<>();
         private final Duration quiet = now.minus(catalogChangedAt);
@@ -102,8 +119,6 @@ public final class Planner {
         Round(Situation situation) {
             this.situation = situation;
             this.nextGroup = situation.nextGroup();
-            this.factory =
-                    new RunFactory(situation.catalog(), situation.tableRows(), situation.workers(), copies, random);
         }
 
         Placement.Change plan() {
@@ -113,7 +128,6 @@ public final class Planner {
                 if (group.superseded()) {
                     retire(group);
                 } else {
-                    group.runs(RunHealth::isSound).forEach(factory::account);
                     active.computeIfAbsent(group.sources(), _ -> new ArrayList<>())
                             .add(group);
                     placed.addAll(group.views());
@@ -130,6 +144,11 @@ public final class Planner {
                 groups.removeAll(replaced);
                 maintain(sources, groups);
             });
+            if (!shortages.isEmpty()) {
+                started.addAll(new RunFactory(situation, shortages, copies, random).complete(shortages));
+            } else if (stopped.isEmpty() && now.minus(examinedAt).compareTo(EXAMINE_EVERY) >= 0) {
+                rebalance();
+            }
             started.forEach(run -> startedAt.put(run.id(), now));
             stopped.forEach(startedAt::remove);
             return new Placement.Change(started, stopped);
@@ -225,7 +244,7 @@ public final class Planner {
                 }
                 if (group.isBroken()) {
                     isolate(group, latest);
-                } else if (isCalm() && (factory.isOutgrown(group.speaker().run()) || needsNewShards(group, latest))) {
+                } else if (isCalm() && needsNewShards(group, latest)) {
                     startGroup(group.views(), latest);
                 } else {
                     repair(group, latest);
@@ -234,13 +253,13 @@ public final class Planner {
         }
 
         private boolean needsNewShards(Group group, Moment latest) {
-            return latest.seq() > situation.shards().sinceMoment()
-                    && group.predates(situation.shards(), situation.catalog());
+            ShardMap shards = situation.config().shardMap();
+            return latest.seq() > shards.sinceMoment() && group.predates(shards, situation.catalog());
         }
 
         /** A fill takes processors from the runs that publish, so those that can wait are done one at a time. */
         private boolean isCalm() {
-            return started.isEmpty()
+            return shortages.isEmpty()
                     && situation.groups().stream().allMatch(group -> group.isSettled() || group.isBroken());
         }
 
@@ -264,24 +283,90 @@ public final class Planner {
                 return;
             }
             stop(failed);
-            List<Run> ready = group.runs(RunHealth::isReady);
-            if (ready.size() >= copies) {
+            group.members().stream()
+                    .filter(member -> isRelieved(group, member))
+                    .forEach(member -> stopped.add(member.run().id()));
+            List<Run> staying = group.staying().stream().map(Member::run).toList();
+            if (staying.size() < copies && hasWorkerBesides(staying)) {
+                shortages.add(new Shortage(group.id(), group.views(), latest, staying));
+            } else if (!group.isMoving() && group.runs(RunHealth::isReady).size() >= copies) {
+                stopSpares(group);
+            }
+        }
+
+        /** A run that is being replaced stays until its successor is ready, and the leases are in other hands. */
+        private static boolean isRelieved(Group group, Member member) {
+            return !member.health().hasStopped()
+                    && group.successorOf(member)
+                            .filter(next -> next.health().isReady())
+                            .isPresent()
+                    && group.staying().stream().anyMatch(other -> other.health().leased());
+        }
+
+        private boolean hasWorkerBesides(List<Run> runs) {
+            Set<WorkerId> taken = new HashSet<>();
+            runs.forEach(run -> taken.addAll(run.workers()));
+            return situation.workers().stream()
+                    .anyMatch(worker ->
+                            !taken.contains(worker) && situation.config().isActive(worker.name()));
+        }
+
+        /** Keeps the speaker and the oldest ready runs, but first those that share no worker with it. */
+        private void stopSpares(Group group) {
+            if (group.members().size() > copies) {
                 Run speaker = group.speaker().run();
-                List<Run> spare = new ArrayList<>(group.runs(health -> !health.hasStopped()));
-                spare.remove(speaker);
-                ready.stream()
-                        .filter(spare::contains)
-                        .limit(copies - 1)
-                        .toList()
-                        .forEach(spare::remove);
-                stop(spare);
+                Set<WorkerId> speakers = new HashSet<>(speaker.workers());
+                group.members().stream()
+                        .filter(member ->
+                                !member.health().hasStopped() && member.run().id() != speaker.id())
+                        .sorted(Comparator.comparing(
+                                        (Member member) -> !member.health().isReady())
+                                .thenComparing(member ->
+                                        member.run().workers().stream().anyMatch(speakers::contains)))
+                        .skip(copies - 1)
+                        .forEach(member -> stopped.add(member.run().id()));
+            }
+        }
+
+        /** Examines the next group in turn. Runs move one at a time, and only a drain goes ahead during other fills. */
+        private void rebalance() {
+            examinedAt = now;
+            List<Group> groups = situation.groups();
+            if (groups.isEmpty() || groups.stream().anyMatch(Group::isMoving)) {
+                return;
+            }
+            Group group = groups.get(Math.floorMod(examinations++, groups.size()));
+            Moment latest = moments.latest(group.sources());
+            if (latest == null || !group.isSettled() || group.members().size() > copies) {
+                return;
+            }
+            rebalancer.retain(groups.stream()
+                    .flatMap(each ->
+                            each.members().stream().map(member -> member.run().id()))
+                    .collect(Collectors.toSet()));
+            RunFactory factory = new RunFactory(situation, List.of(), copies, random);
+            Duration patience =
+                    Duration.ofMillis(situation.config().setting("placement.patience_ms", DEFAULT_PATIENCE_MILLIS));
+            rebalancer
+                    .examine(group, factory, now, patience)
+                    .filter(move -> isCalm() || move.reason() == Rebalancer.Reason.DRAIN)
+                    .ifPresent(move -> begin(move, group, factory, latest));
+        }
+
+        private void begin(Rebalancer.Move move, Group group, RunFactory factory, Moment latest) {
+            Run old = move.member().run();
+            rebalancer.forget(old);
+            LOG.info("Moving run {} of group {}, because {}", old.id(), group.id(), move.reason());
+            if (move.to().isEmpty()) {
+                stopped.add(old.id());
             } else {
-                started.addAll(factory.complete(group.id(), group.views(), latest, group.runs(RunHealth::isSound)));
+                started.add(factory.place(
+                        group.id(), group.views(), latest, move.to(), group.isPrimary(move.member()), old.id()));
             }
         }
 
         private void startGroup(List<Long> views, Moment start) {
-            started.addAll(factory.complete(nextGroup++, views, start, List.of()));
+            shortages.add(new Shortage(nextGroup++, views, start, List.of()));
         }
 
         private void stop(List<Run> runs) {

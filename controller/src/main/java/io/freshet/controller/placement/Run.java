@@ -13,18 +13,26 @@ import java.util.Map;
  * @param workers the worker of each key range
  * @param start the moment of the snapshot that it is filled from, restricted to its sources
  * @param tableRows how many rows each table that it reads had when it was placed
+ * @param primary whether it is meant to hold the leases, rather than to stand by
+ * @param replaces the run of its group that stops once this one can take its place, or {@link #NONE}
  */
 public record Run(
-        long id, long group, List<Long> views, List<WorkerId> workers, Moment start, Map<Long, Long> tableRows) {
+        long id,
+        long group,
+        List<Long> views,
+        List<WorkerId> workers,
+        Moment start,
+        Map<Long, Long> tableRows,
+        boolean primary,
+        long replaces) {
+    /** The id of no run. */
+    public static final long NONE = 0;
+
     public List<String> sources() {
         return start.frontier().sources();
     }
 
     public List<String> workerNames() {
         return workers.stream().map(WorkerId::name).toList();
-    }
-
-    long inputRows() {
-        return tableRows.values().stream().mapToLong(Long::longValue).sum();
     }
 }

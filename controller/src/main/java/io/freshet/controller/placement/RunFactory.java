@@ -1,86 +1,170 @@
 package io.freshet.controller.placement;
 
+import io.freshet.controller.load.RangeLoad;
+import io.freshet.controller.placement.Group.Member;
+import io.freshet.controller.placement.Planner.Situation;
 import io.freshet.core.Moment;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.Plan;
 import io.freshet.plan.ViewDef;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
-/** Sizes new runs, and puts them on the least loaded workers. It serves one round of planning. */
+/** Sizes new runs and finds them workers, knowing what all the others weigh. It serves one round of planning. */
 final class RunFactory {
-    /** A key range fills about this many rows in a few seconds. */
-    private static final long ROWS_PER_RANGE = 1_500_000;
+    /** A table that has grown by less than this never outgrows its run. */
+    private static final long NOTABLE_GROWTH = 1_500_000;
 
-    private final Catalog catalog;
-    private final Map<Long, Long> tableRows;
-    private final List<WorkerId> workers;
+    /**
+     * A group that lacks copies.
+     *
+     * @param existing the runs that it can count on
+     */
+    record Shortage(long group, List<Long> views, Moment start, List<Run> existing) {}
+
+    private final Situation situation;
     private final int copies;
     private final RandomGenerator random;
-    private final Map<String, Double> load = new HashMap<>();
+    private final Seating seating;
+    private final Sizing sizing;
 
-    RunFactory(Catalog catalog, Map<Long, Long> tableRows, List<WorkerId> workers, int copies, RandomGenerator random) {
-        this.catalog = catalog;
-        this.tableRows = tableRows;
-        this.workers = workers;
+    RunFactory(Situation situation, List<Shortage> shortages, int copies, RandomGenerator random) {
+        this.situation = situation;
         this.copies = copies;
         this.random = random;
+        this.seating = new Seating(situation.workers(), situation.config(), copies);
+        Map<Long, Demand> demands = new TreeMap<>();
+        Set<Long> regrouped = new HashSet<>();
+        for (Shortage shortage : shortages) {
+            if (shortage.group() >= situation.nextGroup()) {
+                regrouped.addAll(shortage.views());
+                demands.put(
+                        shortage.group(),
+                        Demand.guessed(
+                                total(rowsRead(shortage.views())),
+                                shortage.views().size()));
+            }
+        }
+        List<Group> lasting = situation.groups().stream()
+                .filter(group -> !group.superseded() && !regrouped.containsAll(group.views()))
+                .toList();
+        lasting.forEach(group -> demands.put(group.id(), demandOf(group)));
+        this.sizing = new Sizing(situation.config(), demands, seating.openWorkers(), seating.mostRanges());
+        lasting.forEach(group -> group.staying().forEach(member -> count(group, member, 1)));
     }
 
-    /** Counts a run toward the load of its workers. */
-    void account(Run run) {
-        // Views of one group share most of their work, so cost grows much more slowly than their number.
-        double cost = (run.inputRows() + 1000.0) * Math.sqrt(run.views().size());
-        run.workerNames().forEach(name -> load.merge(name, cost / run.workers().size(), Double::sum));
+    Seating seating() {
+        return seating;
+    }
+
+    Sizing sizing() {
+        return sizing;
     }
 
     /**
-     * The runs that bring a group up to its number of copies, as far as there are workers for them. No two copies share
-     * a worker, so that one failure leaves one of them standing.
+     * The runs that bring groups up to their number of copies, as far as there are workers for them. All the primaries
+     * go first, biggest first, so that between them they reach every worker.
      */
-    List<Run> complete(long group, List<Long> views, Moment start, List<Run> sound) {
-        List<WorkerId> free = new ArrayList<>(workers);
-        sound.forEach(run -> free.removeAll(run.workers()));
-        Map<Long, Long> rows = rowsRead(views);
-        long inputRows = rows.values().stream().mapToLong(Long::longValue).sum();
-        List<Run> runs = new ArrayList<>();
-        for (int missing = copies - sound.size(); missing > 0 && !free.isEmpty(); missing--) {
-            int ranges = Math.min(rangesFor(inputRows), Math.ceilDiv(free.size(), missing));
-            free.sort(Comparator.comparingDouble(worker -> load.getOrDefault(worker.name(), 0.0)));
-            List<WorkerId> chosen = free.subList(0, ranges);
-            Run run = new Run(random.nextLong(1, Long.MAX_VALUE), group, views, List.copyOf(chosen), start, rows);
-            chosen.clear();
-            account(run);
-            runs.add(run);
+    List<Run> complete(List<Shortage> shortages) {
+        List<Shortage> biggestFirst = shortages.stream()
+                .sorted(Comparator.comparingInt(shortage -> -sizing.target(shortage.group())))
+                .toList();
+        Map<Long, List<Run>> runsOfGroup = new HashMap<>();
+        List<Run> started = new ArrayList<>();
+        for (int copy = 0; copy < copies; copy++) {
+            for (Shortage shortage : biggestFirst) {
+                List<Run> runs =
+                        runsOfGroup.computeIfAbsent(shortage.group(), _ -> new ArrayList<>(shortage.existing()));
+                boolean primary = runs.stream().noneMatch(Run::primary);
+                if (runs.size() < copies && (primary || copy > 0)) {
+                    List<Seat> seats = seating.choose(
+                            sizing.target(shortage.group()), primary, footprint(runs), copies - runs.size() - 1);
+                    if (!seats.isEmpty()) {
+                        runs.add(place(shortage.group(), shortage.views(), shortage.start(), seats, primary, Run.NONE));
+                        started.add(runs.getLast());
+                    }
+                }
+            }
         }
-        return runs;
+        return started;
     }
 
-    /** Whether a table has grown so much that the run's split, and the joins chosen for it, no longer suit. */
+    /** A run on these workers, which is counted toward their load. */
+    Run place(long group, List<Long> views, Moment start, List<Seat> seats, boolean primary, long replaces) {
+        for (Seat seat : seats) {
+            seat.load += sizing.demand(group).weightOver(seats.size());
+            seat.primaries += primary ? 1 : 0;
+        }
+        List<WorkerId> workers = seats.stream().map(seat -> seat.worker).toList();
+        return new Run(
+                random.nextLong(1, Long.MAX_VALUE), group, views, workers, start, rowsRead(views), primary, replaces);
+    }
+
+    /** Adds a run to its workers' load or, with a {@code sign} of -1, takes it off. */
+    void count(Group group, Member member, int sign) {
+        List<Seat> seats = seating.of(member.run());
+        boolean measured =
+                member.isMeasured() && seats.size() == member.load().ranges().size();
+        boolean primary = group.isPrimary(member);
+        for (int range = 0; range < seats.size(); range++) {
+            RangeLoad load = member.load().ranges().get(range).load();
+            double weight = measured
+                    ? Demand.weight(load.cores(), load.stateBytes())
+                    : sizing.demand(group.id()).weightOver(seats.size());
+            seats.get(range).load += sign * weight;
+            seats.get(range).primaries += primary ? sign : 0;
+        }
+    }
+
+    Footprint footprint(Collection<Run> runs) {
+        Footprint footprint = new Footprint();
+        runs.forEach(run -> footprint.add(seating.of(run)));
+        return footprint;
+    }
+
+    /** Whether a table has grown so much that the joins chosen for the run no longer suit. */
     boolean isOutgrown(Run run) {
         return run.tableRows().entrySet().stream()
-                .anyMatch(table -> tableRows.getOrDefault(table.getKey(), 0L) > 8 * table.getValue() + ROWS_PER_RANGE);
+                .anyMatch(table -> rows(table.getKey()) > 8 * table.getValue() + NOTABLE_GROWTH);
     }
 
-    private int rangesFor(long inputRows) {
-        return (int) Math.min(2 + inputRows / ROWS_PER_RANGE, Math.ceilDiv(workers.size(), copies));
+    /** A standby takes fewer steps, so only the run that publishes shows what the group needs. */
+    private Demand demandOf(Group group) {
+        Member speaker = group.speaker();
+        // A new leader has yet to hear the tables' sizes.
+        long rows = speaker.run().tableRows().entrySet().stream()
+                .mapToLong(table -> situation.tableRows().getOrDefault(table.getKey(), table.getValue()))
+                .sum();
+        return speaker.isMeasured()
+                ? Demand.measured(rows, speaker.load())
+                : Demand.guessed(rows, group.views().size());
     }
 
     private Map<Long, Long> rowsRead(Collection<Long> views) {
-        List<ViewDef> roots =
-                views.stream().flatMap(id -> catalog.view(id).stream()).toList();
+        List<ViewDef> roots = views.stream()
+                .flatMap(id -> situation.catalog().view(id).stream())
+                .toList();
         Map<Long, Long> rows = new TreeMap<>();
-        for (ViewDef view : catalog.withDependencies(roots)) {
+        for (ViewDef view : situation.catalog().withDependencies(roots)) {
             for (Plan.TableScan scan : view.plan().find(Plan.TableScan.class)) {
-                rows.put(scan.table().id(), tableRows.getOrDefault(scan.table().id(), 0L));
+                rows.put(scan.table().id(), rows(scan.table().id()));
             }
         }
         return rows;
+    }
+
+    private long rows(long table) {
+        return situation.tableRows().getOrDefault(table, 0L);
+    }
+
+    private static long total(Map<Long, Long> rows) {
+        return rows.values().stream().mapToLong(Long::longValue).sum();
     }
 }

@@ -15,7 +15,7 @@ class MembershipSimulationTest {
     private static final List<Role> ROLES = List.of(Role.STORE, Role.STORE, Role.REPLICA, Role.GATEWAY);
     private static final Duration LIMIT = Duration.ofSeconds(90);
 
-    private static LongStream seeds(long usual) {
+    static LongStream seeds(long usual) {
         long first = Long.getLong("simulation.first", 1);
         return LongStream.range(first, first + Long.getLong("simulation.seeds", usual));
     }

@@ -3,6 +3,7 @@ package io.freshet.e2e.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.controller.ControllerNode;
+import io.freshet.controller.load.RunLoad;
 import io.freshet.core.Frontier;
 import io.freshet.core.row.RowBatch;
 import io.freshet.expr.Expr;
@@ -16,6 +17,7 @@ import io.freshet.plan.Write;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.admin.Grapevine;
+import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
 import io.freshet.sim.FaultInjector;
@@ -40,6 +42,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -88,13 +91,19 @@ final class Scenario {
     }
 
     Scenario(long seed, int standbys) {
+        this(seed, standbys, UnaryOperator.identity());
+    }
+
+    Scenario(long seed, int standbys, UnaryOperator<ClusterConfig> settings) {
         Random shape = new Random(~seed);
         sim = new Simulation(
                 seed,
-                SimClusters.of(SOURCES, shape.nextInt(1, 3), shape.nextInt(2, 6), 2)
+                settings.apply(SimClusters.of(SOURCES, shape.nextInt(1, 3), shape.nextInt(2, 6), 2)
                         .withSetting("standbys", standbys)
                         .withSetting("store.move_overlap_ms", 500)
-                        .withSetting("consensus.checkpoint_bytes", shape.nextBoolean() ? 4000 : 400_000));
+                        .withSetting("consensus.checkpoint_bytes", shape.nextBoolean() ? 4000 : 400_000)
+                        .withSetting("placement.min_ranges", 2)
+                        .withSetting("placement.patience_ms", shape.nextBoolean() ? 500 : 10_000)));
         sim.config().nodes().forEach(node -> sim.node(node.name()).start(this::startNode));
         auditor = sim.tool("auditor");
         List<CatalogChange> changes = new ArrayList<>();
@@ -216,6 +225,10 @@ final class Scenario {
                 .mapToLong(clients().controller()::lagMillis)
                 .max()
                 .orElseThrow();
+    }
+
+    List<RunLoad> load() {
+        return await(clients().controller().load());
     }
 
     String controllerLeader() {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class Exchange {
     private static final Duration OVERDUE = Duration.ofSeconds(1);
     /** One more than the most ranges that one sends to in a hop. */
-    private static final int FAN_OUT = Integer.getInteger("freshet.fanout", 8);
+    private static final int FAN_OUT = 8;
 
     /** Hears from the other ranges. */
     public interface Listener {
@@ -45,7 +45,7 @@ public final class Exchange {
     private long waitingSince;
 
     public Exchange(Env env, Run run, KeyRange self, Listener listener) {
-        Routes routes = new Routes(self, FAN_OUT);
+        Routes routes = new Routes(self, Math.clamp(env.config().setting("worker.fan_out", FAN_OUT), 2, 1024));
         this.env = env;
         this.run = run;
         this.listener = listener;

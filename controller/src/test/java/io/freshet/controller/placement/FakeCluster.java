@@ -1,0 +1,143 @@
+package io.freshet.controller.placement;
+
+import io.freshet.controller.load.RangeLoad;
+import io.freshet.controller.moments.MomentLog;
+import io.freshet.controller.placement.RangeReport.Phase;
+import io.freshet.core.Frontier;
+import io.freshet.expr.SqlType;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.CatalogChange;
+import io.freshet.plan.ColumnDef;
+import io.freshet.plan.Plan;
+import io.freshet.plan.TableDef;
+import io.freshet.plan.ViewDef;
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.Membership;
+import io.freshet.runtime.config.NodeSpec;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+
+/** A planner, and workers that fill any run in a fixed time and take leases when they are told to. */
+final class FakeCluster {
+    static final int FILL_TICKS = 10;
+    static final int TICKS_A_SECOND = 20;
+    /** Each has one table, whose id is its place here. */
+    static final List<String> SOURCES = List.of("a", "b", "c", "d", "e", "f");
+
+    private static final Duration TICK = Duration.ofSeconds(1).dividedBy(TICKS_A_SECOND);
+    private static final List<ColumnDef> COLUMNS = List.of(ColumnDef.of("id", SqlType.INT8));
+
+    final MomentLog moments = new MomentLog();
+    final List<WorkerId> alive = new ArrayList<>();
+    final Map<Long, Long> tableRows = new HashMap<>();
+    /** The CPU time of one copy of the group that has a view, by the view's id. */
+    final Map<Long, Double> cores = new HashMap<>();
+
+    ClusterConfig config = ClusterConfig.of(List.of(NodeSpec.controller(1, "controller", 1)));
+    Catalog catalog = Catalog.empty(SOURCES);
+    Placement placement = Placement.EMPTY;
+    long brokenView;
+    int runsStarted;
+
+    private final Workers workers = new Workers(0, Duration.ofSeconds(3));
+    private final Planner planner = new Planner(moments, 2, new Random(1));
+    private final Succession succession = new Succession();
+    private final Map<Long, Integer> ages = new HashMap<>();
+    private final Map<Long, Long> holderOfGroup = new HashMap<>();
+    private int lastWorker;
+
+    FakeCluster() {
+        IntStream.range(0, SOURCES.size())
+                .forEach(source -> catalog = catalog.apply(new CatalogChange.CreateTable(table(source))));
+        addMoment(0);
+    }
+
+    void addMoment(long position) {
+        moments.append(
+                SOURCES.stream().map(source -> Frontier.of(source, position)).reduce(Frontier.EMPTY, Frontier::join),
+                0,
+                0);
+    }
+
+    void addMachine(String zone, int count) {
+        String machine = "machine-" + lastWorker;
+        List<NodeSpec> nodes = IntStream.range(0, count)
+                .mapToObj(
+                        _ -> NodeSpec.worker(++lastWorker, machine, lastWorker).on(machine, zone))
+                .toList();
+        config = config.with(config.membership().apply(Membership.Change.joining(nodes)));
+        nodes.forEach(node -> alive.add(new WorkerId(node.name(), 1)));
+    }
+
+    void drain(WorkerId worker) {
+        config = config.with(config.membership().apply(Membership.Change.draining(List.of(worker.name()))));
+    }
+
+    void createView(long id, int source) {
+        ViewDef view =
+                new ViewDef(id, "v" + id, "", COLUMNS, new Plan.TableScan(table(source)), List.of(SOURCES.get(source)));
+        catalog = catalog.apply(new CatalogChange.CreateView(view));
+        planner.expect(List.of(view));
+        planner.born(List.of(view));
+    }
+
+    void run(int ticks) {
+        for (int tick = 0; tick < ticks; tick++) {
+            workers.tick(TICK);
+            planner.tick(TICK);
+            placement.runs().forEach(run -> ages.merge(run.id(), 1, Integer::sum));
+            report();
+            List<Group> groups = groups();
+            succession.tick(groups, TICK);
+            groups.forEach(group -> succession.heir(group).ifPresent(run -> holderOfGroup.put(group.id(), run.id())));
+            Placement.Change change = planner.plan(
+                    new Planner.Situation(catalog, groups, placement.nextGroup(), workers.live(), config, tableRows));
+            runsStarted += change.started().size();
+            placement = placement.apply(change);
+        }
+    }
+
+    List<Group> groups() {
+        return Group.all(placement, catalog, workers);
+    }
+
+    /** The runs that hold leases. */
+    List<Run> holders() {
+        return groups().stream()
+                .flatMap(group -> group.runs(RunHealth::leased).stream())
+                .toList();
+    }
+
+    private void report() {
+        List<RangeReport> reports =
+                placement.runs().stream().map(this::reportOf).toList();
+        Map<Long, RangeLoad> loads = new HashMap<>();
+        for (Run run : placement.runs()) {
+            double share = cores.getOrDefault(run.views().getFirst(), 0.0)
+                    / run.workers().size();
+            loads.put(run.id(), new RangeLoad(share, 0, 0, Long.MAX_VALUE, 0, List.of(), isFilled(run)));
+        }
+        alive.forEach(worker -> workers.heard(worker, reports, loads));
+    }
+
+    private RangeReport reportOf(Run run) {
+        if (run.views().contains(brokenView)) {
+            return RangeReport.of(run.id(), Phase.BROKEN, "memory");
+        }
+        boolean leased = isFilled(run) && holderOfGroup.getOrDefault(run.group(), Run.NONE) == run.id();
+        return new RangeReport(run.id(), isFilled(run) ? Phase.READY : Phase.FILLING, leased, null, null);
+    }
+
+    private boolean isFilled(Run run) {
+        return ages.getOrDefault(run.id(), 0) > FILL_TICKS;
+    }
+
+    private static TableDef table(int source) {
+        return new TableDef(source, SOURCES.get(source), "t", COLUMNS, List.of(0));
+    }
+}

@@ -1,0 +1,174 @@
+package io.freshet.controller.placement;
+
+import static io.freshet.controller.placement.FakeCluster.TICKS_A_SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.runtime.config.NodeSpec;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RebalancingTest {
+    private static final long[] LUMEN_ROWS = {4_400_000, 5_400_000, 325_000, 9_800_000, 5_700_000, 9_700_000};
+
+    private final FakeCluster cluster = new FakeCluster();
+
+    private void addMachines(int count, int workersEach, int zones) {
+        IntStream.range(0, count).forEach(machine -> cluster.addMachine("zone-" + machine % zones, workersEach));
+    }
+
+    private void createSixGroups() {
+        for (int source = 0; source < LUMEN_ROWS.length; source++) {
+            cluster.tableRows.put((long) source, LUMEN_ROWS[source]);
+            cluster.createView(10 + source, source);
+        }
+        cluster.run(5 * TICKS_A_SECOND);
+    }
+
+    /** Runs for so long, and checks that every group has a publisher throughout. */
+    private void runSeconds(int seconds) {
+        for (int tick = 0; tick < seconds * TICKS_A_SECOND; tick++) {
+            cluster.run(1);
+            assertThat(cluster.groups()).allMatch(Group::isPublishing);
+        }
+    }
+
+    private void assertAtRest() {
+        int started = cluster.runsStarted;
+        runSeconds(70);
+        assertThat(cluster.runsStarted).isEqualTo(started);
+        assertThat(cluster.groups()).allMatch(Group::isSettled);
+    }
+
+    private void assertEveryWorkerComputesForALease() {
+        assertThat(cluster.holders().stream().flatMap(run -> run.workers().stream()))
+                .containsAll(cluster.alive);
+    }
+
+    private void assertCopiesApart(Function<NodeSpec, String> domain) {
+        for (Group group : cluster.groups()) {
+            assertThat(group.members()).hasSize(2);
+            assertThat(group.members().stream()
+                            .flatMap(member -> member.run().workerNames().stream()
+                                    .map(name -> domain.apply(cluster.config.node(name)))
+                                    .distinct()))
+                    .doesNotHaveDuplicates();
+        }
+    }
+
+    private List<Integer> widths() {
+        return cluster.placement.runs().stream()
+                .map(run -> run.workers().size())
+                .toList();
+    }
+
+    @Test
+    void twoHundredWorkersAllComputeForALeaseAndCopiesAreInDifferentZones() {
+        addMachines(40, 5, 3);
+        createSixGroups();
+        assertEveryWorkerComputesForALease();
+        assertCopiesApart(NodeSpec::zone);
+        assertThat(cluster.runsStarted).isEqualTo(12);
+        assertAtRest();
+    }
+
+    @Test
+    void aMachineThatWasLostGetsWorkBackWhenItReturns() {
+        addMachines(12, 4, 1);
+        createSixGroups();
+        List<WorkerId> lost = List.copyOf(cluster.alive.subList(8, 12));
+        cluster.alive.removeAll(lost);
+        cluster.run(10 * TICKS_A_SECOND);
+        assertCopiesApart(NodeSpec::machine);
+        lost.forEach(worker -> cluster.alive.add(new WorkerId(worker.name(), 2)));
+        int started = cluster.runsStarted;
+        runSeconds(8);
+        assertThat(cluster.runsStarted)
+                .as("moves before it has stayed up for a while")
+                .isEqualTo(started);
+        runSeconds(90);
+        assertEveryWorkerComputesForALease();
+        assertCopiesApart(NodeSpec::machine);
+        assertAtRest();
+    }
+
+    @Test
+    void workSpreadsOverMachinesThatJoinAndLeavesThoseThatDrain() {
+        addMachines(4, 3, 1);
+        createSixGroups();
+        List<WorkerId> founders = List.copyOf(cluster.alive);
+        addMachines(8, 3, 1);
+        runSeconds(120);
+        assertEveryWorkerComputesForALease();
+        founders.forEach(cluster::drain);
+        runSeconds(30);
+        assertThat(cluster.placement.runs().stream().flatMap(run -> run.workers().stream()))
+                .doesNotContainAnyElementsOf(founders);
+        assertCopiesApart(NodeSpec::machine);
+    }
+
+    @Test
+    void copiesThatHadToShareAMachinePartWhenThereIsAnother() {
+        addMachines(1, 4, 1);
+        createSixGroups();
+        assertCopiesApart(NodeSpec::name);
+        addMachines(1, 4, 1);
+        runSeconds(120);
+        assertCopiesApart(NodeSpec::machine);
+        assertAtRest();
+    }
+
+    @Test
+    void theLastWorkerButOneDrainsAtTheCostOfTheStandbys() {
+        addMachines(2, 1, 1);
+        createSixGroups();
+        cluster.drain(cluster.alive.getFirst());
+        cluster.run(10 * TICKS_A_SECOND);
+        assertThat(cluster.placement.runs())
+                .hasSize(6)
+                .allMatch(run -> run.workers().equals(List.of(cluster.alive.getLast())));
+    }
+
+    @Test
+    void rangesSplitUnderLastingLoadAndMergeWhenItHasGone() {
+        addMachines(8, 1, 1);
+        cluster.createView(10, 0);
+        cluster.run(2 * TICKS_A_SECOND);
+        cluster.cores.put(10L, 1.0);
+        runSeconds(5);
+        cluster.cores.put(10L, 0.55);
+        runSeconds(30);
+        assertThat(widths()).as("after a burst").containsExactly(1, 1);
+        cluster.cores.put(10L, 1.0);
+        runSeconds(30);
+        assertThat(widths()).containsExactly(3, 3);
+        cluster.cores.put(10L, 0.6);
+        assertAtRest();
+        cluster.cores.put(10L, 0.1);
+        runSeconds(80);
+        assertThat(widths()).containsExactly(1, 1);
+    }
+
+    @Test
+    void busyGroupsThatShareAWorkerAreMovedApart() {
+        addMachines(1, 4, 1);
+        IntStream.range(0, 6).forEach(source -> cluster.createView(10 + source, source));
+        cluster.run(2 * TICKS_A_SECOND);
+        WorkerId crowded = cluster.alive.getFirst();
+        cluster.placement.runs().stream()
+                .filter(run -> run.workers().contains(crowded))
+                .forEach(run -> cluster.cores.put(run.views().getFirst(), 0.3));
+        runSeconds(90);
+        Map<WorkerId, Double> load = cluster.placement.runs().stream()
+                .collect(Collectors.groupingBy(
+                        run -> run.workers().getFirst(),
+                        Collectors.summingDouble(
+                                run -> cluster.cores.getOrDefault(run.views().getFirst(), 0.0))));
+        assertThat(cluster.cores).hasSize(3);
+        assertThat(load.values()).allMatch(cores -> cores < 0.61);
+        assertAtRest();
+    }
+}
