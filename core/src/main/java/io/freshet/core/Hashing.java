@@ -1,12 +1,7 @@
 package io.freshet.core;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
-
 /** The 64-bit hash of keys and rows. Nodes must agree on it, so changing it changes the wire format. */
 public final class Hashing {
-    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
     private Hashing() {}
@@ -20,13 +15,9 @@ public final class Hashing {
         int at = offset;
         int end = offset + length;
         for (; at + Long.BYTES <= end; at += Long.BYTES) {
-            hash = absorb(hash, (long) LONGS.get(bytes, at));
+            hash = absorb(hash, Bytes.word(bytes, at));
         }
-        long tail = 0;
-        for (int shift = 0; at < end; at++, shift += Byte.SIZE) {
-            tail |= (bytes[at] & 0xFFL) << shift;
-        }
-        return combine(hash, tail);
+        return combine(hash, Bytes.shortWord(bytes, at, end - at));
     }
 
     public static long hash(long word) {

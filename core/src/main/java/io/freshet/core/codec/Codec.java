@@ -24,9 +24,7 @@ public final class Codec<T> {
     }
 
     public byte[] encode(T value) {
-        Output out = new Output();
-        shape.write(value, out);
-        return out.toBytes();
+        return Output.encode(shape, value);
     }
 
     /** Reads exactly one value, or throws {@link CodecException}. */

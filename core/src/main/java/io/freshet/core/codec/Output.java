@@ -9,8 +9,33 @@ final class Output {
     /** Room after a big byte string, so that the small fields behind it don't copy it again. */
     private static final int TAIL_ROOM = 256;
 
-    private byte[] data = new byte[128];
+    /** A thread keeps a buffer of up to this size, which holds a step of the stores or a piece of a checkpoint. */
+    private static final int MAX_KEPT_BYTES = 4 << 20;
+
+    private static final ThreadLocal<Output> OF_THREAD = ThreadLocal.withInitial(Output::new);
+
+    private byte[] data = ByteArrays.EMPTY_ARRAY;
     private int length;
+    private boolean inUse;
+
+    private Output() {}
+
+    /** Encodes in the thread's own buffer, since growing a new one makes three times the result in garbage. */
+    static byte[] encode(Shape shape, Object value) {
+        Output own = OF_THREAD.get();
+        Output out = own.inUse ? new Output() : own;
+        out.inUse = true;
+        try {
+            shape.write(value, out);
+            return Arrays.copyOf(out.data, out.length);
+        } finally {
+            out.inUse = false;
+            out.length = 0;
+            if (out.data.length > MAX_KEPT_BYTES) {
+                out.data = ByteArrays.EMPTY_ARRAY;
+            }
+        }
+    }
 
     void writeUnsigned(long value) {
         data = ByteArrays.grow(data, length + MAX_VARINT_BYTES, length);
@@ -33,9 +58,5 @@ final class Output {
         }
         System.arraycopy(bytes, 0, data, length, bytes.length);
         length += bytes.length;
-    }
-
-    byte[] toBytes() {
-        return Arrays.copyOf(data, length);
     }
 }

@@ -1,5 +1,6 @@
 package io.freshet.core.storage;
 
+import io.freshet.core.Bytes;
 import io.freshet.core.Hashing;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
@@ -54,7 +55,8 @@ public record Slice(byte[] data, int offset, int length) {
     @Override
     public boolean equals(Object other) {
         return other instanceof Slice that
-                && Arrays.equals(data, offset, offset + length, that.data, that.offset, that.offset + that.length);
+                && length == that.length
+                && Bytes.equal(data, offset, that.data, that.offset, length);
     }
 
     @Override

@@ -1,9 +1,9 @@
 package io.freshet.dataflow.batch;
 
+import io.freshet.core.Bytes;
 import io.freshet.core.Hashing;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.Vector;
-import java.util.Arrays;
 
 /** Some columns of a chunk as encoded rows, each beginning with a hashed key. The buffers are used again. */
 public final class PackedRows {
@@ -78,12 +78,7 @@ public final class PackedRows {
 
     public boolean sameKey(int row, int other) {
         return hashes[row] == hashes[other]
-                && Arrays.equals(
-                        data(),
-                        starts[row],
-                        starts[row] + keyLengths[row],
-                        data(),
-                        starts[other],
-                        starts[other] + keyLengths[other]);
+                && keyLengths[row] == keyLengths[other]
+                && Bytes.equal(data(), starts[row], data(), starts[other], keyLengths[row]);
     }
 }

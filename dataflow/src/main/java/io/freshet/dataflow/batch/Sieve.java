@@ -1,8 +1,8 @@
 package io.freshet.dataflow.batch;
 
+import io.freshet.core.Bytes;
 import io.freshet.core.row.RowFormat;
 import io.freshet.core.row.Vector;
-import java.util.Arrays;
 
 /** Drops the pairs that agree on all the columns that one reader uses. */
 public final class Sieve {
@@ -63,10 +63,9 @@ public final class Sieve {
         if (tag == RowFormat.WORD) {
             return false;
         }
-        int from = values.offset(first);
-        int other = values.offset(second);
-        return Arrays.equals(
-                values.heap(), from, from + values.length(first), values.heap(), other, other + values.length(second));
+        int length = values.length(first);
+        return length == values.length(second)
+                && Bytes.equal(values.heap(), values.offset(first), values.heap(), values.offset(second), length);
     }
 
     private int listOthers(int size, int unchanged) {

@@ -1,8 +1,8 @@
 package io.freshet.dataflow.batch;
 
+import io.freshet.core.Bytes;
 import io.freshet.core.Hashing;
 import io.freshet.core.row.RowBatch;
-import java.util.Arrays;
 
 /**
  * Collapses the changes of a row that changed several times: a to b and then b to c becomes the one pair a to c.
@@ -100,13 +100,8 @@ public final class Telescope {
     }
 
     private boolean sameRow(int first, int second) {
-        return Arrays.equals(
-                data,
-                offsets[first],
-                offsets[first] + lengths[first],
-                data,
-                offsets[second],
-                offsets[second] + lengths[second]);
+        return lengths[first] == lengths[second]
+                && Bytes.equal(data, offsets[first], data, offsets[second], lengths[first]);
     }
 
     private RowBatch remaining() {

@@ -1,5 +1,6 @@
 package io.freshet.dataflow.state;
 
+import io.freshet.core.Bytes;
 import java.util.Arrays;
 
 /**
@@ -74,8 +75,7 @@ final class Slots {
     boolean startsWith(int record, byte[] key, int offset, int length) {
         byte[] page = arena.page(record);
         int start = Arena.offset(record) + keyAt;
-        return length <= page.length - start
-                && Arrays.equals(page, start, start + length, key, offset, offset + length);
+        return length <= page.length - start && Bytes.equal(page, start, key, offset, length);
     }
 
     /** Adds a record whose key is not yet here. */

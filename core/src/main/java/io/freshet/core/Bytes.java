@@ -1,0 +1,44 @@
+package io.freshet.core;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/** Reads short runs of bytes as words. Most keys are a few bytes long, and a loop over those mispredicts its end. */
+public final class Bytes {
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private Bytes() {}
+
+    /** Whether two runs of the same length hold the same bytes. */
+    public static boolean equal(byte[] one, int oneStart, byte[] other, int otherStart, int length) {
+        if (length < Long.BYTES) {
+            return shortWord(one, oneStart, length) == shortWord(other, otherStart, length);
+        }
+        if (length > 2 * Long.BYTES) {
+            return Arrays.equals(one, oneStart, oneStart + length, other, otherStart, otherStart + length);
+        }
+        int last = length - Long.BYTES;
+        return ((word(one, oneStart) ^ word(other, otherStart))
+                        | (word(one, oneStart + last) ^ word(other, otherStart + last)))
+                == 0;
+    }
+
+    /** Eight bytes, little-endian. */
+    static long word(byte[] bytes, int start) {
+        return (long) LONGS.get(bytes, start);
+    }
+
+    /** Fewer than eight bytes, little-endian and padded with zeros. */
+    static long shortWord(byte[] bytes, int start, int length) {
+        if (start <= bytes.length - Long.BYTES) {
+            return word(bytes, start) & ((1L << (Byte.SIZE * length)) - 1);
+        }
+        long word = 0;
+        for (int i = 0; i < length; i++) {
+            word |= (bytes[start + i] & 0xFFL) << (Byte.SIZE * i);
+        }
+        return word;
+    }
+}
