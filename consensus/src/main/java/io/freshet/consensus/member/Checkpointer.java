@@ -17,7 +17,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Checkpointer {
     private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
-    private static final int BYTES_PER_SYNC = 2 << 20;
 
     private final Env env;
     private final StateMachine<?> machine;
@@ -28,6 +27,7 @@ final class Checkpointer {
     private double stretch = 1;
     private long logBytes;
     private boolean requested;
+    private boolean urgent;
     private boolean paused = true;
     private boolean writing;
     private Runnable onPaused = () -> {};
@@ -55,6 +55,7 @@ final class Checkpointer {
     /** Asks for a checkpoint soon, because a peer needs something that this member's disk has spoiled. */
     void request() {
         requested = !writing;
+        urgent = true;
         startIfDue();
     }
 
@@ -96,7 +97,6 @@ final class Checkpointer {
         private final Checkpoint source;
         private final LogPosition position;
         private final LogPosition previous;
-        private long unsyncedBytes;
 
         Writer(Checkpoint source, LogPosition position, LogPosition previous) {
             this.source = source;
@@ -123,13 +123,7 @@ final class Checkpointer {
                 return;
             }
             checkpoints.add(piece);
-            unsyncedBytes += piece.length;
-            if (unsyncedBytes < BYTES_PER_SYNC) {
-                next();
-            } else {
-                unsyncedBytes = 0;
-                checkpoints.sync(this::next);
-            }
+            checkpoints.pace(urgent ? Long.MAX_VALUE : logBytes, this::next);
         }
 
         private void finished() {
@@ -141,6 +135,7 @@ final class Checkpointer {
 
         private void end() {
             writing = false;
+            urgent = false;
             Runnable done = onPaused;
             onPaused = () -> {};
             done.run();

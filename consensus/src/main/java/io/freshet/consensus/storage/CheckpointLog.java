@@ -4,6 +4,7 @@ import io.freshet.core.codec.Codec;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.disk.SegmentLog;
 import io.freshet.runtime.disk.SegmentLog.Page;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CheckpointLog {
     private static final int PAGE_BYTES = 1 << 20;
+    private static final int BYTES_PER_SYNC = 2 << 20;
+    private static final Duration REST = Duration.ofMillis(50);
     private static final Codec<Part> PARTS = Codec.of(Part.class);
 
     /** A record of the log. */
@@ -36,6 +39,7 @@ public final class CheckpointLog {
     private @Nullable Manifest latest;
     private long latestKey;
     private long draftBytes;
+    private long unsyncedBytes;
 
     /** Opens the files in a folder of their own. Nothing is known of them until {@link #load}. */
     public CheckpointLog(Env env, String folder, int segmentBytes) {
@@ -68,10 +72,26 @@ public final class CheckpointLog {
         long key = log.lastKey() + 1;
         log.append(key, PARTS.encode(new Piece(key - latestKey - 1, piece)));
         draftBytes += piece.length;
+        unsyncedBytes += piece.length;
+    }
+
+    /**
+     * Calls back when the next piece is due. At full speed a checkpoint fills the disk's queue and the heap with garbage,
+     * and requests wait for both, so it goes only as fast as it must to stay well ahead of the log.
+     *
+     * @param logBytes how much the log has grown since this checkpoint began
+     */
+    public void pace(long logBytes, Runnable next) {
+        if (unsyncedBytes < BYTES_PER_SYNC) {
+            next.run();
+        } else {
+            sync(logBytes < draftBytes / 2 ? () -> env.schedule(REST, next) : next);
+        }
     }
 
     /** Calls back once the pieces so far are on disk. Syncing often keeps each sync short, and the log's with it. */
     public void sync(Runnable done) {
+        unsyncedBytes = 0;
         log.sync(done);
     }
 

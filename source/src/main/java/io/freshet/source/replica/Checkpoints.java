@@ -18,7 +18,6 @@ final class Checkpoints {
     private static final Logger LOG = LoggerFactory.getLogger(Checkpoints.class);
     private static final Codec<Preface> PREFACES = Codec.of(Preface.class);
     private static final int SEGMENT_BYTES = 16 << 20;
-    private static final int BYTES_PER_SYNC = 2 << 20;
     private static final long NO_CHECKPOINT = -1;
 
     /** A checkpoint's first piece. The others are a {@link DatabaseImage}. */
@@ -119,7 +118,6 @@ final class Checkpoints {
 
     private final class Writer {
         private final DatabaseImage image;
-        private long unsyncedBytes;
         private boolean obsolete;
 
         Writer(DatabaseImage image) {
@@ -144,13 +142,7 @@ final class Checkpoints {
                 return;
             }
             files.add(piece);
-            unsyncedBytes += piece.length;
-            if (unsyncedBytes < BYTES_PER_SYNC) {
-                writeNext();
-            } else {
-                unsyncedBytes = 0;
-                files.sync(this::writeNext);
-            }
+            files.pace(log.bytesAdded() - logBytesAtLast, this::writeNext);
         }
 
         private void onSaved() {
