@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import io.freshet.bench.measure.Cost;
 import io.freshet.bench.measure.Freshness;
+import io.freshet.bench.measure.Insides;
 import io.freshet.bench.measure.Meters;
 import io.freshet.bench.measure.Percentiles;
 import io.freshet.bench.verify.Findings;
@@ -46,6 +47,7 @@ public final class Report {
         figure("subscriber_reconnects", lumen.dispatchers().reconnects());
         timeline.insides().stages().forEach((stage, times) -> figure("stage_" + stage + "_ms", times));
         figure("refused_deltas", timeline.insides().refusedDeltas());
+        addWorkers(timeline.insides().workers());
         addCost(timeline.cost(), meters.window().seconds());
     }
 
@@ -115,6 +117,13 @@ public final class Report {
         figure(name + "_p99_ms", percentiles.p99());
         figure(name + "_p999_ms", percentiles.p999());
         figure(name + "_max_ms", percentiles.max());
+    }
+
+    private void addWorkers(Insides.Workers workers) {
+        figure("workers", workers.count());
+        figure("workers_with_leases", workers.computingForLeases());
+        figure("busiest_worker_share", workers.busiestShare());
+        figure("busiest_worker_to_mean", workers.busiestToMean());
     }
 
     private void addCost(Cost cost, double seconds) {

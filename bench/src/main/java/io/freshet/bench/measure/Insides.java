@@ -1,6 +1,7 @@
 package io.freshet.bench.measure;
 
 import java.util.Collections;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -10,6 +11,30 @@ import org.HdrHistogram.Histogram;
 public final class Insides {
     private final SortedMap<String, Histogram> stages = new TreeMap<>();
     private final SortedMap<String, Long> refusedDeltas = new TreeMap<>();
+    private final LongSummaryStatistics workersCpu = new LongSummaryStatistics();
+    private int workersWithLeases;
+
+    /**
+     * How the work was shared among the workers that answered.
+     *
+     * @param computingForLeases how many of them computed steps for a lease that they held or shared
+     * @param busiestShare the busiest one's part of their CPU time, standby work included
+     */
+    public record Workers(long count, int computingForLeases, double busiestShare, double busiestToMean) {}
+
+    public void addWorker(long cpuNanos, long leasedSteps) {
+        workersCpu.accept(cpuNanos);
+        workersWithLeases += leasedSteps > 0 ? 1 : 0;
+    }
+
+    public Workers workers() {
+        double share = workersCpu.getSum() == 0 ? 0 : (double) workersCpu.getMax() / workersCpu.getSum();
+        return new Workers(
+                workersCpu.getCount(),
+                workersWithLeases,
+                Math.round(10_000 * share) / 10_000.0,
+                Math.round(100 * share * workersCpu.getCount()) / 100.0);
+    }
 
     public void addDurations(String stage, long nanos, long count) {
         if (count > 0) {

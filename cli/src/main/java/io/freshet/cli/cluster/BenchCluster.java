@@ -10,6 +10,7 @@ import io.freshet.cli.status.Logins;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.admin.Readings;
 import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.config.Role;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -24,7 +25,7 @@ public final class BenchCluster implements Cluster, AutoCloseable {
 
     private final LocalCluster cluster;
     private final Admin admin;
-    private final Map<Long, Readings> lastReadings = new HashMap<>();
+    private final Map<String, Readings> lastReadings = new HashMap<>();
 
     public BenchCluster(LocalCluster cluster) {
         this.cluster = cluster;
@@ -66,8 +67,12 @@ public final class BenchCluster implements Cluster, AutoCloseable {
     public Insides takeInsides() {
         Insides insides = new Insides();
         for (Readings now : admin.client().readings(READING_LIMIT)) {
-            Readings before = lastReadings.getOrDefault(now.pid(), new Readings(now.pid(), Map.of(), Map.of()));
-            lastReadings.put(now.pid(), now);
+            String process = now.node().name() + "/" + now.pid();
+            Readings before = lastReadings.getOrDefault(process, now.atStart());
+            lastReadings.put(process, now);
+            if (now.node().role() == Role.WORKER) {
+                insides.addWorker(now.cpuNanos() - before.cpuNanos(), now.leasedSteps() - before.leasedSteps());
+            }
             now.stages().forEach((stage, counts) -> {
                 long[] earlier = before.stages().getOrDefault(stage, new long[counts.length]);
                 for (int bucket = 0; bucket < counts.length; bucket++) {

@@ -15,12 +15,18 @@ final class JvmOptions {
 
     private static final long MIN_HEAP_FOR_CONCURRENT_MB = 1000;
     private static final double ALL_WORKERS_SHARE = 50;
+    /** Most workers of a crowd use a fraction of this, but the few that gather a run's first fill need it. */
+    private static final long CROWDED_HEAP_MB = 640;
+
+    private static final List<String> SERIAL_COLLECTOR = List.of("-XX:+UseSerialGC", "-Xms48m", "-Xmn24m");
+    private static final List<String> FIRST_COMPILER = List.of("-XX:TieredStopAtLevel=1", "-XX:CICompilerCount=1");
 
     private JvmOptions() {}
 
     /** The settings {@code java_options} and {@code java_options.ROLE} come last, so they override the rest. */
     static List<String> of(NodeSpec node, ClusterConfig config, Machine machine) {
-        long heapMb = heapMb(node, config, machine);
+        boolean crowded = isCrowded(node, config, machine);
+        long heapMb = Math.max(heapMb(node, config, machine), crowded ? CROWDED_HEAP_MB : 0);
         List<String> options = new ArrayList<>(List.of(
                 "-Xmx" + heapMb + "m",
                 "-XX:+ExitOnOutOfMemoryError",
@@ -30,9 +36,12 @@ final class JvmOptions {
                 "-Dio.netty.jfr.enabled=false",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow"));
-        options.addAll(collector(node.role(), heapMb, machine));
-        options.addAll(compiler(node.role(), machine));
-        if (machine.isSmall()) {
+        options.addAll(crowded ? SERIAL_COLLECTOR : collector(node.role(), heapMb, machine));
+        options.addAll(crowded ? FIRST_COMPILER : compiler(node.role(), machine));
+        if (crowded) {
+            options.add("-XX:ActiveProcessorCount=1");
+        }
+        if (crowded || machine.isSmall()) {
             options.addAll(sharedClasses());
         }
         for (String setting :
@@ -53,6 +62,15 @@ final class JvmOptions {
                 .mapToDouble(each -> share(each.role(), workers))
                 .sum();
         return Math.clamp((long) (machine.memoryMb() * share(node.role(), workers) / all), MIN_HEAP_MB, MAX_HEAP_MB);
+    }
+
+    /** Workers that outnumber their machine's cores get no threads that collect or optimise in the background. */
+    private static boolean isCrowded(NodeSpec node, ClusterConfig config, Machine machine) {
+        return node.role() == Role.WORKER
+                && config.nodes().stream()
+                                .filter(each -> each.role() == Role.WORKER && each.distanceTo(node) == 0)
+                                .count()
+                        > machine.cores();
     }
 
     private static double share(Role role, int workers) {
@@ -78,7 +96,7 @@ final class JvmOptions {
 
     private static List<String> collector(Role role, long heapMb, Machine machine) {
         if (machine.isSmall() || heapMb < MIN_HEAP_FOR_CONCURRENT_MB || role == Role.CONTROLLER) {
-            return List.of("-XX:+UseSerialGC", "-Xms48m", "-Xmn24m");
+            return SERIAL_COLLECTOR;
         }
         // Under G1 these two pause for 10 ms twice a second, which would be the p99 of commits and reads.
         if (machine.hasSpareCores() && (role == Role.GATEWAY || role == Role.STORE)) {
@@ -106,7 +124,7 @@ final class JvmOptions {
     /** Where cores are few, two dozen optimising compilers take them from the load for a minute or more. */
     private static List<String> compiler(Role role, Machine machine) {
         if (machine.isSmall() || role == Role.CONTROLLER) {
-            return List.of("-XX:TieredStopAtLevel=1", "-XX:CICompilerCount=1");
+            return FIRST_COMPILER;
         }
         return machine.hasSpareCores()
                 ? List.of("-XX:CICompilerCount=3")

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 /** Nodes join and drain under load. {@code -Dsimulation.first=N -Dsimulation.seeds=M} runs other seeds, or more. */
 class MembershipSimulationTest {
-    private static final List<Role> ROLES = List.of(Role.STORE, Role.STORE, Role.REPLICA, Role.GATEWAY);
+    private static final List<Role> ROLES = List.of(Role.STORE, Role.STORE, Role.REPLICA, Role.GATEWAY, Role.WORKER);
     private static final Duration LIMIT = Duration.ofSeconds(90);
 
     static LongStream seeds(long usual) {

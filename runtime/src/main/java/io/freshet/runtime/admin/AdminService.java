@@ -77,7 +77,8 @@ public final class AdminService {
         }
         switch (request) {
             case AdminMessages.GetStatus _ -> reportStatus(responder);
-            case AdminMessages.GetReadings _ -> responder.accept(new AdminMessages.Counted(Readings.of(meters)));
+            case AdminMessages.GetReadings _ ->
+                responder.accept(new AdminMessages.Counted(Readings.of(env.self(), meters)));
             case AdminMessages.Relocate(NodeSpec moved) -> {
                 LOG.info("{} is now at {}", moved.name(), moved.address());
                 controls.relocate(moved);

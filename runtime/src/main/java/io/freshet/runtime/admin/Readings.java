@@ -1,6 +1,7 @@
 package io.freshet.runtime.admin;
 
 import io.freshet.runtime.Stage;
+import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.roll.Vitals;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Meter;
@@ -24,8 +25,16 @@ import java.util.stream.IntStream;
  *
  * @param stages for each {@link Stage} that it times, how many durations fell in each bucket
  * @param refusedDeltas for each reason, how many deltas it refused as a view store's leader
+ * @param cpuNanos the CPU time of its whole process
+ * @param leasedSteps the steps that it computed, as a worker, for a lease that it held or shared
  */
-public record Readings(long pid, Map<String, long[]> stages, Map<String, Long> refusedDeltas) {
+public record Readings(
+        NodeSpec node,
+        long pid,
+        Map<String, long[]> stages,
+        Map<String, Long> refusedDeltas,
+        long cpuNanos,
+        long leasedSteps) {
     /** From 20 microseconds to over 4 minutes, each bucket 15% wider than the last. */
     private static final int BUCKETS = 120;
 
@@ -33,6 +42,11 @@ public record Readings(long pid, Map<String, long[]> stages, Map<String, Long> r
     public static final String LEASED_STEPS = "freshet.worker.leased.steps";
 
     private static final String REFUSED_DELTAS = "freshet.store.refused.deltas";
+
+    /** What the same process had counted when it started. */
+    public Readings atStart() {
+        return new Readings(node, pid, Map.of(), Map.of(), 0, 0);
+    }
 
     /** The longest duration in a bucket. */
     public static long limitNanos(int bucket) {
@@ -93,7 +107,7 @@ public record Readings(long pid, Map<String, long[]> stages, Map<String, Long> r
                 value);
     }
 
-    static Readings of(MeterRegistry registry) {
+    static Readings of(NodeSpec node, MeterRegistry registry) {
         Map<String, long[]> stages = new TreeMap<>();
         for (Timer timer : registry.find(Stage.METER).timers()) {
             CountAtBucket[] cumulative = timer.takeSnapshot().histogramCounts();
@@ -107,6 +121,11 @@ public record Readings(long pid, Map<String, long[]> stages, Map<String, Long> r
         for (Counter counter : registry.find(REFUSED_DELTAS).counters()) {
             refused.put(Objects.requireNonNull(counter.getId().getTag("reason")), (long) counter.count());
         }
-        return new Readings(ProcessHandle.current().pid(), stages, refused);
+        ProcessHandle process = ProcessHandle.current();
+        long cpuNanos = process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
+        long leasedSteps = (long) registry.find(LEASED_STEPS).counters().stream()
+                .mapToDouble(Counter::count)
+                .sum();
+        return new Readings(node, process.pid(), stages, refused, cpuNanos, leasedSteps);
     }
 }
