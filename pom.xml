@@ -205,7 +205,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>--enable-native-access=ALL-UNNAMED -Duser.timezone=UTC</argLine>
+          <argLine>-XX:+UnlockDiagnosticVMOptions -XX:-ReduceAllocationMerges --enable-native-access=ALL-UNNAMED -Duser.timezone=UTC</argLine>
           <systemPropertyVariables>
             <freshet.root>${maven.multiModuleProjectDirectory}</freshet.root>
             <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>

@@ -57,9 +57,22 @@ second of those runs did not hold 40,000 commits a second. Native TLS, and hands
 ## A null that can't be
 
 In a full run with TLS a gateway stopped with a `NullPointerException` on `(test ? staying : moving).add(row)`, where both
-were allocated three lines above. The run before had lost a gateway too, with no log kept. Java can't do that, so the
-compiler did (Temurin 25.0.3, with ZGC). The shape is what C2's `ReduceAllocationMerges` rewrites, so that is turned off in
-every node, and the line is now an `if`. This is a guess that fits: there is no small reproduction.
+were allocated three lines above. The run before had lost a gateway too, with no log kept. We first guessed at the compiler, turned off C2's
+`ReduceAllocationMerges` and made the line an `if`, with no proof.
+
+A race can't be the cause: both are local variables, and an index is touched only by the mirror's loop, which hands other
+threads immutable batches. So we ran the old `RowIndex` alone on one thread, for 5 s a process (Temurin 25.0.3). It gets
+evenly spread keys until it is compiled, and then a few hot ones, which take branches that the compiled code left out.
+
+| | processes that found a null in a local variable |
+| --- | --- |
+| the old line, under ZGC | 6 of 6 |
+| the same with `InlineSmallCode=20000`, under ZGC and under G1 | 6 of 6, and 6 of 6 |
+| that under ZGC, with `-XX:-ReduceAllocationMerges` | 0 of 6 |
+| that under ZGC, with the `if` instead | 0 of 6 |
+
+So it is the compiler, and our guess that TLS or the collector had a part was wrong. Other code has the same shape, so
+the option is off in every node, in the command and in the tests.
 
 ## The other routes
 

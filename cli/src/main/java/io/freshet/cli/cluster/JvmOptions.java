@@ -31,7 +31,7 @@ final class JvmOptions {
                 "-Xmx" + heapMb + "m",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:+UnlockDiagnosticVMOptions",
-                "-XX:-ReduceAllocationMerges", // Suspected of a miscompilation: see journal/gateway.md.
+                "-XX:-ReduceAllocationMerges", // It miscompiles: see journal/gateway.md.
                 "-XX:+PerfDisableSharedMem", // Writes to a mapped file stall the collector while the disk is busy.
                 "-Dio.netty.jfr.enabled=false",
                 "--enable-native-access=ALL-UNNAMED",
