@@ -60,6 +60,22 @@ class CatalogTest {
                 .contains("n|numeric(5,2)||not null|1.00", "\"cat_pkey\" PRIMARY KEY, btree (id, \"Key\")");
         assertThat(psql("\\d+ cat_total")).contains("sum|numeric|", "SELECT sum(n) FROM orders.cat");
         assertThat(psql("\\du")).contains("cat_user", "freshet|Superuser");
+        assertThat(psql("\\dp cat_total")).contains("cat_user=r/freshet");
+        for (String command : List.of(
+                "\\dm+",
+                "\\dt+ orders.*",
+                "\\dn+",
+                "\\dv",
+                "\\ds",
+                "\\df",
+                "\\dx",
+                "\\di orders.*",
+                "\\dT",
+                "\\du+",
+                "\\drg",
+                "\\conninfo")) {
+            assertThat(psql(command)).as(command).doesNotContain("ERROR");
+        }
         assertThat(psql("\\l")).contains("freshet|freshet|UTF8");
     }
 
@@ -77,6 +93,26 @@ class CatalogTest {
                 .containsExactly("cat_pkey|id", "cat_pkey|Key");
         assertThat(pick(meta.getImportedKeys(null, "orders", "cat"), "FK_NAME")).isEmpty();
         assertThat(pick(meta.getTypeInfo(), "TYPE_NAME")).contains("int8", "timestamptz");
+        assertThat(pick(meta.getTablePrivileges(null, "public", "cat_total"), "GRANTEE", "PRIVILEGE"))
+                .contains("cat_user|SELECT");
+        assertThat(pick(meta.getBestRowIdentifier(null, "orders", "cat", 0, false), "COLUMN_NAME"))
+                .containsExactlyInAnyOrder("id", "Key");
+        assertThat(pick(meta.getCatalogs(), "TABLE_CAT")).containsExactly("freshet");
+        assertThat(meta.getSQLKeywords()).isNotEmpty();
+    }
+
+    @Test
+    void jdbcFindsNoneOfWhatFreshetLacks() throws SQLException {
+        DatabaseMetaData meta = client.jdbc().getMetaData();
+        for (ResultSet none : List.of(
+                meta.getExportedKeys(null, "orders", "cat"),
+                meta.getProcedures(null, "public", "%"),
+                meta.getFunctions(null, "public", "%"),
+                meta.getProcedureColumns(null, "public", "%", "%"),
+                meta.getFunctionColumns(null, "public", "%", "%"),
+                meta.getUDTs(null, "public", "%", null))) {
+            assertThat(Client.rows(none)).isEmpty();
+        }
     }
 
     @Test

@@ -12,7 +12,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.List;
 
-/** Writes rows as CopyData messages, one for each row, as clients expect. It keeps no state between rows. */
+/** Writes rows as CopyData messages, one for each row, as clients expect.  */
 public final class CopyEncoder implements RowEncoder {
     private static final String CONTROL_LETTERS = "btnvfr";
     private static final byte[] END_MARKER = {'\\', '.'};
@@ -20,6 +20,7 @@ public final class CopyEncoder implements RowEncoder {
     private final List<ColumnDef> columns;
     private final ValueType[] types;
     private final CopyOptions options;
+    private boolean signaturePending;
 
     public CopyEncoder(List<ColumnDef> columns, CopyOptions options) {
         this.columns = columns;
@@ -30,11 +31,8 @@ public final class CopyEncoder implements RowEncoder {
     /** Writes all that comes before the rows. */
     public void begin(ByteBuf out) {
         Backend.copyOutResponse(out, types.length, binary());
-        if (binary()) {
-            int start = Backend.beginCopyData(out);
-            out.writeBytes(BinaryReader.SIGNATURE).writeInt(0).writeInt(0);
-            Backend.end(out, start);
-        } else if (options.header() != CopyOptions.Header.NONE) {
+        signaturePending = binary();
+        if (options.header() != CopyOptions.Header.NONE) {
             int start = Backend.beginCopyData(out);
             for (int i = 0; i < types.length; i++) {
                 delimit(i, out);
@@ -48,6 +46,7 @@ public final class CopyEncoder implements RowEncoder {
     public void encode(RowReader row, ByteBuf out) {
         int start = Backend.beginCopyData(out);
         if (binary()) {
+            writeSignatureOnce(out);
             out.writeShort(types.length);
             for (int i = 0; i < types.length; i++) {
                 Backend.value(out, row.isNull(i) ? null : types[i].send(Datum.of(row, i)));
@@ -73,9 +72,18 @@ public final class CopyEncoder implements RowEncoder {
     public void end(ByteBuf out) {
         if (binary()) {
             int start = Backend.beginCopyData(out);
+            writeSignatureOnce(out);
             Backend.end(out.writeShort(-1), start);
         }
         Backend.signal(out, Backend.Signal.COPY_DONE);
+    }
+
+    /** As in PostgreSQL it shares a message with the first row, and psycopg relies on that. */
+    private void writeSignatureOnce(ByteBuf out) {
+        if (signaturePending) {
+            signaturePending = false;
+            out.writeBytes(BinaryReader.SIGNATURE).writeInt(0).writeInt(0);
+        }
     }
 
     private boolean binary() {

@@ -47,8 +47,24 @@ final class CatalogFunctions {
                 "$regtype",
                 List.of(TEXT),
                 OID,
-                (_, arguments) -> SqlType.named(arguments.getFirst().text().toLowerCase(Locale.ROOT), List.of())
-                        .oid());
+                (_, arguments) -> typeOid(arguments.getFirst().text()));
+        SystemFunctions.define(
+                "to_regtype",
+                List.of(TEXT),
+                OID,
+                (_, arguments) -> typeOidOrNull(arguments.getFirst().text()));
+    }
+
+    private static int typeOid(String name) {
+        return SqlType.named(name.toLowerCase(Locale.ROOT), List.of()).oid();
+    }
+
+    private static @Nullable Integer typeOidOrNull(String name) {
+        try {
+            return typeOid(name);
+        } catch (SqlException unknown) {
+            return null;
+        }
     }
 
     /** An array with a value for each table, index and view, given the relation and the one that it belongs to. */

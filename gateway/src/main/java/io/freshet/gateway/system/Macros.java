@@ -17,7 +17,7 @@ final class Macros {
 
     static {
         define("pg_table_is_visible/1", "$1::oid >= '" + Relation.FIRST_VIEW_OID + "'");
-        define("pg_type_is_visible/1", "$1 IS NOT NULL");
+        define("pg_type_is_visible/1 pg_function_is_visible/1", "$1 IS NOT NULL");
         define("pg_get_userbyid/1", "CASE WHEN $1::oid = '" + PgCatalog.OWNER + "' THEN 'freshet'::name END");
         define("pg_encoding_to_char/1", "'UTF8'::name");
         define("pg_get_expr/2 pg_get_expr/3", "$1::text");
@@ -32,7 +32,7 @@ final class Macros {
         define("pg_relation_is_publishable/1", "false");
         define(
                 "obj_description/1 obj_description/2 col_description/2 shobj_description/2 pg_get_ruledef/2"
-                        + " pg_get_statisticsobjdef_columns/1",
+                        + " pg_get_statisticsobjdef_columns/1 pg_get_function_result/1 pg_get_function_arguments/1",
                 "NULL::text");
         define("pg_table_size/1 pg_relation_size/1 pg_total_relation_size/1", "NULL::bigint");
         define("pg_size_pretty/1", "$1 || ' bytes'");

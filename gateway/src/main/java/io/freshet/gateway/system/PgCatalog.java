@@ -8,14 +8,12 @@ import static io.freshet.expr.SqlType.INT4;
 import static io.freshet.expr.SqlType.NAME;
 import static io.freshet.expr.SqlType.OID;
 import static io.freshet.expr.SqlType.TEXT;
-import static io.freshet.expr.SqlType.TIMESTAMPTZ;
 
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.function.Identifiers;
 import io.freshet.gateway.settings.Setting;
 import io.freshet.plan.Catalog;
-import io.freshet.plan.access.RoleDef;
 import io.freshet.plan.access.Roles;
 import java.util.Collections;
 import java.util.List;
@@ -30,10 +28,11 @@ final class PgCatalog {
     private static final int SYSTEM_SCHEMA = 11;
     private static final int BTREE = 403;
     private static final int UTF8 = 6;
-    private static final int FIRST_FREE_OID = 16_384;
+    static final int FIRST_FREE_OID = 16_384;
 
     /** Tables of things that Freshet doesn't have, each with its columns. */
     private static final List<String> EMPTY = List.of(
+            "pg_available_extensions: name name, default_version text, comment text",
             "pg_collation: oid oid, collname name, collnamespace oid",
             "pg_description: objoid oid, classoid oid, objsubid int4, description text",
             "pg_enum: oid oid, enumtypid oid, enumsortorder float4, enumlabel name",
@@ -41,6 +40,8 @@ final class PgCatalog {
             "pg_inherits: inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool",
             "pg_policy: polname name, polrelid oid, polcmd text, polpermissive bool, polroles oid[], polqual text,"
                     + " polwithcheck text",
+            "pg_proc: oid oid, proname name, pronamespace oid, proowner oid, prokind text, prorettype oid, proretset bool,"
+                    + " proargtypes oid[], proallargtypes oid[], proargnames text[], proargmodes text[]",
             "pg_publication: oid oid, pubname name, puballtables bool",
             "pg_publication_namespace: pnpubid oid, pnnspid oid",
             "pg_publication_rel: prpubid oid, prrelid oid, prqual text, prattrs int2[]",
@@ -54,14 +55,14 @@ final class PgCatalog {
     static List<SystemRelation> relations() {
         Stream<SystemRelation.Builder<?>> filled = Stream.of(
                 namespaces(),
-                memberships(),
+                RoleCatalog.memberships(),
                 classes(),
                 attributes(),
                 defaults(),
                 indexes(),
                 constraints(),
                 types(),
-                roles(),
+                RoleCatalog.roles(),
                 database(),
                 accessMethods(),
                 settings(),
@@ -111,6 +112,7 @@ final class PgCatalog {
                 .fixed(BOOLEAN, true, "relispopulated")
                 .fixed(BOOLEAN, false, "relhasrules", "relhastriggers", "relhassubclass", "relispartition")
                 .fixed(BOOLEAN, false, "relrowsecurity", "relforcerowsecurity")
+                .column("relacl", TEXT.array(), Relation::accessList)
                 .fixed(TEXT.array(), null, "reloptions")
                 .fixed(TEXT, null, "relpartbound");
     }
@@ -136,6 +138,7 @@ final class PgCatalog {
                 .column("attnotnull", BOOLEAN, attribute -> attribute.column().notNull())
                 .column("atthasdef", BOOLEAN, attribute -> attribute.column().defaultValue() != null)
                 .fixed(OID, 0, "attcollation")
+                .fixed(TEXT.array(), null, "attacl")
                 .fixed(INT2, null, "attstattarget")
                 .fixed(BOOLEAN, false, "attisdropped")
                 .fixed(CHAR, 0, "attidentity", "attgenerated", "attcompression");
@@ -181,7 +184,7 @@ final class PgCatalog {
                 .column("conkey", INT2.array(), Relation::keyNumbers)
                 .fixed(CHAR, 'p', "contype")
                 .fixed(CHAR, ' ', "confupdtype", "confdeltype")
-                .fixed(OID, 0, "confrelid", "conparentid")
+                .fixed(OID, 0, "contypid", "confrelid", "conparentid")
                 .fixed(INT2, 0, "coninhcount")
                 .fixed(INT2.array(), null, "confkey")
                 .fixed(BOOLEAN, true, "convalidated", "conislocal", "connoinherit")
@@ -205,42 +208,8 @@ final class PgCatalog {
                 .fixed(CHAR, 'b', "typtype")
                 .fixed(CHAR, ',', "typdelim")
                 .fixed(INT4, -1, "typtypmod")
+                .fixed(TEXT, null, "typdefault")
                 .fixed(BOOLEAN, false, "typnotnull");
-    }
-
-    /** A superuser sees every role, and anyone else only itself. */
-    private static List<RoleDef> visibleRoles(Caller caller) {
-        return caller.catalog().roles().all().stream()
-                .filter(role -> role.id() != Roles.PUBLIC.id())
-                .filter(role ->
-                        role.id() == caller.user().role() || caller.user().isSuperuser(caller.catalog()))
-                .toList();
-    }
-
-    private static long roleOid(long id) {
-        return id == Roles.FIRST_USER.id() ? OWNER : FIRST_FREE_OID + id % (1 << 28);
-    }
-
-    private static SystemRelation.Builder<Map.Entry<Long, Long>> memberships() {
-        return SystemRelation.of(
-                        "pg_catalog.pg_auth_members",
-                        caller -> visibleRoles(caller).stream()
-                                .flatMap(role -> role.groups().stream().map(group -> Map.entry(role.id(), group)))
-                                .toList())
-                .column("roleid", OID, membership -> roleOid(membership.getValue()))
-                .column("member", OID, membership -> roleOid(membership.getKey()));
-    }
-
-    private static SystemRelation.Builder<RoleDef> roles() {
-        return SystemRelation.of("pg_catalog.pg_roles", PgCatalog::visibleRoles)
-                .column("oid", OID, role -> roleOid(role.id()))
-                .column("rolname", NAME, RoleDef::name)
-                .column("rolsuper", BOOLEAN, RoleDef::superuser)
-                .column("rolcanlogin", BOOLEAN, RoleDef::login)
-                .fixed(BOOLEAN, true, "rolinherit")
-                .fixed(BOOLEAN, false, "rolcreaterole", "rolcreatedb", "rolreplication", "rolbypassrls")
-                .fixed(INT4, -1, "rolconnlimit")
-                .fixed(TIMESTAMPTZ, null, "rolvaliduntil");
     }
 
     private static SystemRelation.Builder<String> database() {

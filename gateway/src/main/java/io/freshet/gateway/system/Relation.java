@@ -27,7 +27,8 @@ record Relation(
         String name,
         List<ColumnDef> columns,
         List<Integer> key,
-        @Nullable String definition) {
+        @Nullable String definition,
+        List<String> accessList) {
     static final char TABLE = 'r';
     static final char VIEW = 'm';
     static final char INDEX = 'i';
@@ -56,14 +57,23 @@ record Relation(
                     table.primaryKey().stream()
                             .map(table.visiblePlaces()::indexOf)
                             .toList(),
-                    null));
+                    null,
+                    RoleCatalog.accessList(caller, table.id())));
         }
         for (ViewDef view : caller.user().views(catalog)) {
             List<ColumnDef> columns = view.columns().stream()
                     .map(column -> ColumnDef.of(column.name(), column.type()))
                     .toList();
             long oid = oid(FIRST_VIEW_OID, view.relation(), taken);
-            all.add(new Relation(oid, VIEW, Catalog.VIEW_SCHEMA, view.name(), columns, List.of(), view.sql()));
+            all.add(new Relation(
+                    oid,
+                    VIEW,
+                    Catalog.VIEW_SCHEMA,
+                    view.name(),
+                    columns,
+                    List.of(),
+                    view.sql(),
+                    RoleCatalog.accessList(caller, view.relation())));
         }
         return all;
     }
@@ -103,7 +113,7 @@ record Relation(
 
     /** A table's primary key. The constraint has the same name and OID. */
     Relation index() {
-        return new Relation(oid + 1, INDEX, schema, name + "_pkey", List.of(), List.of(), null);
+        return new Relation(oid + 1, INDEX, schema, name + "_pkey", List.of(), List.of(), null, List.of());
     }
 
     List<Integer> keyNumbers() {

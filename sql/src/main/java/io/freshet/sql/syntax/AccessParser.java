@@ -78,9 +78,7 @@ final class AccessParser {
         }
         in.expect("on");
         if ((in.sees("schema") || in.sees("database")) && in.peek(1).isName()) {
-            throw new SqlException(
-                    SqlState.FEATURE_NOT_SUPPORTED,
-                    "privileges on a schema or database are not supported: every role may connect and use every schema");
+            return entry(grant, words);
         }
         List<Privilege> privileges = all
                 ? List.of(Privilege.values())
@@ -92,6 +90,18 @@ final class AccessParser {
         in.accept("table");
         List<Name> relations = in.commaList(in::qualifiedName);
         return new Access.Privileges(grant, privileges, relations, List.of(), grantees(grant));
+    }
+
+    /** Guides written for PostgreSQL grant what every role here has already. That is harmless, but it can't be revoked. */
+    private Access entry(boolean grant, List<String> words) {
+        boolean schema = in.next().is("schema");
+        if (!grant || !words.equals(List.of(schema ? "usage" : "connect"))) {
+            throw new SqlException(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    "privileges on a schema or database can't be changed: every role may connect and use every schema");
+        }
+        List<String> names = in.commaList(in::name);
+        return new Access.Privileges(true, List.of(), List.of(), schema ? names : List.of(), grantees(true));
     }
 
     private List<String> grantees(boolean grant) {
