@@ -1,6 +1,7 @@
 package io.freshet.bench;
 
 import io.freshet.bench.drive.Gateways;
+import io.freshet.bench.drive.OtherCopies;
 import io.freshet.bench.drive.Parallel;
 import io.freshet.bench.drive.Progress;
 import io.freshet.bench.drive.Run;
@@ -30,10 +31,15 @@ public final class Bench {
      *
      * @param length the least time to measure for
      * @param replayLag how late every replica replays
+     * @param checkEvery the oracle recomputes one sample in this many
      */
-    public record Options(Scenario scenario, Load load, Duration warmUp, Duration length, Duration replayLag) {}
+    public record Options(
+            Scenario scenario, Load load, Duration warmUp, Duration length, Duration replayLag, int checkEvery) {}
 
     private static final Duration CATCH_UP_LIMIT = Duration.ofMinutes(3);
+    /** A meeting changes the catalog, after which gateways bind their statements again. */
+    private static final Duration AFTER_MEETING = Duration.ofSeconds(5);
+
     private static final int WARM_UP_EXTENSIONS = 4;
 
     private final Cluster cluster;
@@ -51,8 +57,8 @@ public final class Bench {
         this.random = new SplittableRandom(options.load().seed());
     }
 
-    /** Runs on an empty cluster, and stops it before recomputing, to leave the oracle the machine's memory. */
-    public Report run(Path scratch) throws IOException, SQLException {
+    /** Runs on an empty cluster. {@code beforeRecomputing} may stop it, to leave the oracle the machine's memory. */
+    public Report run(Path scratch, Runnable beforeRecomputing) throws IOException, SQLException {
         History history = new History(scratch);
         Lumen lumen = Lumen.prepare(gateways, options.load(), history, out);
         Timeline timeline;
@@ -63,14 +69,22 @@ public final class Bench {
             try (timeline) {
                 measure(lumen, timeline);
                 finish(lumen);
+                others(lumen).recordBorrowed(history);
             }
         }
-        cluster.stop();
+        beforeRecomputing.run();
         verify(history, lumen.run().findings());
         return new Report(options, lumen, timeline);
     }
 
+    private OtherCopies others(Lumen lumen) {
+        return new OtherCopies(gateways, lumen.run().supervisor(), lumen.run().copy());
+    }
+
     private void lagReplicas() throws IOException {
+        if (options.replayLag().isZero()) {
+            return;
+        }
         for (Cluster.Member node : cluster.members()) {
             if (node.role().equals("replica")) {
                 cluster.lagReplay(node.name(), options.replayLag());
@@ -81,6 +95,10 @@ public final class Bench {
     private void measure(Lumen lumen, Timeline timeline) throws IOException, SQLException {
         Run run = lumen.run();
         warmUp(run, timeline);
+        if (!run.copy().isAlone()) {
+            others(lumen).meetAt("warmed");
+            run.supervisor().sleep(AFTER_MEETING);
+        }
         timeline.openWindow();
         lumen.dispatchers().sampleSubscribers(random, options.length());
         options.scenario()
@@ -127,7 +145,7 @@ public final class Bench {
         lumen.dispatchers().sampleWholeViews(reading);
         reading.finish();
         lumen.writers().finish();
-        for (String source : options.load().workload().sourceNames()) {
+        for (String source : heads.sources()) {
             long gaps = meters.acks(source).gaps();
             if (gaps > 0) {
                 run.findings().wrong(gaps + " positions of " + source + " belong to no commit that was acknowledged");
@@ -136,9 +154,11 @@ public final class Bench {
     }
 
     private void verify(History history, Findings findings) throws SQLException {
+        findings.thin(options.checkEvery());
         List<Sample> samples = findings.samples();
         Progress progress = new Progress(out, "Recomputing %,d answers with DuckDB", samples.size());
-        try (Oracle oracle = new Oracle(options.load().workload(), history)) {
+        try (Oracle oracle =
+                new Oracle(options.load().workload(), options.load().copy(), history)) {
             Parallel.map(samples, Parallel.clientThreads(), (_, sample) -> {
                         Optional<String> difference = oracle.judge(sample);
                         progress.advance(1);

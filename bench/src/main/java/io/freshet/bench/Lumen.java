@@ -4,6 +4,7 @@ import io.freshet.bench.data.Dataset;
 import io.freshet.bench.data.Workload;
 import io.freshet.bench.drive.Dispatchers;
 import io.freshet.bench.drive.Gateways;
+import io.freshet.bench.drive.OtherCopies;
 import io.freshet.bench.drive.Progress;
 import io.freshet.bench.drive.Run;
 import io.freshet.bench.drive.Setup;
@@ -31,18 +32,22 @@ public record Lumen(Run run, Commits traffic, Writers writers, Dispatchers dispa
     public static Lumen prepare(Gateways gateways, Load load, @Nullable History history, PrintWriter out)
             throws SQLException {
         Supervisor supervisor = new Supervisor();
-        Setup setup = new Setup(gateways, supervisor);
+        Setup setup = new Setup(gateways, supervisor, load.copy());
         Dataset data = load.generate();
         Progress loading = new Progress(out, "Loading %,d rows", data.rowCount());
         Frontier loaded = setup.load(data, history, loading);
         double loadSeconds = loading.finish();
 
-        List<Workload.View> views = load.workload().views();
+        OtherCopies others = new OtherCopies(gateways, supervisor, load.copy());
+        others.meetAt("loaded");
+
+        List<Workload.View> views = load.copy().views(load.workload());
         Progress filling = new Progress(out, "Creating and filling %,d views", views.size());
         setup.fillViews(views, loaded, filling);
         double fillSeconds = filling.finish();
+        others.meetAt("filled");
 
-        Run run = new Run(supervisor, new Meters(loaded, load.rate()), new Findings(), history);
+        Run run = new Run(supervisor, new Meters(loaded, load.rate()), new Findings(), history, load.copy());
         Commits traffic = Commits.on(data);
         int subscribers = load.dispatchers(views.size());
         return new Lumen(

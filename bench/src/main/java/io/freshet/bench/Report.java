@@ -11,6 +11,7 @@ import io.freshet.bench.measure.Percentiles;
 import io.freshet.bench.verify.Findings;
 import io.freshet.bench.verify.Sample;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,7 @@ public final class Report {
     private final Timeline timeline;
 
     Report(Bench.Options options, Lumen lumen, Timeline timeline) {
-        this.wrongAnswers = lumen.run().findings().examples();
+        this.wrongAnswers = new ArrayList<>(lumen.run().findings().examples());
         this.timeline = timeline;
         Meters meters = lumen.run().meters();
         addSetup(options, lumen.preparation(), meters.window().seconds());
@@ -49,6 +50,26 @@ public final class Report {
         figure("refused_deltas", timeline.insides().refusedDeltas());
         addWorkers(timeline.insides().workers());
         addCost(timeline.cost(), meters.window().seconds());
+    }
+
+    /** One report for all the copies of a workload: their counts added up, and the worst of each other number. */
+    public Report with(Report other) {
+        wrongAnswers.addAll(other.wrongAnswers);
+        values.replaceAll((name, own) -> combine(name, own, other.values.get(name)));
+        values.remove("copy");
+        return this;
+    }
+
+    private static @Nullable Object combine(String name, @Nullable Object own, @Nullable Object other) {
+        if (own instanceof Number first && other instanceof Number second && !name.equals("seed")) {
+            boolean adds =
+                    name.matches("rate|rows|subscribers|wrong|phantoms|.*_(checked|per_s|retries|outcomes|reconnects)");
+            if (adds) {
+                return first.longValue() + second.longValue();
+            }
+            return first.doubleValue() >= second.doubleValue() ? first : second;
+        }
+        return other == null ? null : own;
     }
 
     /** The first wrong answers. */
@@ -84,6 +105,10 @@ public final class Report {
     private void addSetup(Bench.Options options, Lumen.Preparation preparation, double seconds) {
         values.put("workload", options.load().workload().toString());
         values.put("scenario", options.scenario().toString());
+        if (!options.load().copy().isAlone()) {
+            values.put("copies", options.load().copy().count());
+            values.put("copy", options.load().copy().number());
+        }
         values.put("seed", options.load().seed());
         values.put("scale", options.load().scale());
         values.put("rate", options.load().rate());

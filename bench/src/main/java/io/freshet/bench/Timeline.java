@@ -55,13 +55,13 @@ final class Timeline implements AutoCloseable {
     void openWindow() {
         warmUpSeconds = Clock.secondsSince(started);
         cluster.takeInsides();
-        cost.sample(cluster.processes());
+        cost.sample(cluster.uses());
         run.meters().window().open();
     }
 
     void closeWindow() {
         run.meters().window().close();
-        cost.sample(cluster.processes());
+        cost.sample(cluster.uses());
         insides = cluster.takeInsides();
     }
 
@@ -113,7 +113,7 @@ final class Timeline implements AutoCloseable {
             Second second = new Second(seconds.size() + 1L, tick);
             seconds.add(second);
             out.printf("%5d s %s%n", second.second(), tick.line());
-            cost.sample(cluster.processes());
+            cost.sample(cluster.uses());
         } else if (seconds.isEmpty()) {
             out.println("warm-up " + tick.line());
         }

@@ -16,8 +16,7 @@ public enum Workload {
     /** A music service, whose 240 views are all different and stand on one another. */
     CHORUS(10_000);
 
-    /** The views that are empty at every real moment. One row in either is a phantom. */
-    public static final List<String> ALWAYS_EMPTY = List.of("orphan_shipments", "unknown_carrier_shipments");
+    static final List<String> ALWAYS_EMPTY = List.of("orphan_shipments", "unknown_carrier_shipments");
 
     private static final String CREATE_VIEW = "CREATE MATERIALIZED VIEW ";
 
@@ -32,6 +31,11 @@ public enum Workload {
 
     Workload(int fullRate) {
         this.fullRate = fullRate;
+    }
+
+    /** Whether the view is empty at every real moment, so that one row in it is a phantom. */
+    public static boolean isAlwaysEmpty(String view) {
+        return ALWAYS_EMPTY.contains(Copy.plain(view));
     }
 
     /** Commits a second at scale 1. */
@@ -73,10 +77,12 @@ public enum Workload {
         if (this == CHORUS) {
             return List.of("listener_id", "track_id", "artist_id", "label", "country", "genre");
         }
-        if (ALWAYS_EMPTY.contains(view)) {
+        if (isAlwaysEmpty(view)) {
             return List.of();
         }
-        return view.equals("customer_spend") ? List.of("customer_id") : List.of("depot_id", "carrier_id", "region");
+        return Copy.plain(view).equals("customer_spend")
+                ? List.of("customer_id")
+                : List.of("depot_id", "carrier_id", "region");
     }
 
     /** The name of its folder, and on the command line. */

@@ -34,7 +34,7 @@ record Desk(String view, @Nullable Filter filter) {
     }
 
     boolean mustStayEmpty() {
-        return Workload.ALWAYS_EMPTY.contains(view);
+        return Workload.isAlwaysEmpty(view);
     }
 
     private static Optional<String> filterColumn(Statement sql, String view, List<String> choices) throws SQLException {

@@ -42,7 +42,8 @@ public final class Dispatchers implements AutoCloseable {
         this.run = run;
         this.gateways = gateways;
         this.workload = workload;
-        this.views = workload.views().stream().map(Workload.View::name).toList();
+        this.views =
+                run.copy().views(workload).stream().map(Workload.View::name).toList();
         this.count = count;
         this.subscriberLoops = new Loops("subscriber", Math.ceilDiv(count, SUBSCRIBERS_PER_LOOP));
     }
@@ -120,7 +121,7 @@ public final class Dispatchers implements AutoCloseable {
     }
 
     private void keep(Sample sample) {
-        if (Workload.ALWAYS_EMPTY.contains(sample.view()) && sample.rows().distinctRows() > 0) {
+        if (Workload.isAlwaysEmpty(sample.view()) && sample.rows().distinctRows() > 0) {
             run.findings().phantom(sample.view(), "at " + sample.frontier());
         }
         run.findings().sample(sample);

@@ -41,8 +41,8 @@ public final class Parallel {
         }
     }
 
-    /** Threads enough to keep the cluster busy, and few enough to leave it most of the machine. */
+    /** Threads enough to keep the cluster busy, and few enough to leave it half of the machine. */
     public static int clientThreads() {
-        return Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 8);
+        return Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8);
     }
 }

@@ -1,5 +1,8 @@
 package io.freshet.bench.drive;
 
+import io.freshet.bench.data.Copy;
+import io.freshet.bench.data.Source;
+import io.freshet.bench.measure.Acks;
 import io.freshet.bench.measure.Meters;
 import io.freshet.bench.verify.Findings;
 import io.freshet.bench.verify.History;
@@ -14,7 +17,12 @@ public record Run(
         Supervisor supervisor,
         Meters meters,
         Findings findings,
-        @Nullable History history) {
+        @Nullable History history,
+        Copy copy) {
+    Acks acks(Source source) {
+        return meters.acks(copy.source(source));
+    }
+
     /** Whether a client should keep what it is shown at this time for the oracle. */
     boolean takesSamplesAt(long time) {
         return history != null && meters.window().contains(time);

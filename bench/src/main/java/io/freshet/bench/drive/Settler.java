@@ -111,7 +111,7 @@ final class Settler implements AutoCloseable {
     }
 
     private void settle(Source source) throws SQLException {
-        Acks acks = run.meters().acks(source.sqlName());
+        Acks acks = run.acks(source);
         long highest = acks.highest();
         List<Long> gaps = gaps(source, acks, highest);
         List<Case> open = cases.stream()
@@ -168,7 +168,7 @@ final class Settler implements AutoCloseable {
                 List<Long> wanted = positions.subList(from, to);
                 try (ResultSet change = sql.executeQuery(
                         "SELECT position, table_name, old_row, new_row FROM freshet.changes('%s', %d, %d)"
-                                .formatted(source.sqlName(), wanted.getFirst() - 1, wanted.getLast()))) {
+                                .formatted(run.copy().source(source), wanted.getFirst() - 1, wanted.getLast()))) {
                     while (change.next()) {
                         if (wanted.contains(change.getLong(1))) {
                             logged.put(describe(change), change.getLong(1));
@@ -189,15 +189,23 @@ final class Settler implements AutoCloseable {
         if (table == null) {
             return "another client's commit at " + change.getLong("position");
         }
-        boolean isDelete = change.getString("new_row") == null;
+        return describe(table, isDelete(change), line(table, change));
+    }
+
+    static boolean isDelete(ResultSet change) throws SQLException {
+        return change.getString("new_row") == null;
+    }
+
+    /** The row that a change of {@code freshet.changes} wrote or deleted, in COPY's text format. */
+    static String line(Table table, ResultSet change) throws SQLException {
         try {
-            JsonNode values = JSON.readTree(change.getString(isDelete ? "old_row" : "new_row"));
+            JsonNode values = JSON.readTree(change.getString(isDelete(change) ? "old_row" : "new_row"));
             StringJoiner row = new StringJoiner("\t", "", "\n");
             for (Column column : table.columns()) {
                 JsonNode value = values.path(column.sqlName());
                 row.add(value.isNull() ? "\\N" : value.asText());
             }
-            return describe(table, isDelete, row.toString());
+            return row.toString();
         } catch (JsonProcessingException e) {
             throw BenchException.of(e);
         }

@@ -1,5 +1,6 @@
 package io.freshet.bench.drive;
 
+import io.freshet.bench.data.Copy;
 import io.freshet.bench.data.Dataset;
 import io.freshet.bench.data.Rows;
 import io.freshet.bench.data.Table;
@@ -30,8 +31,10 @@ public final class Setup {
 
     private final Gateways gateways;
     private final Supervisor supervisor;
+    private final Copy copy;
 
-    public Setup(Gateways gateways, Supervisor supervisor) {
+    public Setup(Gateways gateways, Supervisor supervisor, Copy copy) {
+        this.copy = copy;
         this.gateways = gateways;
         this.supervisor = supervisor;
     }
@@ -41,7 +44,7 @@ public final class Setup {
         try (Connection connection = gateways.pick(0).connect();
                 Statement sql = connection.createStatement()) {
             for (String table : data.workload().createTables()) {
-                sql.execute(table);
+                sql.execute(copy.sql(table));
             }
         }
         return Parallel.map(pieces(data), Parallel.clientThreads(), (turn, piece) -> {
@@ -51,7 +54,7 @@ public final class Setup {
                         history.loaded(table, lines);
                     }
                     try (Connection connection = gateways.pick(turn).connect()) {
-                        Frontier position = copy(connection, table, lines);
+                        Frontier position = copy(connection, copy.table(table), lines);
                         progress.advance(piece.to() - piece.from());
                         return position;
                     }
@@ -81,11 +84,11 @@ public final class Setup {
     }
 
     /** Copies lines into a table in one transaction, and returns its position. */
-    static Frontier copy(Connection connection, Table table, String lines) throws SQLException, IOException {
+    static Frontier copy(Connection connection, String table, String lines) throws SQLException, IOException {
         PGConnection postgres = connection.unwrap(PGConnection.class);
         postgres.getCopyAPI()
                 .copyIn(
-                        "COPY " + table.qualifiedName() + " FROM STDIN",
+                        "COPY " + table + " FROM STDIN",
                         new ByteArrayInputStream(lines.getBytes(StandardCharsets.UTF_8)));
         return Frontier.parse(Objects.requireNonNullElse(postgres.getParameterStatus("freshet.last_commit"), ""));
     }

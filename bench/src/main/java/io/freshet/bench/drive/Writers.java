@@ -8,6 +8,7 @@ import io.freshet.bench.measure.Clock;
 import io.freshet.bench.traffic.Change;
 import io.freshet.bench.traffic.Commit;
 import io.freshet.bench.traffic.Commits;
+import io.freshet.bench.traffic.Statement;
 import io.freshet.bench.traffic.Traffic;
 import io.freshet.bench.wire.Loops;
 import io.freshet.bench.wire.PgConnection;
@@ -22,6 +23,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -99,8 +101,8 @@ public final class Writers implements AutoCloseable {
             pieces.getLast().changes().forEach(change -> Table.SHIPMENTS.appendLine(change.row(), lines));
         }
         try (Connection connection = gateways.pick(0).connect()) {
-            Frontier saved = Setup.copy(connection, Table.SHIPMENTS, lines.toString());
-            long position = saved.position(Source.SHIPMENTS.sqlName());
+            Frontier saved = Setup.copy(connection, run.copy().table(Table.SHIPMENTS), lines.toString());
+            long position = saved.position(run.copy().source(Source.SHIPMENTS));
             notePosition(Source.SHIPMENTS, position, Clock.now());
             pieces.forEach(piece -> release(piece, position));
         }
@@ -149,7 +151,7 @@ public final class Writers implements AutoCloseable {
     }
 
     private void notePosition(Source source, long position, long now) {
-        if (!run.meters().acks(source.sqlName()).record(position, now)) {
+        if (!run.acks(source).record(position, now)) {
             run.findings().wrong("two commits were given position " + source.sqlName() + ":" + position);
         }
     }
@@ -166,6 +168,7 @@ public final class Writers implements AutoCloseable {
         private final EventLoop loop;
         private final Pacer pacer;
         private final Map<Source, Pool> pools = new EnumMap<>(Source.class);
+        private final IdentityHashMap<Statement, String> statements = new IdentityHashMap<>();
         private final StringBuilder text = new StringBuilder();
         private final double share = (double) rate / loops.all().size();
 
@@ -198,6 +201,12 @@ public final class Writers implements AutoCloseable {
         @Override
         public void abandon(long due) {
             run.meters().commits().abandoned(due, Clock.now());
+        }
+
+        String sql(Statement statement) {
+            return run.copy().isAlone()
+                    ? statement.sql()
+                    : statements.computeIfAbsent(statement, plain -> run.copy().sql(plain.sql()));
         }
 
         void submit(Commit commit, long due) {
@@ -248,7 +257,9 @@ public final class Writers implements AutoCloseable {
             for (Change change : commit.changes()) {
                 List<Column> parameters = change.statement().parameters();
                 connection.execute(
-                        change.statement().sql(), parameters.size(), i -> lane.value(change.row(), parameters.get(i)));
+                        lane.sql(change.statement()),
+                        parameters.size(),
+                        i -> lane.value(change.row(), parameters.get(i)));
             }
             connection.sync();
             return true;

@@ -22,7 +22,10 @@ public final class Meters {
     private final Latency commits = new Latency(window);
     private final Latency sendDelay = new Latency(window);
     private final Latency reads = new Latency(window);
+
+    /** The sources of other copies of the workload are timed by their own drivers. */
     private final Map<String, Acks> acks = new HashMap<>();
+
     private final List<ViewFreshness> views = new CopyOnWriteArrayList<>();
     private final Recorder recentFreshness = new Recorder(Percentiles.DIGITS);
     private final AtomicLong worstResumed = new AtomicLong();
@@ -140,7 +143,10 @@ public final class Meters {
      */
     void time(Frontier from, Frontier to, long now, int step, Histogram histogram) {
         for (int i = 0; i < to.positions().length; i++) {
-            Acks times = acks(to.sources().get(i));
+            Acks times = acks.get(to.sources().get(i));
+            if (times == null) {
+                continue;
+            }
             for (long position = from.positions()[i] + 1;
                     position <= to.positions()[i];
                     position += step - position % step) {
@@ -156,7 +162,10 @@ public final class Meters {
     void timeRecent(Frontier from, Frontier to, long now) {
         long step = 8L * stride;
         for (int i = 0; i < to.positions().length; i++) {
-            Acks times = acks(to.sources().get(i));
+            Acks times = acks.get(to.sources().get(i));
+            if (times == null) {
+                continue;
+            }
             for (long position = (from.positions()[i] / step + 1) * step;
                     position <= to.positions()[i];
                     position += step) {
@@ -170,7 +179,8 @@ public final class Meters {
         long longest = 0;
         for (String source : from.sources()) {
             long upTo = to.has(source) ? to.position(source) : Long.MAX_VALUE;
-            long acknowledged = acks(source).firstTimeAfter(from.position(source), upTo);
+            Acks times = acks.get(source);
+            long acknowledged = times == null ? Clock.NEVER : times.firstTimeAfter(from.position(source), upTo);
             longest = acknowledged == Clock.NEVER ? longest : Math.max(longest, now - acknowledged);
         }
         return longest;

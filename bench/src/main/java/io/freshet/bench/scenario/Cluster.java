@@ -1,12 +1,13 @@
 package io.freshet.bench.scenario;
 
+import io.freshet.bench.measure.Cost;
 import io.freshet.bench.measure.Insides;
 import io.freshet.bench.wire.Endpoint;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster under test, as its operator controls it. Nodes are named and given roles as in {@code freshet status}. */
@@ -16,15 +17,20 @@ public interface Cluster {
      *
      * @param source the source of a source voter or a replica
      */
-    record Member(String name, String role, @Nullable String source, boolean leader) {}
+    record Member(
+            String name,
+            String role,
+            String machine,
+            @Nullable String source,
+            boolean leader) {}
 
     /** The gateways by name. */
     SequencedMap<String, Endpoint> gateways();
 
     List<Member> members();
 
-    /** The processes that are running, each with its node's role. */
-    Map<ProcessHandle, String> processes();
+    /** What each running node has used, and this process too, as {@link Cost#DRIVER}. */
+    List<Cost.Use> uses();
 
     /** The workers that compute a view, those that hold its lease first. */
     List<String> workersOf(String view);
@@ -32,15 +38,23 @@ public interface Cluster {
     /** What the nodes have counted since the last call. A node that was killed in between takes its counts with it. */
     Insides takeInsides();
 
-    void kill(String node);
+    /** Kills a node, and returns when it has been started again, that many seconds later, and has caught up. */
+    void kill(String node, int secondsDown) throws IOException;
 
-    /** Starts a killed node, and returns when it has caught up. */
-    void start(String node) throws IOException;
+    /** The nodes fall silent, as on a machine that has lost power. Returns when they have restarted and caught up. */
+    void lose(List<String> nodes, int secondsSilent) throws IOException;
 
-    /** Returns once the worker has stopped with a finished delta in hand. */
-    void freeze(String worker) throws IOException;
+    /** Returns once the worker has stopped with a finished delta in hand. It wakes that many seconds after stopping. */
+    void freeze(String worker, int seconds) throws IOException;
 
-    void resume(String node);
+    /** Restarts every node in turn, and names each just before. */
+    void restartAll(Consumer<String> progress, Consumer<String> before) throws IOException;
+
+    /** Has a worker, a gateway, a shard and a replica of each source join, and returns when they have their share. */
+    void grow(Consumer<String> progress) throws IOException;
+
+    /** Returns when these nodes have handed their work over and left. */
+    void drain(List<String> nodes, Consumer<String> progress) throws IOException;
 
     void lagReplay(String replica, Duration lag) throws IOException;
 
@@ -48,7 +62,4 @@ public interface Cluster {
     void isolate(List<String> nodes) throws IOException;
 
     void heal() throws IOException;
-
-    /** Stops every node. */
-    void stop() throws IOException;
 }

@@ -1,11 +1,13 @@
 package io.freshet.bench.scenario;
 
 import io.freshet.bench.data.Source;
+import io.freshet.bench.drive.BenchException;
 import io.freshet.bench.drive.Gateways;
 import io.freshet.bench.wire.Endpoint;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -20,10 +22,18 @@ public enum Scenario {
     THREE_FAILURES,
     HOT_ROW,
     NODE_LOSS,
+    /** Needs a cluster on several machines. */
+    MACHINE_LOSS,
+    ROLLING_RESTART,
+    /** Nodes of every kind join, and others drain. */
+    RESIZE,
     /** Every subscriber drops its connection at once, and resumes on the other gateway. */
     RECONNECT;
 
     private static final int SHARED_GATEWAYS = 2;
+
+    /** After this, a subscriber leaves a gateway whose machine is gone. */
+    private static final Duration SILENCE = Duration.ofMillis(1500);
 
     /** How many gateways the cluster needs. A partition takes one more with it. */
     public int gatewayCount() {
@@ -32,14 +42,26 @@ public enum Scenario {
 
     /** Whether it names Lumen's sources or rows. The others suit any workload. */
     public boolean needsLumen() {
-        return this == BULK_LOAD || this == PARTITION || this == THREE_FAILURES || this == HOT_ROW;
+        return this == BULK_LOAD
+                || this == PARTITION
+                || this == THREE_FAILURES
+                || this == HOT_ROW
+                || this == MACHINE_LOSS
+                || this == RESIZE;
+    }
+
+    public boolean injectsFaults() {
+        return !EnumSet.of(STEADY, HOT_ROW, ROLLING_RESTART, RESIZE, RECONNECT).contains(this);
     }
 
     public Gateways route(Cluster cluster) {
         List<Endpoint> all = List.copyOf(cluster.gateways().values());
-        return new Gateways(
-                all.subList(0, SHARED_GATEWAYS),
-                gatewayCount() > SHARED_GATEWAYS ? Map.of(Source.CARRIERS, all.getLast()) : Map.of());
+        if (all.size() < gatewayCount()) {
+            throw new BenchException(this + " needs " + gatewayCount() + " gateways");
+        }
+        return gatewayCount() > SHARED_GATEWAYS
+                ? new Gateways(all.subList(0, all.size() - 1), Map.of(Source.CARRIERS, all.getLast()))
+                : new Gateways(all, Map.of(), this == MACHINE_LOSS ? SILENCE : null);
     }
 
     /** How long a run lasts if the user doesn't say. A run never ends before its script does. */
@@ -60,6 +82,9 @@ public enum Scenario {
             case THREE_FAILURES -> Scripts.threeFailures(stage);
             case HOT_ROW -> Scripts.hotRow(stage);
             case NODE_LOSS -> Scripts.nodeLoss(stage);
+            case MACHINE_LOSS -> Scripts.machineLoss(stage);
+            case ROLLING_RESTART -> Scripts.rollingRestart(stage);
+            case RESIZE -> Scripts.resize(stage);
             case RECONNECT -> Scripts.reconnect(stage);
         }
     }

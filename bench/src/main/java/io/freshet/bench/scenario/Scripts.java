@@ -48,11 +48,10 @@ final class Scripts {
     static void zombie(Stage stage) throws IOException {
         stage.waitSeconds(CALM_BEFORE);
         String worker = holder(stage).name();
-        stage.cluster().freeze(worker);
+        stage.cluster().freeze(worker, 40);
         stage.note(worker + " is stopped with a finished delta in hand");
-        stage.waitSeconds(40);
+        stage.waitSeconds(39);
         stage.note(worker + " wakes");
-        stage.cluster().resume(worker);
         stage.waitSeconds(CALM_AFTER);
     }
 
@@ -105,6 +104,32 @@ final class Scripts {
         lose(stage, find(stage, "gateway", _ -> true));
     }
 
+    /** Two machines in turn: that of the busiest source's primary, and that of a busy view's publisher. */
+    static void machineLoss(Stage stage) throws IOException {
+        stage.waitSeconds(CALM_BEFORE);
+        loseMachine(stage, find(stage, "source", node -> node.leader() && SHIPMENTS.equals(node.source())));
+        loseMachine(stage, holder(stage));
+    }
+
+    static void rollingRestart(Stage stage) throws IOException {
+        stage.waitSeconds(CALM_BEFORE);
+        stage.cluster().restartAll(stage::note, node -> expectFailure(stage, node));
+        stage.note("every node has restarted");
+        stage.waitSeconds(CALM_BEFORE);
+    }
+
+    /** Nodes of every kind join, and then as many of the old ones drain. */
+    static void resize(Stage stage) throws IOException {
+        List<String> leaving = new ArrayList<>(stage.nodes(node -> node.name().matches("store-1-\\d|.*-r1|gateway-2")));
+        leaving.add(holder(stage).name());
+        stage.waitSeconds(CALM_BEFORE);
+        stage.cluster().grow(stage::note);
+        leaving.forEach(node -> expectFailure(stage, node));
+        stage.cluster().drain(leaving, stage::note);
+        stage.note("they have all left");
+        stage.waitSeconds(CALM_BEFORE);
+    }
+
     static void reconnect(Stage stage) {
         stage.waitSeconds(CALM_BEFORE);
         stage.note("every subscriber drops its connection");
@@ -115,16 +140,27 @@ final class Scripts {
     }
 
     private static void lose(Stage stage, Cluster.Member node) throws IOException {
-        Endpoint gateway = stage.cluster().gateways().get(node.name());
+        expectFailure(stage, node.name());
+        stage.note(node.name() + (node.leader() ? ", the leader," : "") + " is killed");
+        stage.cluster().kill(node.name(), 4);
+        stage.note(node.name() + " is back");
+        stage.waitSeconds(CALM_BEFORE);
+    }
+
+    private static void loseMachine(Stage stage, Cluster.Member one) throws IOException {
+        List<String> nodes = stage.nodes(node -> node.machine().equals(one.machine()));
+        nodes.forEach(node -> expectFailure(stage, node));
+        stage.note(one.machine() + " is lost, with " + String.join(", ", nodes));
+        stage.cluster().lose(nodes, 15);
+        stage.note(one.machine() + " is back");
+        stage.waitSeconds(CALM_AFTER);
+    }
+
+    private static void expectFailure(Stage stage, String node) {
+        Endpoint gateway = stage.cluster().gateways().get(node);
         if (gateway != null) {
             stage.gateways().aboutToFail(gateway);
         }
-        stage.note(node.name() + (node.leader() ? ", the leader," : "") + " is killed");
-        stage.cluster().kill(node.name());
-        stage.waitSeconds(4);
-        stage.cluster().start(node.name());
-        stage.note(node.name() + " is back");
-        stage.waitSeconds(CALM_BEFORE);
     }
 
     private static Cluster.Member holder(Stage stage) {

@@ -2,6 +2,7 @@ package io.freshet.bench.verify;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The evidence of one run: samples that wait for the oracle, and answers that are known to be wrong. */
 public final class Findings {
@@ -14,6 +15,16 @@ public final class Findings {
 
     public synchronized void sample(Sample sample) {
         samples.add(sample);
+    }
+
+    /** Keeps one sample in this many. */
+    public synchronized void thin(int every) {
+        List<Sample> kept = IntStream.range(0, samples.size())
+                .filter(i -> i % every == 0)
+                .mapToObj(samples::get)
+                .toList();
+        samples.clear();
+        samples.addAll(kept);
     }
 
     public synchronized void wrong(String description) {

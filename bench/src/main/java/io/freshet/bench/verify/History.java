@@ -37,6 +37,15 @@ public final class History {
         unwritten.add(new Entry(position, commit));
     }
 
+    /** Records a change to the table that is read from the next copy of the workload. */
+    public synchronized void borrowed(long position, boolean isDelete, String line) {
+        append(borrowedFile(), position + (isDelete ? "\tt\t" : "\tf\t") + line);
+    }
+
+    Path borrowedFile() {
+        return directory.resolve("borrowed.changed.tsv");
+    }
+
     public synchronized void flush() {
         Map<Table, StringBuilder> lines = new EnumMap<>(Table.class);
         for (Entry entry = unwritten.poll(); entry != null; entry = unwritten.poll()) {

@@ -1,6 +1,7 @@
 package io.freshet.bench.verify;
 
 import io.freshet.bench.data.Column;
+import io.freshet.bench.data.Copy;
 import io.freshet.bench.data.Source;
 import io.freshet.bench.data.Table;
 import io.freshet.bench.data.Workload;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.duckdb.DuckDBConnection;
+import org.jspecify.annotations.Nullable;
 
 /**
  * DuckDB with every version of every row. Each table is a view of the versions that were current at a position
@@ -30,22 +32,25 @@ public final class Oracle implements AutoCloseable {
     private final DuckDBConnection database;
 
     public Oracle(Workload workload, History history) throws SQLException {
+        this(workload, Copy.ALONE, history);
+    }
+
+    public Oracle(Workload workload, Copy copy, History history) throws SQLException {
         history.flush();
         database = (DuckDBConnection) DriverManager.getConnection("jdbc:duckdb:");
         try (Statement sql = database.createStatement()) {
             sql.execute("SET temp_directory = " + literal(history.directory().resolve("spill")));
             sql.execute("SET GLOBAL integer_division = true");
             sql.execute(EXACT_AVERAGE);
-            for (Source source : workload.sources()) {
-                sql.execute("CREATE SCHEMA " + source.sqlName());
-            }
-            for (String table : workload.createTables()) {
-                sql.execute(table);
-            }
+            createTables(sql, workload, copy);
             for (Table table : workload.tables()) {
-                loadVersions(sql, table, history);
+                loadVersions(sql, table, copy, history.loadedFile(table), history.changedFile(table));
             }
-            for (Workload.View view : workload.views()) {
+            if (!copy.isAlone()) {
+                createTables(sql, workload, copy.next());
+                loadVersions(sql, Copy.BORROWED, copy.next(), null, history.borrowedFile());
+            }
+            for (Workload.View view : copy.views(workload)) {
                 sql.execute("CREATE VIEW " + view.name() + " AS " + view.query());
             }
         }
@@ -79,24 +84,36 @@ public final class Oracle implements AutoCloseable {
         }
     }
 
-    private static void loadVersions(Statement sql, Table table, History history) throws SQLException {
+    private static void createTables(Statement sql, Workload workload, Copy copy) throws SQLException {
+        for (Source source : workload.sources()) {
+            sql.execute("CREATE SCHEMA " + copy.source(source));
+        }
+        for (String table : workload.createTables()) {
+            sql.execute(copy.sql(table));
+        }
+    }
+
+    private static void loadVersions(Statement sql, Table table, Copy copy, @Nullable Path loaded, Path changed)
+            throws SQLException {
+        String name = copy.table(table);
+        String versions = name.replace('.', '_');
         String columns = names(table.columns());
-        sql.execute(
-                "CREATE TABLE writes AS SELECT 0::BIGINT AS since, false AS deleted, * FROM " + table.qualifiedName());
+        sql.execute("CREATE TABLE writes AS SELECT 0::BIGINT AS since, false AS deleted, * FROM " + name);
         sql.execute("ALTER TABLE writes ALTER since SET DEFAULT 0");
         sql.execute("ALTER TABLE writes ALTER deleted SET DEFAULT false");
-        copy(sql, "writes (" + columns + ")", history.loadedFile(table));
-        copy(sql, "writes", history.changedFile(table));
+        if (loaded != null) {
+            copy(sql, "writes (" + columns + ")", loaded);
+        }
+        copy(sql, "writes", changed);
         sql.execute("""
                 CREATE TABLE versions_of_%s AS
                 SELECT *, lead(since, 1, %d) OVER (PARTITION BY %s ORDER BY since) AS until FROM writes
-                QUALIFY NOT deleted""".formatted(table.sqlName(), Long.MAX_VALUE, names(table.key())));
+                QUALIFY NOT deleted""".formatted(versions, Long.MAX_VALUE, names(table.key())));
         sql.execute("DROP TABLE writes");
-        sql.execute("DROP TABLE " + table.qualifiedName());
+        sql.execute("DROP TABLE " + name);
         sql.execute("""
                 CREATE VIEW %1$s AS SELECT %2$s FROM versions_of_%3$s
-                WHERE since <= getvariable('%4$s') AND until > getvariable('%4$s')""".formatted(
-                table.qualifiedName(), columns, table.sqlName(), table.source().sqlName()));
+                WHERE since <= getvariable('%4$s') AND until > getvariable('%4$s')""".formatted(name, columns, versions, copy.source(table.source())));
     }
 
     private static void copy(Statement sql, String target, Path file) throws SQLException {

@@ -2,6 +2,7 @@ package io.freshet.bench.drive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.bench.data.Copy;
 import io.freshet.bench.data.LumenData;
 import io.freshet.bench.data.Source;
 import io.freshet.bench.data.Workload;
@@ -56,8 +57,8 @@ class LumenOnPostgresTest {
             Gateways gateways = new Gateways(List.of(endpoint(postgres.getCatalog())), Map.of());
             LumenData data = LumenData.generate(11, 0.002);
             History history = new History(scratch);
-            Run run = new Run(new Supervisor(), new Meters(LOADED, RATE), new Findings(), history);
-            new Setup(gateways, run.supervisor())
+            Run run = new Run(new Supervisor(), new Meters(LOADED, RATE), new Findings(), history, Copy.ALONE);
+            new Setup(gateways, run.supervisor(), Copy.ALONE)
                     .load(data, history, new Progress(new PrintWriter(Writer.nullWriter()), "%d", data.rowCount()));
             sql.execute("ANALYZE; SET jit = off");
             for (Workload.View view : Workload.LUMEN.views()) {

@@ -1,26 +1,39 @@
 package io.freshet.cli.cluster;
 
+import static io.freshet.cli.CommandException.require;
+
+import io.freshet.bench.measure.Cost;
 import io.freshet.bench.measure.Insides;
 import io.freshet.bench.scenario.Cluster;
 import io.freshet.bench.wire.Endpoint;
-import io.freshet.cli.CommandException;
+import io.freshet.cli.machines.Placer;
+import io.freshet.cli.machines.Steering;
 import io.freshet.cli.status.Admin;
 import io.freshet.cli.status.ClusterStatus;
 import io.freshet.cli.status.Logins;
-import io.freshet.runtime.NodeStatus;
+import io.freshet.consensus.member.Member;
+import io.freshet.runtime.admin.AdminClient;
 import io.freshet.runtime.admin.Readings;
+import io.freshet.runtime.config.Blueprint;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
+import io.freshet.runtime.roll.Footprint;
+import io.freshet.runtime.roll.Heard;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 
-/** A local cluster as the benchmark's scenarios control it. */
+/** A cluster, in one folder or on several machines, as the benchmark's scenarios control it. */
 public final class BenchCluster implements Cluster, AutoCloseable {
-    private static final Duration CATCH_UP_LIMIT = Duration.ofMinutes(3);
+    private static final Duration FREEZE_LIMIT = Duration.ofMinutes(1);
     private static final Duration READING_LIMIT = Duration.ofSeconds(5);
 
     private final LocalCluster cluster;
@@ -30,29 +43,35 @@ public final class BenchCluster implements Cluster, AutoCloseable {
     public BenchCluster(LocalCluster cluster) {
         this.cluster = cluster;
         this.admin = new Admin(cluster.config());
+        admin.followMembership();
     }
 
     @Override
     public SequencedMap<String, Endpoint> gateways() {
-        return Logins.gateways(cluster.config());
+        return Logins.gateways(admin.config());
     }
 
     @Override
     public List<Member> members() {
         return status().nodes().stream()
-                .map(node -> new Member(node.name(), node.role().label(), node.source(), node.leader()))
+                .map(node -> new Member(node.name(), node.role().label(), node.machine(), node.source(), node.leader()))
                 .toList();
     }
 
     @Override
-    public Map<ProcessHandle, String> processes() {
-        Map<ProcessHandle, String> roles = new HashMap<>();
-        for (NodeSpec node : cluster.config().nodes()) {
-            cluster.processes()
-                    .find(node.name())
-                    .ifPresent(process -> roles.put(process, node.role().label()));
+    public List<Cost.Use> uses() {
+        List<Cost.Use> uses =
+                new ArrayList<>(List.of(use(Cost.DRIVER, Cost.DRIVER, Footprint.of(ProcessHandle.current()))));
+        Map<String, Heard> roll = isHere() ? Map.of() : admin.roll(Duration.ofMillis(300));
+        for (NodeSpec node : admin.config().nodes()) {
+            Optional<Footprint> footprint = isHere()
+                    ? cluster.processes().find(node.name()).map(Footprint::of).filter(used -> used.cpuMillis() > 0)
+                    : Optional.ofNullable(roll.get(node.name()))
+                            .map(heard -> new Footprint(
+                                    heard.vitals().cpuMillis(), heard.vitals().residentBytes()));
+            footprint.ifPresent(used -> uses.add(use(node.name(), node.role().label(), used)));
         }
-        return roles;
+        return uses;
     }
 
     @Override
@@ -87,27 +106,58 @@ public final class BenchCluster implements Cluster, AutoCloseable {
     }
 
     @Override
-    public void kill(String node) {
-        cluster.processes().kill(List.of(node));
+    public void kill(String node, int secondsDown) throws IOException {
+        Map<String, AdminClient.Report> earlier = admin.reports(List.of(node));
+        if (isHere()) {
+            cluster.processes().kill(List.of(node));
+            LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(secondsDown));
+            cluster.start(node);
+        } else {
+            admin.client().crash(List.of(node), secondsDown);
+        }
+        awaitReturn(List.of(node), earlier);
     }
 
     @Override
-    public void start(String node) throws IOException {
-        cluster.start(node);
-        CommandException.require(
-                Poll.until(() -> isReady(node), CATCH_UP_LIMIT),
-                node + " hasn't caught up " + CATCH_UP_LIMIT.toMinutes() + " minutes after its start");
+    public void lose(List<String> nodes, int secondsSilent) throws IOException {
+        Map<String, AdminClient.Report> earlier = admin.reports(nodes);
+        admin.client().pause(nodes, secondsSilent, true);
+        awaitReturn(nodes, earlier);
     }
 
     @Override
-    public void freeze(String worker) throws IOException {
-        admin.client().freeze(worker);
-        cluster.processes().awaitStopped(worker);
+    public void freeze(String worker, int seconds) throws IOException {
+        admin.client().freeze(worker, seconds);
+        require(Poll.until(() -> admin.reports(List.of(worker)).isEmpty(), FREEZE_LIMIT), worker + " didn't stop");
     }
 
     @Override
-    public void resume(String node) {
-        cluster.processes().resume(node);
+    public void restartAll(Consumer<String> progress, Consumer<String> before) throws IOException {
+        try (Steering steering = new Steering(cluster, progress)) {
+            steering.restartAll(null, node -> before.accept(node.name()));
+        }
+    }
+
+    @Override
+    public void grow(Consumer<String> progress) throws IOException {
+        try (Steering steering = new Steering(cluster, progress)) {
+            Blueprint now = Placer.layoutOf(steering.refresh());
+            steering.apply(new Blueprint(
+                    now.machines(),
+                    now.sources(),
+                    now.replicas() + 1,
+                    now.shards() + 1,
+                    now.workers() + 1,
+                    now.gateways() + 1,
+                    now.port()));
+        }
+    }
+
+    @Override
+    public void drain(List<String> nodes, Consumer<String> progress) throws IOException {
+        try (Steering steering = new Steering(cluster, progress)) {
+            steering.drain(nodes);
+        }
     }
 
     @Override
@@ -126,18 +176,22 @@ public final class BenchCluster implements Cluster, AutoCloseable {
     }
 
     @Override
-    public void stop() throws IOException {
-        cluster.down();
-    }
-
-    @Override
     public void close() {
         admin.close();
     }
 
-    private boolean isReady(String node) {
-        NodeStatus status = admin.statuses().get(node);
-        return status != null && status.ready();
+    private boolean isHere() {
+        return cluster.config().runsInOneFolder();
+    }
+
+    private static Cost.Use use(String node, String role, Footprint used) {
+        return new Cost.Use(node, role, used.cpuMillis(), used.residentBytes());
+    }
+
+    private void awaitReturn(List<String> nodes, Map<String, AdminClient.Report> earlier) {
+        try (Steering steering = new Steering(cluster, _ -> {})) {
+            steering.awaitReady(nodes, earlier);
+        }
     }
 
     private ClusterStatus status() {

@@ -2,14 +2,20 @@ package io.freshet.cli.cluster;
 
 import static io.freshet.cli.CommandException.require;
 
+import io.freshet.cli.CommandException;
+import io.freshet.cli.status.Logins;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.Membership;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
+import java.util.Optional;
 
 /**
  * Where things are in a cluster's folder.
@@ -60,6 +66,40 @@ public record ClusterFolder(Path root) {
         FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         channel.lock();
         return channel;
+    }
+
+    /** Keeps a second agent out of the folder, until the lock's channel is closed. */
+    public FileLock lockForAgent() throws IOException {
+        Path file = Files.createDirectories(root.resolve("run")).resolve("agent.lock");
+        FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        FileLock lock = channel.tryLock();
+        if (lock == null) {
+            channel.close();
+            throw new CommandException("another agent is running in " + root);
+        }
+        return lock;
+    }
+
+    /** Puts the membership in the cluster file, unless that has a later one, and returns the file. The rest is kept. */
+    public ClusterConfig saveMembership(Membership membership) throws IOException {
+        try (FileChannel _ = lock()) {
+            ClusterConfig file = ClusterConfig.load(configFile());
+            if (membership.epoch() > file.epoch()) {
+                file = file.with(membership);
+                file.save(configFile());
+            }
+            return file;
+        }
+    }
+
+    /** Renames a node's folder, if it has one, so that a later node of that name starts empty. */
+    public Optional<Path> setAside(String node) throws IOException {
+        Path aside = root.resolve(node + ".left-" + Instant.now().toEpochMilli());
+        return Files.exists(nodeFolder(node)) ? Optional.of(Files.move(nodeFolder(node), aside)) : Optional.empty();
+    }
+
+    public void saveUrl(ClusterConfig config) throws IOException {
+        writePrivately(urlFile(), Logins.url(config) + "\n");
     }
 
     /** Replaces a file at once. Only its owner can read it. */

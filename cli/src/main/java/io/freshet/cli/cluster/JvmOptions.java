@@ -21,12 +21,20 @@ final class JvmOptions {
     private static final List<String> SERIAL_COLLECTOR = List.of("-XX:+UseSerialGC", "-Xms48m", "-Xmn24m");
     private static final List<String> FIRST_COMPILER = List.of("-XX:TieredStopAtLevel=1", "-XX:CICompilerCount=1");
 
+    private static final int WORKERS_FOR_A_FAIR_SHARE = 12;
+
+    /** A few nodes may all fill their heaps at once, where two dozen never do. */
+    private static final double HEAPS_PART_OF_MEMORY = 0.8;
+
     private JvmOptions() {}
 
     /** The settings {@code java_options} and {@code java_options.ROLE} come last, so they override the rest. */
-    static List<String> of(NodeSpec node, ClusterConfig config, Machine machine) {
-        boolean crowded = isCrowded(node, config, machine);
-        long heapMb = Math.max(heapMb(node, config, machine), crowded ? CROWDED_HEAP_MB : 0);
+    static List<String> of(NodeSpec node, ClusterConfig config, Machine whole) {
+        boolean crowded = isCrowded(node, config, whole);
+        long heapMb = Math.max(heapMb(node, config, whole), crowded ? CROWDED_HEAP_MB : 0);
+        Machine machine = config.runsInOneFolder()
+                ? whole
+                : whole.asRoomyAsFor(neighbours(node, config).size());
         List<String> options = new ArrayList<>(List.of(
                 "-Xmx" + heapMb + "m",
                 "-XX:+ExitOnOutOfMemoryError",
@@ -41,7 +49,7 @@ final class JvmOptions {
         if (crowded) {
             options.add("-XX:ActiveProcessorCount=1");
         }
-        if (crowded || machine.isSmall()) {
+        if (crowded || whole.isSmall()) {
             options.addAll(sharedClasses());
         }
         for (String setting :
@@ -55,13 +63,16 @@ final class JvmOptions {
 
     /** The heaps' limits add up to the machine's memory. Each heap grows only as far as its node needs. */
     static long heapMb(NodeSpec node, ClusterConfig config, Machine machine) {
-        int workers = config.names(Role.WORKER).size();
+        List<NodeSpec> neighbours = neighbours(node, config);
+        // Where a machine has only some of the nodes, its few workers can't be given half of it.
+        int workers = config.runsInOneFolder() ? config.names(Role.WORKER).size() : WORKERS_FOR_A_FAIR_SHARE;
+        double memoryMb = machine.memoryMb() * (config.runsInOneFolder() ? 1 : HEAPS_PART_OF_MEMORY);
         // Capture nodes are idle until there is a PostgreSQL source, so they take no room from built-in sources.
-        double all = config.nodes().stream()
+        double all = neighbours.stream()
                 .filter(each -> each.role() != Role.CAPTURE || config.sources().isEmpty())
                 .mapToDouble(each -> share(each.role(), workers))
                 .sum();
-        return Math.clamp((long) (machine.memoryMb() * share(node.role(), workers) / all), MIN_HEAP_MB, MAX_HEAP_MB);
+        return Math.clamp((long) (memoryMb * Math.min(1, share(node.role(), workers) / all)), MIN_HEAP_MB, MAX_HEAP_MB);
     }
 
     /** Workers that outnumber their machine's cores get no threads that collect or optimise in the background. */
@@ -71,6 +82,12 @@ final class JvmOptions {
                                 .filter(each -> each.role() == Role.WORKER && each.distanceTo(node) == 0)
                                 .count()
                         > machine.cores();
+    }
+
+    private static List<NodeSpec> neighbours(NodeSpec node, ClusterConfig config) {
+        return config.nodes().stream()
+                .filter(other -> other.machine().equals(node.machine()))
+                .toList();
     }
 
     private static double share(Role role, int workers) {

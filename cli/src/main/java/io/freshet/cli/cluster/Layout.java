@@ -33,6 +33,15 @@ public record Layout(List<String> sources, int shards, int workers, int gateways
 
     public Layout {
         require(!sources.isEmpty(), "a cluster needs at least one source");
+        requireSourceNames(sources);
+        require(workers >= 1, "a cluster needs at least one worker");
+        sources = sources.stream().sorted().toList();
+        long ports = portCount(sources.size(), shards, workers, gateways);
+        require(ports <= MAX_PORTS, "that many nodes need " + ports + " ports, and a local cluster has " + MAX_PORTS);
+        require(port >= 1 && port + ports <= 65536, "the port must be from 1 to " + (65536 - ports));
+    }
+
+    public static void requireSourceNames(List<String> sources) {
         for (String source : sources) {
             require(
                     source.matches("[a-z][a-z0-9_]{0,62}"),
@@ -43,11 +52,6 @@ public record Layout(List<String> sources, int shards, int workers, int gateways
                     "'" + source + "' can't name a source: the name is reserved");
             require(sources.indexOf(source) == sources.lastIndexOf(source), "the source " + source + " is named twice");
         }
-        require(workers >= 1, "a cluster needs at least one worker");
-        sources = sources.stream().sorted().toList();
-        long ports = portCount(sources.size(), shards, workers, gateways);
-        require(ports <= MAX_PORTS, "that many nodes need " + ports + " ports, and a local cluster has " + MAX_PORTS);
-        require(port >= 1 && port + ports <= 65536, "the port must be from 1 to " + (65536 - ports));
     }
 
     /** A layout for this machine, with whichever choices the user has made. */

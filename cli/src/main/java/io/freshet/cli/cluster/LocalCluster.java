@@ -4,7 +4,6 @@ import static io.freshet.cli.CommandException.require;
 
 import io.freshet.cli.CommandException;
 import io.freshet.cli.node.NodeMain;
-import io.freshet.cli.status.Logins;
 import io.freshet.cli.status.Readiness;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
@@ -90,6 +89,23 @@ public final class LocalCluster {
         return new LocalCluster(folder, changed);
     }
 
+    /** This cluster with a later membership, which its file has already. */
+    public LocalCluster with(ClusterConfig later) {
+        LocalCluster changed = new LocalCluster(folder, later);
+        changed.extraJvmOptions.addAll(extraJvmOptions);
+        return changed;
+    }
+
+    /** Starts those of these nodes that have no process, and doesn't wait for them. */
+    public void startStopped(List<String> names) throws IOException {
+        try (FileChannel _ = folder.lock()) {
+            spawn(names.stream()
+                    .filter(name -> processes.find(name).isEmpty())
+                    .map(config::node)
+                    .toList());
+        }
+    }
+
     /** Makes the nodes that are started from here on end when this process does, even if it is killed. */
     public void tieNodesToThisProcess() {
         extraJvmOptions.add(
@@ -100,13 +116,20 @@ public final class LocalCluster {
     public void up() throws IOException {
         Map<String, Process> started;
         try (FileChannel _ = folder.lock()) {
-            ClusterFolder.writePrivately(folder.urlFile(), Logins.url(config) + "\n");
+            folder.saveUrl(config);
             started = spawn(config.nodes().stream()
                     .filter(node -> processes.find(node.name()).isEmpty())
                     .toList());
         }
         try (Readiness readiness = new Readiness(config)) {
             await(started, readiness::whyNotServing);
+        }
+    }
+
+    /** Returns when the cluster serves, whoever starts its nodes. */
+    public void awaitServing() {
+        try (Readiness readiness = new Readiness(config)) {
+            await(Map.of(), readiness::whyNotServing);
         }
     }
 
@@ -125,20 +148,21 @@ public final class LocalCluster {
 
     public void down() throws IOException {
         try (FileChannel _ = folder.lock()) {
-            processes.kill(config.nodes().stream().map(NodeSpec::name).toList());
+            processes.kill(ClusterConfig.load(folder.configFile()).nodes().stream()
+                    .map(NodeSpec::name)
+                    .toList());
         }
     }
 
     private Map<String, Process> spawn(List<NodeSpec> nodes) throws IOException {
+        require(config.layout() == null, "this cluster's nodes are started by freshet agent, on each of its machines");
         if (!Poll.until(() -> Ports.problem(nodes).isEmpty(), DYING_LIMIT)) {
             Ports.requireFree(nodes);
         }
-        Machine machine = Machine.current();
+
         Map<String, Process> started = new LinkedHashMap<>();
         for (NodeSpec node : nodes) {
-            List<String> options = new ArrayList<>(JvmOptions.of(node, config, machine));
-            options.addAll(extraJvmOptions);
-            started.put(node.name(), processes.spawn(node.name(), options));
+            started.put(node.name(), processes.spawn(node, config, extraJvmOptions));
         }
         return started;
     }

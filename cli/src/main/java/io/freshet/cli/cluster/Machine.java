@@ -9,6 +9,7 @@ import java.util.Objects;
 /** The cores and the memory that this process may use, and the cluster that suits them. */
 public record Machine(int cores, long memoryMb) {
     private static final int FEW_CORES = 4;
+    private static final int NODES_OF_A_SMALL_CLUSTER = 25;
     private static final String MEMORY_VARIABLE = "FRESHET_MEMORY_MB";
 
     /** Respects a container's limits and the CPU affinity, or the memory that the user allows. */
@@ -29,6 +30,11 @@ public record Machine(int cores, long memoryMb) {
     /** A new cluster's settings. Each moment wakes every node, so a small machine takes fewer. */
     public ClusterConfig tune(ClusterConfig config) {
         return cores <= FEW_CORES ? config.withSetting("moments.interval_ms", 100) : config;
+    }
+
+    /** The machine on which a whole small cluster would have as much room as this one gives so many nodes. */
+    Machine asRoomyAsFor(int nodes) {
+        return new Machine(cores * NODES_OF_A_SMALL_CLUSTER / nodes, memoryMb * NODES_OF_A_SMALL_CLUSTER / nodes);
     }
 
     boolean hasSpareCores() {

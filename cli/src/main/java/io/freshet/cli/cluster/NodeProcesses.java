@@ -2,6 +2,8 @@ package io.freshet.cli.cluster;
 
 import io.freshet.cli.CommandException;
 import io.freshet.cli.node.NodeMain;
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.NodeSpec;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -41,17 +43,17 @@ public final class NodeProcesses {
     }
 
     /** Starts a node in a session of its own, where the terminal's signals don't reach it. */
-    Process spawn(String node, List<String> jvmOptions) throws IOException {
+    public Process spawn(NodeSpec spec, ClusterConfig config, List<String> moreJvmOptions) throws IOException {
+        String node = spec.name();
         Path log = folder.logFile(node);
         Files.createDirectories(log.getParent());
-        if (Files.exists(log) && Files.size(log) > MAX_LOG_BYTES) {
-            Files.move(log, log.resolveSibling(node + ".log.old"), StandardCopyOption.REPLACE_EXISTING);
-        }
+        trimLog(node);
         Files.createDirectories(
                 folder.nodeFolder(node),
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         List<String> command = new ArrayList<>(List.of("setsid", System.getProperty("java.home") + "/bin/java"));
-        command.addAll(jvmOptions);
+        command.addAll(JvmOptions.of(spec, config, Machine.current()));
+        command.addAll(moreJvmOptions);
         command.addAll(List.of("-cp", System.getProperty("java.class.path")));
         command.addAll(identity(node));
         ProcessBuilder builder = new ProcessBuilder(command)
@@ -63,6 +65,15 @@ public final class NodeProcesses {
         Process process = builder.start();
         ClusterFolder.writePrivately(folder.pidFile(node), process.pid() + "\n");
         return process;
+    }
+
+    /** Sets a long log aside. It is copied and cut, since a running node has it open. */
+    public void trimLog(String node) throws IOException {
+        Path log = folder.logFile(node);
+        if (log.toFile().length() > MAX_LOG_BYTES) {
+            Files.copy(log, log.resolveSibling(node + ".log.old"), StandardCopyOption.REPLACE_EXISTING);
+            Files.write(log, new byte[0]);
+        }
     }
 
     /**
@@ -84,7 +95,7 @@ public final class NodeProcesses {
         awaitStopped(node);
     }
 
-    void awaitStopped(String node) {
+    private void awaitStopped(String node) {
         ProcessHandle process = running(node);
         CommandException.require(Poll.until(() -> isStopped(process), EXIT_LIMIT), node + " didn't stop");
     }

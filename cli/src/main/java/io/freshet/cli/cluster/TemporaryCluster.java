@@ -26,6 +26,14 @@ public final class TemporaryCluster implements AutoCloseable {
         return cluster;
     }
 
+    public void stopNodes() {
+        try {
+            cluster.down();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     @Override
     public synchronized void close() {
         if (isClosed) {

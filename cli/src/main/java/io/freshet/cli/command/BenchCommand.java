@@ -4,17 +4,29 @@ import static io.freshet.cli.CommandException.require;
 
 import io.freshet.bench.Bench;
 import io.freshet.bench.Report;
+import io.freshet.bench.data.Copy;
 import io.freshet.bench.data.Workload;
+import io.freshet.bench.drive.Parallel;
+import io.freshet.bench.drive.Progress;
 import io.freshet.bench.scenario.Scenario;
 import io.freshet.cli.CommandException;
 import io.freshet.cli.cluster.BenchCluster;
+import io.freshet.cli.cluster.FileTrees;
 import io.freshet.cli.cluster.Layout;
+import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.cluster.Ports;
 import io.freshet.cli.cluster.TemporaryCluster;
 import io.freshet.runtime.config.ClusterConfig;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Phaser;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -53,12 +65,48 @@ final class BenchCommand extends LumenCommand {
             description = "One of ${COMPLETION-CANDIDATES}. The default is lumen.")
     private Workload workload = Workload.LUMEN;
 
+    @Option(
+            names = "--on",
+            paramLabel = "D",
+            description = "Use the running, empty cluster whose file is in this folder.")
+    private @Nullable Path on;
+
+    @Option(
+            names = "--copies",
+            paramLabel = "N",
+            description = "Run this many copies of Lumen, with sources of their own and some views across them.")
+    private int copies = 1;
+
+    @Option(
+            names = "--copy",
+            paramLabel = "I",
+            description = "With --on: drive only this copy. Run the others' drivers on other machines.")
+    private @Nullable Integer onlyCopy;
+
+    @Option(
+            names = "--subscribers",
+            paramLabel = "N",
+            description = "For each copy, in place of 12,000 times the scale.")
+    private @Nullable Integer subscribers;
+
+    @Option(
+            names = "--check-every",
+            paramLabel = "N",
+            description = "Recompute only one sampled answer in N, where all would take too long.")
+    private int checkEvery = 1;
+
     @Option(names = "--json", description = "End with one line of JSON.")
     private boolean json;
 
     @Override
     void run() throws IOException, SQLException {
-        Report report = measure(benchOptions());
+        List<Bench.Options> drivers = drivers();
+        err().printf(
+                        "Scenario %s, scale %s, seed %d%n",
+                        scenario,
+                        drivers.getFirst().load().scale(),
+                        drivers.getFirst().load().seed());
+        Report report = on == null ? measureOnOwnCluster(drivers) : measureOn(LocalCluster.open(on), drivers);
         out().println(json ? report.json() : report.text());
         if (!report.wrongAnswers().isEmpty()) {
             throw new CommandException("the run has no figures, because of wrong answers such as: "
@@ -71,27 +119,91 @@ final class BenchCommand extends LumenCommand {
         return workload;
     }
 
-    private Bench.Options benchOptions() {
+    private List<Bench.Options> drivers() {
+        require(copies >= 1 && checkEvery >= 1, "--copies and --check-every must be at least 1");
+        require(
+                copies == 1 || (workload == Workload.LUMEN && scenario == Scenario.STEADY),
+                "--copies needs the lumen workload and the steady scenario");
+        require(
+                onlyCopy == null || (on != null && onlyCopy >= 1 && onlyCopy <= copies),
+                "--copy needs --on, and a number up to --copies");
+        require(
+                scenario != Scenario.MACHINE_LOSS || on != null,
+                scenario + " needs a cluster on several machines, with --on");
         require(workload == Workload.LUMEN || !scenario.needsLumen(), scenario + " needs the lumen workload");
         Duration length = seconds == null ? scenario.usualLength() : Duration.ofSeconds(seconds);
         Duration lag = replayLag == null ? scenario.usualReplayLag() : Duration.ofMillis(replayLag);
         require(length.isPositive(), "--seconds must be at least 1");
         require(warmUp >= 0, "--warm-up can't be negative");
         require(!lag.isNegative(), "--replay-lag can't be negative");
-        return new Bench.Options(scenario, load(1), Duration.ofSeconds(warmUp), length, lag);
+        return IntStream.rangeClosed(1, copies)
+                .filter(number -> onlyCopy == null || onlyCopy == number)
+                .mapToObj(number -> load(1).of(new Copy(number, copies), subscribers))
+                .map(load -> new Bench.Options(scenario, load, Duration.ofSeconds(warmUp), length, lag, checkEvery))
+                .toList();
     }
 
-    private Report measure(Bench.Options bench) throws IOException, SQLException {
-        Layout layout = layout().withGateways(scenario.gatewayCount());
+    private List<String> sources() {
+        return IntStream.rangeClosed(1, copies)
+                .mapToObj(number -> new Copy(number, copies))
+                .flatMap(copy -> workload.sources().stream().map(copy::source))
+                .toList();
+    }
+
+    private Report measureOnOwnCluster(List<Bench.Options> drivers) throws IOException {
+        Layout layout = options.layout(sources()).withGateways(scenario.gatewayCount());
         ClusterConfig config = options.newConfig(options.port == null ? Ports.anywhereFree(layout) : layout);
-        try (TemporaryCluster temporary = new TemporaryCluster(config.withAllowFaults(true), dir);
-                BenchCluster cluster = new BenchCluster(temporary.cluster())) {
-            err().printf(
-                            "Scenario %s, scale %s, seed %d%n",
-                            scenario, bench.load().scale(), bench.load().seed());
+        try (TemporaryCluster temporary = new TemporaryCluster(config.withAllowFaults(true), dir)) {
             start(temporary.cluster(), err());
-            return new Bench(cluster, bench, err())
-                    .run(temporary.cluster().folder().root().resolve("bench-history"));
+            return measure(
+                    temporary.cluster(), drivers, temporary.cluster().folder().root(), temporary::stopNodes);
         }
+    }
+
+    private Report measureOn(LocalCluster cluster, List<Bench.Options> drivers) throws IOException {
+        require(
+                dir == null && options.workers == null && options.port == null && options.settings.isEmpty(),
+                "--dir, --workers, --port and --set are for a cluster of the benchmark's own, not for --on");
+        require(
+                cluster.config().sources().containsAll(sources()),
+                "the cluster needs the sources " + String.join(",", sources()));
+        require(
+                cluster.config().allowFaults() || !scenario.injectsFaults(),
+                scenario + " needs a cluster made with --allow-faults");
+        Progress forming = new Progress(
+                err(), "Waiting for %,d nodes", cluster.config().nodes().size());
+        cluster.awaitServing();
+        forming.finish();
+        Path scratch = Files.createTempDirectory(cluster.folder().root(), "bench-");
+        try {
+            return measure(cluster, drivers, scratch, () -> err().println("The cluster is no longer needed."));
+        } finally {
+            FileTrees.delete(scratch);
+        }
+    }
+
+    /** The first failure of any driver ends the run. */
+    private Report measure(LocalCluster cluster, List<Bench.Options> drivers, Path scratch, Runnable afterLoad) {
+        Phaser loadEnded = new Phaser(drivers.size()) {
+            @Override
+            protected boolean onAdvance(int phase, int parties) {
+                afterLoad.run();
+                return true;
+            }
+        };
+        return Parallel.map(drivers, drivers.size(), (index, driver) -> {
+                    try (BenchCluster controls = new BenchCluster(cluster)) {
+                        PrintWriter progress = index == 0 ? err() : new PrintWriter(Writer.nullWriter());
+                        return new Bench(controls, driver, progress)
+                                .run(
+                                        scratch.resolve("bench-history" + (index == 0 ? "" : "-" + (index + 1))),
+                                        loadEnded::arriveAndAwaitAdvance);
+                    } finally {
+                        loadEnded.forceTermination();
+                    }
+                })
+                .stream()
+                .reduce(Report::with)
+                .orElseThrow();
     }
 }

@@ -4,11 +4,13 @@ import static io.freshet.cli.CommandException.require;
 
 import io.freshet.cli.status.Admin;
 import io.freshet.runtime.admin.AdminClient;
+import io.freshet.runtime.admin.Exits;
 import io.freshet.runtime.config.ClusterConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -18,7 +20,9 @@ import picocli.CommandLine.Parameters;
             FaultCommand.Lag.class,
             FaultCommand.Isolate.class,
             FaultCommand.Heal.class,
-            FaultCommand.Freeze.class
+            FaultCommand.Freeze.class,
+            FaultCommand.Kill.class,
+            FaultCommand.Pause.class
         })
 final class FaultCommand {
     private FaultCommand() {}
@@ -74,8 +78,45 @@ final class FaultCommand {
 
         @Override
         String inject(AdminClient admin) throws IOException {
-            admin.freeze(node);
+            admin.freeze(node, 0);
             return node + " will stop before it sends its next delta. SIGCONT wakes it.";
+        }
+    }
+
+    @Command(name = "kill", description = "Make nodes end at once, wherever they run. Their agents start them again.")
+    static final class Kill extends Fault {
+        @Parameters(paramLabel = "NODE", arity = "1..*", description = "The nodes.")
+        private List<String> nodes;
+
+        @Option(
+                names = "--seconds",
+                paramLabel = "N",
+                description = "How long they stay down. The default is ${DEFAULT-VALUE}.")
+        private int seconds = 5;
+
+        @Override
+        String inject(AdminClient admin) throws IOException {
+            require(
+                    seconds >= 0 && seconds <= Exits.MAX_SECONDS_DOWN,
+                    "--seconds must be from 0 to " + Exits.MAX_SECONDS_DOWN);
+            admin.crash(nodes, seconds);
+            return "Killed: " + String.join(", ", nodes);
+        }
+    }
+
+    @Command(name = "pause", description = "Make nodes fall silent for a while, wherever they run.")
+    static final class Pause extends Fault {
+        @Parameters(paramLabel = "NODE", arity = "1..*", description = "The nodes.")
+        private List<String> nodes;
+
+        @Option(names = "--seconds", paramLabel = "N", description = "For how long. The default is ${DEFAULT-VALUE}.")
+        private int seconds = 5;
+
+        @Override
+        String inject(AdminClient admin) throws IOException {
+            require(seconds > 0, "--seconds must be at least 1");
+            admin.pause(nodes, seconds, false);
+            return "Paused for " + seconds + " s: " + String.join(", ", nodes);
         }
     }
 

@@ -6,11 +6,10 @@ import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.status.Admin;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.config.Role;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,32 +26,52 @@ final class ReplaceCommand extends ClusterCommand {
     @Option(names = "--host", description = "The machine of the new node. Without it, the node is started here.")
     private @Nullable String host;
 
-    @Option(names = "--port", description = "The port of the new node. By default, the old one's.")
+    @Option(names = "--port", description = "The port of the new node. By default, the old one's if that is free.")
     private @Nullable Integer port;
 
     @Override
     void run() throws IOException {
         LocalCluster cluster = cluster();
-        NodeSpec lost = cluster.config().node(name);
-        NodeSpec heir =
-                lost.at(Objects.requireNonNullElse(host, lost.host()), Objects.requireNonNullElse(port, lost.port()));
+        boolean isHere = host == null && cluster.config().layout() == null;
         try (Admin admin = new Admin(cluster.config())) {
-            requireReplaceable(lost, cluster.config(), admin.statuses());
-            cluster.config().withNode(heir).save(cluster.folder().configFile());
-            List<String> unaware = admin.client().relocate(heir);
-            if (!unaware.isEmpty()) {
-                out().println("These nodes did not answer, and learn the address when they next start: "
-                        + String.join(", ", unaware));
-            }
+            ClusterConfig config = admin.config();
+            NodeSpec lost = config.node(name);
+            Map<String, NodeStatus> answering = admin.statuses();
+            requireReplaceable(lost, config, answering);
+            Membership.Change change = Membership.Change.joining(List.of(heirOf(lost, config)));
+            // The controller itself may be waiting for the node that is being replaced. It logs the change once it can.
+            boolean hasLeader = config.names(Role.CONTROLLER).stream()
+                    .map(answering::get)
+                    .anyMatch(status -> status != null && status.leader());
+            Membership next = hasLeader
+                    ? admin.controller().changeMembership(change).join()
+                    : config.membership().apply(change);
+            cluster.folder().saveMembership(next);
+            admin.client().announce(next);
         }
-        if (host == null) {
-            setAside(cluster.folder().nodeFolder(name));
+        if (isHere) {
+            cluster.folder().setAside(name).ifPresent(aside -> out().println("The old folder is now " + aside + "."));
             cluster().start(name);
             out().println(name + " is running, and fetches its data from the others.");
         } else {
-            out().println("Copy " + cluster.folder().configFile() + " to every machine, then start " + name + " on "
-                    + host + " with freshet node and an empty folder.");
+            out().println("The agent of that machine starts " + name + ". If it has none, copy "
+                    + cluster.folder().configFile() + " there, and run freshet agent or freshet node.");
         }
+    }
+
+    /** By default it keeps its port, unless a node of the new machine has that one. */
+    private NodeSpec heirOf(NodeSpec lost, ClusterConfig config) {
+        String newHost = Objects.requireNonNullElse(host, lost.host());
+        List<NodeSpec> neighbours = config.nodes().stream()
+                .filter(node -> node.host().equals(newHost) && !node.equals(lost))
+                .toList();
+        boolean isTaken = neighbours.stream().anyMatch(node -> node.port() == lost.port());
+        int usualPort =
+                isTaken ? neighbours.stream().mapToInt(NodeSpec::port).max().orElseThrow() + 1 : lost.port();
+        NodeSpec heir = lost.at(newHost, Objects.requireNonNullElse(port, usualPort));
+        return neighbours.isEmpty()
+                ? heir
+                : heir.on(neighbours.getFirst().machine(), neighbours.getFirst().zone());
     }
 
     private void requireReplaceable(NodeSpec lost, ClusterConfig config, Map<String, NodeStatus> answering) {
@@ -65,15 +84,6 @@ final class ReplaceCommand extends ClusterCommand {
                         voter.equals(name) || answering.containsKey(voter),
                         voter + " is not answering either, and the new " + name + " needs it: start it first");
             }
-        }
-    }
-
-    private void setAside(Path folder) throws IOException {
-        if (Files.exists(folder)) {
-            Path aside =
-                    folder.resolveSibling(name + ".replaced-" + Instant.now().getEpochSecond());
-            Files.move(folder, aside);
-            out().println("The old folder is now " + aside + ".");
         }
     }
 }

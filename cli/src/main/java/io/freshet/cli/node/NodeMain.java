@@ -13,6 +13,7 @@ import io.freshet.worker.WorkerNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.LoggerFactory;
 
 /** Runs one node until its process is killed. */
 public final class NodeMain {
@@ -37,8 +38,21 @@ public final class NodeMain {
         if (owner != null) {
             endWith(owner);
         }
-        NodeProcess.start(ClusterConfig.load(clusterFile), name, folder, NodeMain::start)
+        NodeProcess.start(ClusterConfig.load(clusterFile), name, folder, env -> {
+                    env.onMembership(() -> endIfRemoved(env));
+                    return start(env);
+                })
                 .awaitClose();
+    }
+
+    private static void endIfRemoved(Env env) {
+        if (env.config()
+                .find(env.self().name())
+                .filter(node -> node.address().equals(env.self().address()))
+                .isEmpty()) {
+            LoggerFactory.getLogger(NodeMain.class).info("Stopping: this node has left the cluster, or was replaced");
+            Runtime.getRuntime().halt(0);
+        }
     }
 
     static Node start(Env env) {

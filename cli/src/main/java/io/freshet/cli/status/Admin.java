@@ -6,22 +6,32 @@ import io.freshet.controller.client.ControllerClient;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.admin.AdminClient;
+import io.freshet.runtime.admin.Grapevine;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.net.CallClient;
 import io.freshet.runtime.net.Outcome;
 import io.freshet.runtime.real.NettyEnv;
+import io.freshet.runtime.roll.Heard;
+import io.freshet.runtime.roll.RollReader;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** A command's links to the nodes, on a loop of their own. */
 public final class Admin implements AutoCloseable {
     /** Twice the time after which a busy node says that it is busy. */
     static final Duration PATIENCE = Duration.ofSeconds(1);
 
+    private static final int MOST_ASKED = 100;
+    private static final Duration OVERDUE = Duration.ofMillis(1500);
+
     private final NettyEnv env;
     private final AdminClient client;
+    private final RollReader roll;
 
     public Admin(ClusterConfig config) {
         env = NettyEnv.tool(config, "command", failure -> {
@@ -29,6 +39,58 @@ public final class Admin implements AutoCloseable {
             Runtime.getRuntime().halt(1);
         });
         client = new AdminClient(env);
+        roll = new RollReader(env);
+        if (!config.runsInOneFolder() && !config.nodes().isEmpty()) {
+            CompletableFuture<Boolean> asked = new CompletableFuture<>();
+            env.execute(() -> Grapevine.ask(env, () -> asked.complete(true)));
+            asked.completeOnTimeout(false, PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+                    .join();
+        }
+    }
+
+    /** The cluster with the latest membership heard of, since this machine's file may be an old one. */
+    public ClusterConfig config() {
+        return env.config();
+    }
+
+    /** Keeps {@link #config} up to date from now on. */
+    public void followMembership() {
+        env.execute(() -> Grapevine.join(env));
+    }
+
+    /** What those of these nodes that answer say. */
+    public Map<String, AdminClient.Report> reports(List<String> nodes) {
+        return client.status(nodes, PATIENCE);
+    }
+
+    /** Each node's last heartbeat, as the controller's voters have it. It waits this long at most for a silent voter. */
+    public Map<String, Heard> roll(Duration patience) {
+        CompletableFuture<Boolean> read = new CompletableFuture<>();
+        env.execute(() -> roll.refresh(() -> read.complete(true)));
+        read.completeOnTimeout(false, patience.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+        return CompletableFuture.supplyAsync(roll::heard, env).join();
+    }
+
+    /** Asking each of a thousand nodes takes too long, so only those whose heartbeat is overdue are asked. */
+    private Map<String, NodeStatus> statusesByRoll(Duration timeLeft) {
+        long deadline = System.nanoTime() + timeLeft.toNanos();
+        Map<String, NodeStatus> statuses = new HashMap<>();
+        long asked = System.nanoTime();
+        roll(PATIENCE.dividedBy(2)).forEach((node, heard) -> {
+            if (asked - heard.atNanos() < OVERDUE.toNanos()) {
+                statuses.put(node, heard.vitals().status());
+            }
+        });
+        List<String> overdue = config().nodes().stream()
+                .map(NodeSpec::name)
+                .filter(name -> !statuses.containsKey(name))
+                .limit(MOST_ASKED)
+                .toList();
+        Duration left =
+                Duration.ofNanos(Math.clamp(deadline - System.nanoTime(), PATIENCE.toNanos() / 3, PATIENCE.toNanos()));
+        statuses.putAll(statusesOf(client.status(overdue, left)));
+        return statuses;
     }
 
     public Env env() {
@@ -47,12 +109,16 @@ public final class Admin implements AutoCloseable {
 
     /** What the nodes that answer say. */
     public Map<String, NodeStatus> statuses() {
-        return statusesOf(client.status(PATIENCE));
+        return isBig() ? statusesByRoll(PATIENCE.multipliedBy(2)) : statusesOf(client.status(PATIENCE));
     }
 
     /** The same, waiting for silent nodes no longer than this if all the others have answered. */
     Map<String, NodeStatus> statuses(Duration timeLeft) {
-        return statusesOf(client.status(PATIENCE, timeLeft));
+        return isBig() ? statusesByRoll(timeLeft) : statusesOf(client.status(PATIENCE, timeLeft));
+    }
+
+    private boolean isBig() {
+        return config().nodes().size() > MOST_ASKED;
     }
 
     private static Map<String, NodeStatus> statusesOf(Map<String, AdminClient.Report> reports) {

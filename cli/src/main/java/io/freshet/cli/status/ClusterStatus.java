@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClusterStatus(List<Node> nodes, List<Source> sources, List<ViewStatus> views, boolean viewsKnown) {
 
+    private static final int GATEWAYS_ASKED = 4;
+
     /**
      * One node.
      *
@@ -33,6 +35,9 @@ public record ClusterStatus(List<Node> nodes, List<Source> sources, List<ViewSta
             Role role,
             @JsonInclude(Include.NON_NULL) @Nullable String source,
             @JsonInclude(Include.NON_DEFAULT) int shard,
+            String machine,
+            @JsonInclude(Include.NON_EMPTY) String zone,
+            @JsonInclude(Include.NON_DEFAULT) boolean draining,
             boolean leader,
             @Nullable Long pid,
             String dir,
@@ -49,9 +54,9 @@ public record ClusterStatus(List<Node> nodes, List<Source> sources, List<ViewSta
     public record Replica(String node, @Nullable Long replayed) {}
 
     public static ClusterStatus of(LocalCluster cluster, Admin admin, Duration timeLeft) {
-        ClusterConfig config = cluster.config();
-        CompletableFuture<Optional<List<ViewStatus>>> asking =
-                ViewStatus.ask(Logins.gateways(config).values(), timeLeft);
+        ClusterConfig config = admin.config();
+        CompletableFuture<Optional<List<ViewStatus>>> asking = ViewStatus.ask(
+                Logins.gateways(config).values().stream().limit(GATEWAYS_ASKED).toList(), timeLeft);
         Map<String, NodeStatus> answers = admin.statuses(timeLeft);
         List<Node> nodes = config.nodes().stream()
                 .map(node -> node(cluster, node, answers.get(node.name())))
@@ -70,6 +75,9 @@ public record ClusterStatus(List<Node> nodes, List<Source> sources, List<ViewSta
                 node.role(),
                 node.source(),
                 node.shard(),
+                node.machine(),
+                node.zone(),
+                node.draining(),
                 status.leader(),
                 cluster.processes().find(node.name()).map(ProcessHandle::pid).orElse(null),
                 cluster.folder().nodeFolder(node.name()).toString(),

@@ -10,16 +10,17 @@ import java.util.Optional;
 
 /** Says what a starting cluster or node still waits for. */
 public final class Readiness implements AutoCloseable {
-    private final ClusterConfig config;
+
     private final Admin admin;
 
     public Readiness(ClusterConfig config) {
-        this.config = config;
+
         this.admin = new Admin(config);
     }
 
     /** A cluster serves when every node is ready and every replicated group has a leader. */
     public Optional<String> whyNotServing() {
+        ClusterConfig config = admin.config();
         Map<String, NodeStatus> statuses = admin.statuses();
         for (NodeSpec node : config.nodes()) {
             NodeStatus status = statuses.get(node.name());

@@ -15,8 +15,14 @@ public final class StatusText {
     public static String of(ClusterStatus status) {
         String nodes = table(
                 status.nodes(),
-                cells("NODE", "ROLE", "STATE", "PID", "NOTE"),
-                node -> cells(node.name(), node.role().label(), state(node), node.pid(), note(node)));
+                cells("NODE", "ROLE", "STATE", "PID", "MACHINE", "NOTE"),
+                node -> cells(
+                        node.name(),
+                        node.role().label(),
+                        state(node),
+                        node.pid(),
+                        (node.machine() + " " + node.zone()).strip(),
+                        note(node)));
         String sources = table(
                 status.sources(),
                 cells("SOURCE", "HEAD", "REPLAYED"),
@@ -40,6 +46,9 @@ public final class StatusText {
         }
         if (!node.ready()) {
             return "not ready";
+        }
+        if (node.draining()) {
+            return "draining";
         }
         return node.leader() ? "leader" : "ready";
     }

@@ -11,7 +11,10 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -24,6 +27,7 @@ public final class Listener {
     /** Every subscriber of a failed gateway may arrive at once. The kernel caps this at its own limit. */
     private static final int BACKLOG = 32_768;
 
+    private static final Duration DRAIN_TIME = Duration.ofSeconds(10);
     private static final WriteBufferWaterMark WATER_MARKS = new WriteBufferWaterMark(64 << 10, 256 << 10);
 
     /** A loop, and what adds the handlers of a new connection on it. */
@@ -32,12 +36,18 @@ public final class Listener {
     private final List<Server> servers;
     private final AtomicInteger connections;
     private final ChannelFuture bound;
+    private final Set<Channel> clients = ConcurrentHashMap.newKeySet();
+    private final NettyEnv env;
+    private boolean draining;
     private int next;
 
     /** Starts to listen. If the port can't be had, the node stops. */
     public Listener(NettyEnv env, int port, List<Server> servers, AtomicInteger connections) {
         this.servers = List.copyOf(servers);
         this.connections = connections;
+        this.env = env;
+        env.onMembership(this::followMembership);
+        followMembership();
         Dealer dealer = new Dealer();
         bound = new ServerBootstrap()
                 .group(env.eventLoop())
@@ -59,10 +69,28 @@ public final class Listener {
         return bound.isSuccess();
     }
 
+    /** A draining gateway lets its clients go a few at a time, so that they don't all descend on another at once. */
+    private void followMembership() {
+        boolean wasDraining = draining;
+        draining = !env.config().isActive(env.self().name());
+        if (draining && !wasDraining) {
+            for (Channel client : clients) {
+                env.schedule(Duration.ofNanos(env.random().nextLong(DRAIN_TIME.toNanos())), () -> {
+                    var _ = client.close();
+                });
+            }
+        }
+    }
+
     private final class Dealer extends ChannelInboundHandlerAdapter {
         @Override
         public void channelRead(ChannelHandlerContext context, Object accepted) {
             Channel client = (Channel) accepted;
+            if (draining) {
+                client.unsafe().closeForcibly();
+                return;
+            }
+            clients.add(client);
             Server server = servers.get(next);
             next = (next + 1) % servers.size();
             client.config().setOption(ChannelOption.TCP_NODELAY, true);
@@ -72,7 +100,10 @@ public final class Listener {
                 @Override
                 protected void initChannel(Channel channel) {
                     connections.incrementAndGet();
-                    var _ = channel.closeFuture().addListener(_ -> connections.decrementAndGet());
+                    var _ = channel.closeFuture().addListener(_ -> {
+                        connections.decrementAndGet();
+                        clients.remove(channel);
+                    });
                     server.setUp.accept(channel);
                     channel.pipeline().addLast(new CloseOnFailure());
                 }

@@ -4,6 +4,7 @@ import io.freshet.runtime.Env;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.admin.AdminMessages.Reply;
 import io.freshet.runtime.admin.AdminMessages.Request;
+import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.net.CallClient;
@@ -77,6 +78,11 @@ public final class AdminClient {
         return reports;
     }
 
+    /** Like {@link #status(Duration)}, for these nodes only. */
+    public Map<String, Report> status(List<String> nodes, Duration timeout) {
+        return reports(ask(nodes, new AdminMessages.GetStatus(), timeout));
+    }
+
     /** What the nodes that answer in time have counted. */
     public List<Readings> readings(Duration timeout) {
         List<Readings> all = new ArrayList<>();
@@ -89,14 +95,24 @@ public final class AdminClient {
         return all;
     }
 
-    /** Tells the other running nodes of a node's new address, and returns those that did not answer. */
-    public List<String> relocate(NodeSpec node) {
-        List<String> others =
-                allNodes().stream().filter(name -> !name.equals(node.name())).toList();
-        Map<String, Outcome<Reply>> outcomes = ask(others, new AdminMessages.Relocate(node), ORDER_TIMEOUT);
-        return others.stream()
-                .filter(name -> !(outcomes.get(name) instanceof Outcome.Done))
-                .toList();
+    /** Tells every running node of a membership, at first hand. The rest hear of it from those. */
+    public void announce(Membership membership) {
+        ask(allNodes(), new AdminMessages.Adopt(membership), ORDER_TIMEOUT);
+    }
+
+    /** Makes these nodes end, for their agents to start them again. */
+    public void restart(List<String> nodes) throws IOException {
+        order(nodes, new AdminMessages.Restart());
+    }
+
+    /** Makes these nodes end at once, for their agents to start them again after that many seconds. */
+    public void crash(List<String> nodes, int secondsDown) throws IOException {
+        order(nodes, new AdminMessages.Crash(secondsDown));
+    }
+
+    /** Makes these nodes fall silent for that many seconds, and then go on or die. */
+    public void pause(List<String> nodes, int seconds, boolean thenDie) throws IOException {
+        order(nodes, new AdminMessages.Pause(seconds, thenDie));
     }
 
     /** From now on the named nodes reach each other and no other node, on top of any earlier cut. */
@@ -116,12 +132,17 @@ public final class AdminClient {
         requireObeyed(ask(List.of(replica), new AdminMessages.SetReplayLag(lag.toMillis()), ORDER_TIMEOUT), replica);
     }
 
-    /** Makes a worker stop, as on SIGSTOP, when it next has a finished delta in hand. SIGCONT wakes it. */
-    public void freeze(String worker) throws IOException {
+    /** Makes a worker stop, as on SIGSTOP, when it next has a finished delta in hand: for that many seconds or, with 0, until SIGCONT. */
+    public void freeze(String worker, int seconds) throws IOException {
         if (env.config().node(worker).role() != Role.WORKER) {
             throw new IOException(worker + " is not a worker");
         }
-        requireObeyed(ask(List.of(worker), new AdminMessages.Freeze(), ORDER_TIMEOUT), worker);
+        requireObeyed(ask(List.of(worker), new AdminMessages.Freeze(seconds), ORDER_TIMEOUT), worker);
+    }
+
+    private void order(List<String> nodes, Request request) throws IOException {
+        nodes.forEach(env.config()::node);
+        requireObeyed(ask(nodes, request, ORDER_TIMEOUT), String.join(", ", nodes));
     }
 
     private void spread(Cuts cuts) throws IOException {

@@ -1,7 +1,7 @@
 package io.freshet.runtime.admin;
 
 import io.freshet.runtime.NodeStatus;
-import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.net.Protocol;
 
 /** The admin protocol. Injected cuts do not apply to it. */
@@ -17,7 +17,9 @@ final class AdminMessages {
 
     record GetReadings() implements Request {}
 
-    record Relocate(NodeSpec node) implements Request {}
+    record Adopt(Membership membership) implements Request {}
+
+    record Restart() implements Request {}
 
     sealed interface Fault extends Request {}
 
@@ -25,7 +27,12 @@ final class AdminMessages {
 
     record SetReplayLag(long millis) implements Fault {}
 
-    record Freeze() implements Fault {}
+    /** With 0 seconds, only SIGCONT wakes it. */
+    record Freeze(int seconds) implements Fault {}
+
+    record Crash(int secondsDown) implements Fault {}
+
+    record Pause(int seconds, boolean thenDie) implements Fault {}
 
     sealed interface Reply {}
 

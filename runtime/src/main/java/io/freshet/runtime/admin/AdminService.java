@@ -6,6 +6,7 @@ import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.Timer;
 import io.freshet.runtime.admin.AdminMessages.Reply;
 import io.freshet.runtime.admin.AdminMessages.Request;
+import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.net.CallClient;
 import io.freshet.runtime.net.Calls;
@@ -31,6 +32,7 @@ public final class AdminService {
     private static final Logger LOG = LoggerFactory.getLogger(AdminService.class);
     private static final Duration BUSY_AFTER = Duration.ofMillis(500);
     private static final Duration GOSSIP_PERIOD = Duration.ofMillis(100);
+    private static final int GOSSIPS_AT_ONCE = 40;
     private static final Duration GOSSIP_TIMEOUT = Duration.ofSeconds(1);
 
     /** What the admin protocol can change about a node's process. */
@@ -38,11 +40,11 @@ public final class AdminService {
         /** Stalls the links that cross these cuts, and lets the others go on. */
         void setCuts(Cuts cuts);
 
-        /** Takes this to be the address of the node of its name, and drops the links to its old one. */
-        void relocate(NodeSpec node);
+        /** Stops the process as SIGSTOP does. After that many seconds it goes on, or is killed. */
+        void pause(int seconds, boolean thenDie);
 
         /** Makes the process stop itself at the next {@link Env#aboutToSendDelta}. */
-        void freezeAtNextDelta();
+        void freezeAtNextDelta(int seconds);
     }
 
     private final Env env;
@@ -79,22 +81,33 @@ public final class AdminService {
             case AdminMessages.GetStatus _ -> reportStatus(responder);
             case AdminMessages.GetReadings _ ->
                 responder.accept(new AdminMessages.Counted(Readings.of(env.self(), meters)));
-            case AdminMessages.Relocate(NodeSpec moved) -> {
-                LOG.info("{} is now at {}", moved.name(), moved.address());
-                controls.relocate(moved);
+            case AdminMessages.Adopt(Membership membership) -> {
+                env.current().adopt(membership);
                 responder.accept(new AdminMessages.Obeyed());
             }
             case AdminMessages.SetReplayLag lag -> setReplayLag(Duration.ofMillis(lag.millis()), responder);
-            case AdminMessages.Freeze _ -> {
-                responder.accept(new AdminMessages.Obeyed());
-                // A moment later, so that the answer gets out first.
-                env.schedule(GOSSIP_PERIOD, controls::freezeAtNextDelta);
-            }
+            case AdminMessages.Freeze freeze ->
+                answerThen(responder, () -> controls.freezeAtNextDelta(freeze.seconds()));
+            case AdminMessages.Pause pause ->
+                answerThen(responder, () -> controls.pause(pause.seconds(), pause.thenDie()));
+            case AdminMessages.Crash crash -> answerThen(responder, () -> exit(crash.secondsDown()));
+            case AdminMessages.Restart _ -> answerThen(responder, () -> exit(0));
             case AdminMessages.MergeCuts merge -> {
                 learn(merge.cuts());
                 responder.accept(new AdminMessages.KnownCuts(cuts));
             }
         }
+    }
+
+    /** Acts a moment later, so that the answer gets out first. */
+    private void answerThen(Responder<Reply> responder, Runnable action) {
+        responder.accept(new AdminMessages.Obeyed());
+        env.schedule(GOSSIP_PERIOD, action);
+    }
+
+    private static void exit(int secondsDown) {
+        LOG.info("Ending on request, to be started again in {} s", secondsDown);
+        Runtime.getRuntime().halt(Exits.statusFor(secondsDown));
     }
 
     private void reportStatus(Responder<Reply> responder) {
@@ -156,6 +169,10 @@ public final class AdminService {
     // While there is a cut, nodes compare notes, so that one which slept through the healing does not stay cut off.
     private void compareNotes() {
         List<NodeSpec> nodes = env.config().nodes();
+        // Each talk is a new link, so a big cluster holds about as many in all as a small one.
+        if (env.random().nextInt(nodes.size()) >= GOSSIPS_AT_ONCE) {
+            return;
+        }
         String other = nodes.get(env.random().nextInt(nodes.size())).name();
         CallClient<Request, Reply> client = new CallClient<>(env, other, AdminMessages.PROTOCOL);
         client.call(new AdminMessages.MergeCuts(cuts), GOSSIP_TIMEOUT, outcome -> {

@@ -7,9 +7,12 @@ import io.freshet.runtime.config.Role;
 import io.freshet.runtime.net.Link;
 import io.freshet.runtime.net.Protocol;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +32,13 @@ public final class Grapevine {
     record Ping(long epoch) {}
 
     /** The membership, or null if the listener has it. */
-    record News(@Nullable Membership membership) {}
+    record News(@Nullable Membership membership) {
+        void tell(Env env) {
+            if (membership != null) {
+                env.current().adopt(membership);
+            }
+        }
+    }
 
     private final Env env;
     private final Map<Link<News>, Long> listenersEpochs = new LinkedHashMap<>();
@@ -49,6 +58,33 @@ public final class Grapevine {
         if (env.self().role() != Role.CONTROLLER) {
             env.every(TICK, vine::tick);
             vine.tick();
+        }
+    }
+
+    /** For a command: asks a few nodes once, and calls back when one has answered or all have refused. */
+    public static void ask(Env env, Runnable done) {
+        List<String> asked = Stream.of(Role.CONTROLLER, Role.GATEWAY)
+                .flatMap(role -> env.config().names(role).stream().limit(3))
+                .toList();
+        Set<String> open = new HashSet<>(asked);
+        for (String node : asked) {
+            Link.Listener<News> listener = new Link.Listener<>() {
+                @Override
+                public void onMessage(News news) {
+                    news.tell(env);
+                    done.run();
+                }
+
+                @Override
+                public void onClosed() {
+                    if (open.remove(node) && open.isEmpty()) {
+                        done.run();
+                    }
+                }
+            };
+            env.network()
+                    .connect(node, PROTOCOL, listener)
+                    .send(new Ping(env.config().epoch()));
         }
     }
 
@@ -102,9 +138,7 @@ public final class Grapevine {
     private void heard(News news) {
         quietTicks = 0;
         failures = 0;
-        if (news.membership() != null) {
-            env.current().adopt(news.membership());
-        }
+        news.tell(env);
     }
 
     /** After failures, any earlier node will do, or a controller. Asking only earlier nodes rules out a cycle. */

@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param secret what nodes prove to each other before they talk
  * @param allowFaults whether nodes obey {@code freshet fault}
  * @param settings named values that override defaults; each module documents its own
+ * @param layout null if the nodes were listed by {@code freshet up} or by hand
  * @param epoch how many times the nodes have changed since the cluster began
  * @param shards null until the first change; see {@link #shardMap}
  */
@@ -43,6 +44,7 @@ public record ClusterConfig(
         String secret,
         boolean allowFaults,
         Map<String, String> settings,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Blueprint layout,
         long epoch,
         List<NodeSpec> nodes,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ShardMap shards) {
@@ -58,7 +60,8 @@ public record ClusterConfig(
     public ClusterConfig {
         require(version == VERSION, "version must be " + VERSION + ", not " + version);
         require(secret != null && !secret.isEmpty(), "the secret is missing");
-        require(nodes != null, "the list of nodes is missing");
+        require(nodes != null || layout != null, "the list of nodes is missing");
+        nodes = nodes == null ? List.of() : nodes;
         Set<String> names = new HashSet<>();
         for (NodeSpec node : nodes) {
             require(names.add(node.name()), "two nodes are named " + node.name());
@@ -70,7 +73,7 @@ public record ClusterConfig(
     /** A new cluster's file. */
     public ClusterConfig(
             int version, String secret, boolean allowFaults, Map<String, String> settings, List<NodeSpec> nodes) {
-        this(version, secret, allowFaults, settings, 0, nodes, null);
+        this(version, secret, allowFaults, settings, null, 0, nodes, null);
     }
 
     /** A cluster of these nodes with a new secret, no settings, and faults forbidden. */
@@ -107,18 +110,25 @@ public record ClusterConfig(
 
     /** This cluster with faults allowed or forbidden. */
     public ClusterConfig withAllowFaults(boolean allowed) {
-        return new ClusterConfig(version, secret, allowed, settings, epoch, nodes, shards);
+        return new ClusterConfig(version, secret, allowed, settings, layout, epoch, nodes, shards);
     }
 
     /** This cluster with other nodes. */
     public ClusterConfig withNodes(List<NodeSpec> newNodes) {
-        return new ClusterConfig(version, secret, allowFaults, settings, epoch, newNodes, shards);
+        return new ClusterConfig(version, secret, allowFaults, settings, layout, epoch, newNodes, shards);
     }
 
     /** This cluster with the nodes of another epoch. */
     public ClusterConfig with(Membership membership) {
         return new ClusterConfig(
-                version, secret, allowFaults, settings, membership.epoch(), membership.nodes(), membership.shards());
+                version,
+                secret,
+                allowFaults,
+                settings,
+                layout,
+                membership.epoch(),
+                membership.nodes(),
+                membership.shards());
     }
 
     /** The nodes and their epoch. */
@@ -126,18 +136,21 @@ public record ClusterConfig(
         return new Membership(epoch, nodes, shardMap());
     }
 
-    /** This cluster with the given node in place of the one of the same name. */
-    public ClusterConfig withNode(NodeSpec changed) {
-        return withNodes(nodes.stream()
-                .map(node -> node.name().equals(changed.name()) ? changed : node)
-                .toList());
+    /** This cluster with another wish for its machines and nodes. */
+    public ClusterConfig withLayout(Blueprint wanted) {
+        return new ClusterConfig(version, secret, allowFaults, settings, wanted, epoch, nodes, shards);
+    }
+
+    /** Whether {@code freshet up} runs every node on this machine, and no agent does. */
+    public boolean runsInOneFolder() {
+        return layout == null && nodes.stream().allMatch(node -> node.host().equals("127.0.0.1"));
     }
 
     /** This cluster with one setting added or changed. */
     public ClusterConfig withSetting(String name, Object value) {
         Map<String, String> changed = new TreeMap<>(settings);
         changed.put(name, value.toString());
-        return new ClusterConfig(version, secret, allowFaults, changed, epoch, nodes, shards);
+        return new ClusterConfig(version, secret, allowFaults, changed, layout, epoch, nodes, shards);
     }
 
     /** A setting that is a whole number. */

@@ -17,7 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -43,7 +43,7 @@ final class Host implements AdminService.Controls {
 
     private final Consumer<Throwable> onFailure;
     private final Map<String, NodeSpec> addresses = new ConcurrentHashMap<>();
-    private final AtomicBoolean freezeAsked = new AtomicBoolean();
+    private final AtomicReference<@Nullable Integer> freezeSeconds = new AtomicReference<>();
     private volatile Cuts cuts = Cuts.NONE;
     private long nextWarningNanos = System.nanoTime();
 
@@ -70,22 +70,30 @@ final class Host implements AdminService.Controls {
     }
 
     @Override
-    public void freezeAtNextDelta() {
-        freezeAsked.set(true);
+    public void freezeAtNextDelta(int seconds) {
+        freezeSeconds.set(seconds);
     }
 
-    /** Stops the whole process, and returns once somebody has sent it SIGCONT. */
+    /** Stops the whole process, and returns once it has been woken. */
     void freezeIfAsked() {
-        if (freezeAsked.get() && freezeAsked.getAndSet(false)) {
-            LoggerFactory.getLogger(Host.class).info("Injected freeze: stopping with a delta in hand, until SIGCONT");
-            try {
-                new ProcessBuilder("sh", "-c", "kill -s STOP $PPID")
-                        .start()
-                        .onExit()
-                        .join();
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
+        Integer seconds = freezeSeconds.get() == null ? null : freezeSeconds.getAndSet(null);
+        if (seconds != null) {
+            LoggerFactory.getLogger(Host.class).info("Injected freeze: stopping with a delta in hand");
+            pause(seconds, false);
+        }
+    }
+
+    /** A stopped process can't wake itself, so a child does. With 0 seconds, somebody else must send SIGCONT. */
+    @Override
+    public void pause(int seconds, boolean thenDie) {
+        String script = "kill -s STOP $PPID; [ $0 = 0 ] || { sleep $0; kill -s $1 $PPID; }";
+        try {
+            new ProcessBuilder("sh", "-c", script, Integer.toString(seconds), thenDie ? "KILL" : "CONT")
+                    .start()
+                    .onExit()
+                    .join();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
@@ -110,8 +118,7 @@ final class Host implements AdminService.Controls {
         return addresses.get(name);
     }
 
-    @Override
-    public void relocate(NodeSpec node) {
+    private void relocate(NodeSpec node) {
         NodeSpec old = addresses.put(node.name(), node);
         if (old != null && !old.address().equals(node.address())) {
             loops.forEach(loop -> loop.execute(() -> loop.links().breakLinksTo(node.name())));

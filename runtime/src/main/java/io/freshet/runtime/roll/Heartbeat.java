@@ -59,16 +59,20 @@ public final class Heartbeat {
     }
 
     private Vitals measure(NodeStatus status, List<Vitals.Meter> meters) {
-        long cpuMillis = ProcessHandle.current()
-                .info()
-                .totalCpuDuration()
-                .orElse(Duration.ZERO)
-                .toMillis();
+        Footprint footprint = Footprint.of(ProcessHandle.current());
+        long cpuMillis = footprint.cpuMillis();
         long now = env.nanoTime();
         long milliCores = Math.round((cpuMillis - lastCpuMillis) * 1e9 / Math.max(now - lastNanos, 1));
         lastCpuMillis = cpuMillis;
         lastNanos = now;
         Runtime jvm = Runtime.getRuntime();
-        return new Vitals(status, cpuMillis, milliCores, jvm.totalMemory() - jvm.freeMemory(), jvm.maxMemory(), meters);
+        return new Vitals(
+                status,
+                cpuMillis,
+                milliCores,
+                footprint.residentBytes(),
+                jvm.totalMemory() - jvm.freeMemory(),
+                jvm.maxMemory(),
+                meters);
     }
 }

@@ -7,7 +7,10 @@ import io.freshet.runtime.net.CallClient;
 import io.freshet.runtime.net.Outcome;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Merges what the keepers have heard, and remembers the last words of nodes that have fallen silent. */
@@ -24,15 +27,24 @@ public final class RollReader {
 
     /** Asks each keeper. Its answer shows in {@link #heard} when it comes, so a silent keeper delays nothing. */
     public void refresh() {
+        refresh(() -> {});
+    }
+
+    /** The same, and calls back when every keeper has answered or failed. */
+    public void refresh(Runnable done) {
         heard.keySet()
                 .retainAll(env.config().nodes().stream().map(NodeSpec::name).collect(Collectors.toSet()));
-        for (String name : env.config().names(Role.CONTROLLER)) {
+        Set<String> awaited = new LinkedHashSet<>(env.config().names(Role.CONTROLLER));
+        for (String name : List.copyOf(awaited)) {
             var keeper = keepers.computeIfAbsent(name, _ -> new CallClient<>(env, name, RollCall.PROTOCOL));
             keeper.call(new RollCall.GetRoll(), TIMEOUT, outcome -> {
                 if (outcome instanceof Outcome.Done(RollCall.Reply reply)) {
                     merge(reply);
                 } else {
                     keeper.close();
+                }
+                if (awaited.remove(name) && awaited.isEmpty()) {
+                    done.run();
                 }
             });
         }

@@ -11,7 +11,13 @@ import java.util.Map;
  * @param milliCores its use of CPU since its last heartbeat, in thousandths of a core
  */
 public record Vitals(
-        NodeStatus status, long cpuMillis, long milliCores, long heapBytes, long maxHeapBytes, List<Meter> meters) {
+        NodeStatus status,
+        long cpuMillis,
+        long milliCores,
+        long residentBytes,
+        long heapBytes,
+        long maxHeapBytes,
+        List<Meter> meters) {
 
     /** The present value of one of the node's gauges or counters. */
     public record Meter(String name, String description, boolean isCounter, Map<String, String> tags, double value) {}

@@ -10,6 +10,7 @@ import io.freshet.runtime.Env;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.admin.AdminClient;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.net.Link;
 import io.freshet.runtime.net.Protocol;
@@ -218,11 +219,12 @@ class NodeProcessTest {
         assertThat(before.next()).isOne();
 
         NodeSpec heir = config.node("worker-2").at("127.0.0.1", freePort());
-        assertThat(new AdminClient(tool(config)).relocate(heir)).isEmpty();
+        Membership moved = config.membership().apply(Membership.Change.joining(List.of(heir)));
+        new AdminClient(tool(config)).announce(moved);
         assertThat(before.next()).isEqualTo(CLOSED);
         assertThat(new Client(old, ECHO).next()).isEqualTo(CLOSED);
 
-        config = config.withNode(heir);
+        config = config.with(moved);
         Client after = new Client(start("worker-2"), ECHO);
         after.send(2, 0);
         assertThat(after.next()).isEqualTo(2);

@@ -1,0 +1,82 @@
+package io.freshet.bench.data;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * One of several copies of a workload on one cluster. Each has sources and views of its own, whose names end in its
+ * number, and a driver of its own. Some of its views join its shipments to the next copy's carriers.
+ *
+ * @param number from 1; the first copy has the workload's own names
+ */
+public record Copy(int number, int count) {
+    public static final Copy ALONE = new Copy(1, 1);
+
+    /** The table that a copy reads from the next one. */
+    public static final Table BORROWED = Table.CARRIERS;
+
+    /** Of the views that could cross to the next copy, one in this many does. */
+    private static final int CROSSING_EVERY = 4;
+
+    private static final Pattern QUALIFIED = Pattern.compile(
+            Arrays.stream(Source.values()).map(Source::sqlName).collect(Collectors.joining("|", "\\b(", ")\\.")));
+    private static final Pattern READ = Pattern.compile("(?:FROM|JOIN) (\\w+)\\b");
+
+    /** The workload's name for a view of any copy. */
+    public static String plain(String view) {
+        int suffix = view.lastIndexOf("_copy");
+        return suffix < 0 ? view : view.substring(0, suffix);
+    }
+
+    public boolean isAlone() {
+        return count == 1;
+    }
+
+    public Copy next() {
+        return new Copy(number % count + 1, count);
+    }
+
+    public String source(Source source) {
+        return source.sqlName() + suffix();
+    }
+
+    public String table(Table table) {
+        return source(table.source()) + "." + table.sqlName();
+    }
+
+    /** The statement, on this copy's tables. */
+    public String sql(String statement) {
+        return QUALIFIED.matcher(statement).replaceAll("$1" + suffix() + ".");
+    }
+
+    /** This copy's views, each after those that it reads. */
+    public List<Workload.View> views(Workload workload) {
+        List<Workload.View> plain = workload.views();
+        Set<String> names = plain.stream().map(Workload.View::name).collect(Collectors.toSet());
+        List<Workload.View> views = new ArrayList<>();
+        int couldCross = 0;
+        for (Workload.View view : plain) {
+            String query = READ.matcher(sql(view.query()))
+                    .replaceAll(read -> read.group() + (names.contains(read.group(1)) ? suffix() : ""));
+            if (mayCross(view) && couldCross++ % CROSSING_EVERY == 0) {
+                query = query.replace(table(BORROWED), next().table(BORROWED));
+            }
+            views.add(new Workload.View(view.name() + suffix(), query));
+        }
+        return views;
+    }
+
+    private static boolean mayCross(Workload.View view) {
+        return view.query().contains(BORROWED.qualifiedName())
+                && view.query().contains(Table.SHIPMENTS.qualifiedName())
+                && !Workload.isAlwaysEmpty(view.name());
+    }
+
+    private String suffix() {
+        return number == 1 ? "" : "_copy" + number;
+    }
+}

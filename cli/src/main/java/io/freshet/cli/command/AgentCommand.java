@@ -1,0 +1,29 @@
+package io.freshet.cli.command;
+
+import io.freshet.cli.machines.Agent;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "agent",
+        description = {
+            "Start this machine's nodes, and keep them running. It stays in the foreground, and its nodes stop with it.",
+            "The folder holds the cluster file, and gets the nodes' data and logs."
+        })
+final class AgentCommand extends ClusterCommand {
+    @Option(
+            names = "--machine",
+            paramLabel = "NAME",
+            description = "This machine in the cluster file. The default is found by its name or address.")
+    private @Nullable String machine;
+
+    @Override
+    void run() throws IOException {
+        try (Agent agent = new Agent(cluster(), machine, out())) {
+            Runtime.getRuntime().addShutdownHook(new Thread(agent::stopNodes));
+            agent.run();
+        }
+    }
+}

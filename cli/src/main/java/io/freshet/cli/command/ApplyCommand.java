@@ -1,0 +1,64 @@
+package io.freshet.cli.command;
+
+import static io.freshet.cli.CommandException.require;
+
+import io.freshet.cli.cluster.Layout;
+import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.cli.machines.Placer;
+import io.freshet.cli.machines.Steering;
+import io.freshet.runtime.config.Blueprint;
+import io.freshet.runtime.config.ClusterConfig;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "apply",
+        description = {
+            "Make a running cluster match the layout in its file, or these numbers, by having nodes join and drain.",
+            "It returns when that is done. If it is interrupted, run it again."
+        })
+final class ApplyCommand extends ClusterCommand {
+    @Mixin
+    private final SizeOptions size = new SizeOptions();
+
+    @Option(
+            names = "--new",
+            description = "The cluster has never run: place its nodes, keeping any that the file lists.")
+    private boolean isNew;
+
+    @Override
+    void run() throws IOException {
+        LocalCluster cluster = cluster();
+        ClusterConfig file = cluster.config();
+        Blueprint written = file.layout();
+        if (written != null && (isNew || file.nodes().isEmpty())) {
+            found(cluster, size.over(written));
+            return;
+        }
+        require(!isNew, "the cluster file has no layout to place nodes by");
+        try (Steering steering = new Steering(cluster, out()::println)) {
+            ClusterConfig now = steering.refresh();
+            Blueprint layout = size.over(written == null ? Placer.layoutOf(now) : written);
+            Placer.change(layout, now);
+            if (written != null) {
+                now.withLayout(layout).save(cluster.folder().configFile());
+            }
+            steering.apply(layout);
+        }
+        out().printf("The cluster has %d nodes.%n", cluster().config().nodes().size());
+    }
+
+    private void found(LocalCluster cluster, Blueprint layout) throws IOException {
+        ClusterConfig file = cluster.config();
+        require(file.epoch() == 0, "this cluster has run already");
+        Layout.requireSourceNames(layout.sources());
+        ClusterConfig placed = file.withLayout(layout).withNodes(Placer.found(layout, file.nodes()));
+        placed.save(cluster.folder().configFile());
+        cluster.folder().saveUrl(placed);
+        out().printf(
+                        "%d nodes are placed. Copy the file to each machine, and run freshet agent there.%n",
+                        placed.nodes().size());
+    }
+}

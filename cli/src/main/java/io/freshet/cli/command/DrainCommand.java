@@ -1,0 +1,54 @@
+package io.freshet.cli.command;
+
+import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.cli.machines.Placer;
+import io.freshet.cli.machines.Steering;
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.config.Role;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "drain",
+        description = {
+            "Have workers, gateways or replicas hand their work over and leave the cluster.",
+            "A store's voter stands for its whole shard."
+        })
+final class DrainCommand extends ClusterCommand {
+    @Parameters(paramLabel = "NODE", arity = "1..*", description = "The nodes that are to leave.")
+    private List<String> names;
+
+    @Override
+    void run() throws IOException {
+        try (Steering steering = new Steering(cluster(), out()::println)) {
+            ClusterConfig config = steering.refresh();
+            List<NodeSpec> nodes = names.stream().map(config::node).toList();
+            List<String> leaving = nodes.stream()
+                    .flatMap(node -> node.role() == Role.STORE ? config.groupOf(node).stream() : Stream.of(node.name()))
+                    .distinct()
+                    .toList();
+            // The controller gives a replica only a few seconds, so the others must be able to serve already.
+            steering.awaitReady(
+                    nodes.stream()
+                            .filter(node -> node.role() == Role.REPLICA)
+                            .flatMap(node -> config.groupOf(node).stream())
+                            .filter(name -> config.isActive(name) && !leaving.contains(name))
+                            .distinct()
+                            .toList(),
+                    Map.of());
+            steering.drain(leaving);
+        }
+        LocalCluster after = cluster();
+        if (after.config().layout() != null) {
+            after.config()
+                    .withLayout(Placer.layoutOf(after.config()))
+                    .save(after.folder().configFile());
+        }
+        out().printf("The cluster has %d nodes.%n", after.config().nodes().size());
+    }
+}

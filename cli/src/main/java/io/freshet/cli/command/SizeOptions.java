@@ -1,0 +1,36 @@
+package io.freshet.cli.command;
+
+import io.freshet.runtime.config.Blueprint;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** How many nodes of each kind a cluster should have. */
+final class SizeOptions {
+    @Option(names = "--workers", paramLabel = "N", description = "How many workers.")
+    private @Nullable Integer workers;
+
+    @Option(names = "--gateways", paramLabel = "N", description = "How many gateways.")
+    private @Nullable Integer gateways;
+
+    @Option(
+            names = "--shards",
+            paramLabel = "N",
+            description = "How many shards of the view store, of three voters each.")
+    private @Nullable Integer shards;
+
+    @Option(names = "--replicas", paramLabel = "N", description = "How many replicas each source has.")
+    private @Nullable Integer replicas;
+
+    /** The layout with the numbers that were given. */
+    Blueprint over(Blueprint usual) {
+        return new Blueprint(
+                usual.machines(),
+                usual.sources(),
+                Objects.requireNonNullElse(replicas, usual.replicas()),
+                Objects.requireNonNullElse(shards, usual.shards()),
+                Objects.requireNonNullElse(workers, usual.workers()),
+                Objects.requireNonNullElse(gateways, usual.gateways()),
+                usual.port());
+    }
+}

@@ -1,0 +1,191 @@
+package io.freshet.cli.machines;
+
+import static io.freshet.cli.CommandException.require;
+
+import io.freshet.cli.cluster.ClusterFolder;
+import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.cli.cluster.NodeProcesses;
+import io.freshet.cli.status.Admin;
+import io.freshet.runtime.admin.Exits;
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.NodeSpec;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.channels.FileLock;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one machine's nodes running. It follows the membership, so it starts nodes that join and stops those that leave,
+ * and it keeps the machine's cluster file up to date. It listens on no port.
+ *
+ * <p>Nodes stop with it, unless it is killed outright. Then they run on, and the next agent takes them over.
+ */
+public final class Agent implements AutoCloseable {
+    private static final Duration TICK = Duration.ofMillis(100);
+
+    private final ClusterFolder folder;
+    private final NodeProcesses processes;
+    private final String machine;
+    private final PrintWriter log;
+    private final Admin admin;
+    private final FileLock sole;
+    private final Map<String, Ward> wards = new LinkedHashMap<>();
+    private ClusterConfig config;
+    private boolean closed;
+
+    /** A node of this machine. */
+    private static final class Ward {
+        final NodeSpec spec;
+        final Backoff backoff = new Backoff();
+
+        @Nullable
+        Process child;
+
+        /** The node's process, which is not a child if an earlier agent started it. */
+        @Nullable
+        ProcessHandle process;
+
+        long dueNanos = System.nanoTime();
+
+        Ward(NodeSpec spec) {
+            this.spec = spec;
+        }
+    }
+
+    /** With a null {@code machine}, it is the one of the file's that has this host's name or one of its addresses. */
+    public Agent(LocalCluster cluster, @Nullable String machine, PrintWriter log) throws IOException {
+        require(
+                !cluster.config().nodes().isEmpty(),
+                "the cluster file has no nodes yet: place them with freshet apply");
+        this.folder = cluster.folder();
+        this.processes = cluster.processes();
+        this.config = cluster.config();
+        this.machine = machine == null ? ThisMachine.among(machinesOf(config)) : machine;
+        this.log = log;
+        this.sole = folder.lockForAgent();
+        this.admin = new Admin(config);
+        admin.followMembership();
+    }
+
+    /** Supervises until {@link #stopNodes}. */
+    public void run() throws IOException {
+        say("Supervising the nodes of " + machine);
+        follow(admin.config());
+        while (tick()) {
+            LockSupport.parkNanos(TICK.toNanos());
+        }
+    }
+
+    /** Ends {@link #run} too. Any thread may call it. */
+    public synchronized void stopNodes() {
+        closed = true;
+        processes.kill(List.copyOf(wards.keySet()));
+    }
+
+    /** After a failure of the agent's own, such as a full disk, its nodes run on. */
+    @Override
+    public synchronized void close() throws IOException {
+        wards.clear();
+        admin.close();
+        sole.channel().close();
+    }
+
+    private static List<String> machinesOf(ClusterConfig config) {
+        Stream<String> listed = config.layout() == null
+                ? Stream.empty()
+                : Host.of(config.layout().machines()).stream().map(Host::name);
+        return Stream.concat(config.nodes().stream().map(NodeSpec::machine), listed)
+                .distinct()
+                .toList();
+    }
+
+    private synchronized boolean tick() throws IOException {
+        if (closed) {
+            return false;
+        }
+        if (admin.config().epoch() > config.epoch()) {
+            follow(admin.config());
+        }
+        for (Ward ward : wards.values()) {
+            if (ward.process != null && !isAlive(ward)) {
+                ended(ward);
+            }
+            if (ward.process == null && System.nanoTime() - ward.dueNanos >= 0) {
+                start(ward);
+            }
+            processes.trimLog(ward.spec.name());
+        }
+        return true;
+    }
+
+    private synchronized void follow(ClusterConfig latest) throws IOException {
+        config = folder.saveMembership(latest.membership());
+        Map<String, NodeSpec> own = new LinkedHashMap<>();
+        config.nodes().stream()
+                .filter(node -> node.machine().equals(machine))
+                .forEach(node -> own.put(node.name(), node));
+        for (Ward ward : List.copyOf(wards.values())) {
+            String name = ward.spec.name();
+            NodeSpec now = own.get(name);
+            if (now == null || !now.address().equals(ward.spec.address()) || now.joined() != ward.spec.joined()) {
+                wards.remove(name);
+                processes.kill(List.of(name));
+                say(name + " has left"
+                        + folder.setAside(name)
+                                .map(aside -> ", and its folder is now " + aside)
+                                .orElse(""));
+            }
+        }
+        own.values().forEach(node -> wards.computeIfAbsent(node.name(), _ -> new Ward(node)));
+    }
+
+    private boolean isAlive(Ward ward) {
+        return ward.child != null
+                ? ward.child.isAlive()
+                : processes.find(ward.spec.name()).isPresent();
+    }
+
+    private void ended(Ward ward) {
+        int status = ward.child == null ? -1 : ward.child.exitValue();
+        Duration wait = Exits.timeDown(status).orElseGet(() -> ward.backoff.afterFailure(System.nanoTime()));
+        say(ward.spec.name() + " ended" + (status < 0 ? "" : " with status " + status) + ", and starts again in "
+                + wait.toMillis() + " ms");
+        ward.child = null;
+        ward.process = null;
+        ward.dueNanos = System.nanoTime() + wait.toNanos();
+    }
+
+    /** The file is read again, so that a node that restarts gets the settings as they are now. */
+    private void start(Ward ward) {
+        String name = ward.spec.name();
+        ward.backoff.started(System.nanoTime());
+        ward.process = processes.find(name).orElse(null);
+        if (ward.process != null) {
+            say(name + " is running already, as pid " + ward.process.pid());
+            return;
+        }
+        try {
+            Process child = processes.spawn(ward.spec, ClusterConfig.load(folder.configFile()), List.of());
+            ward.child = child;
+            ward.process = child.toHandle();
+            say(name + " started, as pid " + child.pid());
+        } catch (IOException e) {
+            say(name + " could not be started: " + e.getMessage());
+            ward.dueNanos = System.nanoTime()
+                    + ward.backoff.afterFailure(System.nanoTime()).toNanos();
+        }
+    }
+
+    private void say(String news) {
+        log.println(Instant.now().truncatedTo(ChronoUnit.MILLIS) + " " + news);
+        log.flush();
+    }
+}

@@ -1,0 +1,238 @@
+package io.freshet.cli.machines;
+
+import static io.freshet.cli.CommandException.require;
+
+import io.freshet.cli.CommandException;
+import io.freshet.runtime.config.Blueprint;
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.Membership;
+import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.config.Role;
+import io.freshet.runtime.config.ShardMap;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Works out which nodes must join and drain for a cluster to match a layout. A node that exists is never moved.
+ *
+ * <p>Nodes that stand in for each other (a group's voters, a source's replicas, the gateways) go to different machines,
+ * and then to different zones, as far as there is a choice. Otherwise each goes to the machine with the least to do.
+ */
+public final class Placer {
+    private static final int VOTERS = 3;
+    private static final String NOWHERE = "";
+
+    /** The ports before this are left to gateways' clients. */
+    private static final int FIRST_NODE_PORT = 10;
+
+    private final Blueprint layout;
+    private final Map<String, Seat> seats = new LinkedHashMap<>();
+    private final Map<String, Integer> alikeInZone = new HashMap<>();
+    private final List<NodeSpec> members;
+    private final List<NodeSpec> joining = new ArrayList<>();
+    private final List<String> draining = new ArrayList<>();
+
+    /** A machine and what it has so far. */
+    private static final class Seat {
+        final Host host;
+        final Map<String, Integer> alike = new HashMap<>();
+        final BitSet ports = new BitSet();
+        String zone;
+        int load;
+
+        Seat(Host host) {
+            this.host = host;
+            this.zone = host.zone();
+        }
+    }
+
+    private Placer(Blueprint layout, List<NodeSpec> members) {
+        this.layout = layout;
+        this.members = members;
+        Host.of(layout.machines()).forEach(host -> seats.put(host.name(), new Seat(host)));
+        members.forEach(this::account);
+    }
+
+    /** The nodes of a new cluster: those that are listed already, and as many more as the layout asks for. */
+    public static List<NodeSpec> found(Blueprint layout, List<NodeSpec> listed) {
+        Placer placer = new Placer(layout, listed);
+        for (String source : layout.sources()) {
+            placer.addVoters(number -> NodeSpec.sourceVoter(source, number, NOWHERE, 1));
+        }
+        placer.addVoters(number -> NodeSpec.controller(number, NOWHERE, 1));
+
+        ShardMap.shardsOf(listed).forEach(placer::addShard);
+        placer.resize();
+        require(placer.draining.isEmpty(), "the layout has no room for " + String.join(", ", placer.draining));
+        return Stream.concat(listed.stream(), placer.joining.stream()).toList();
+    }
+
+    /** The change to a running cluster. It is empty if the cluster matches the layout, or will once it has drained. */
+    public static Membership.Change change(Blueprint layout, ClusterConfig config) {
+        require(layout.sources().equals(config.foundingSources()), "a cluster's built-in sources can't be changed");
+        Placer placer = new Placer(layout, config.nodes());
+        for (NodeSpec node : config.nodes()) {
+            require(
+                    !node.role().isVoter() || node.role() == Role.STORE || placer.seats.containsKey(node.host()),
+                    node.name() + " is on " + node.host()
+                            + ", which the layout lacks: move it with freshet replace first");
+        }
+        placer.resize();
+        return new Membership.Change(placer.joining, placer.draining, List.of());
+    }
+
+    /** The layout that the cluster has now. Its machines are the file's, or else those of its nodes. */
+    public static Blueprint layoutOf(ClusterConfig config) {
+        Blueprint written = config.layout();
+        List<NodeSpec> gateways = config.active(Role.GATEWAY);
+        List<String> sources = config.foundingSources();
+        return new Blueprint(
+                written != null
+                        ? written.machines()
+                        : config.nodes().stream()
+                                .map(node -> new Blueprint.Pool(node.host(), List.of(node.zone()), List.of()))
+                                .distinct()
+                                .toList(),
+                sources,
+                sources.stream()
+                        .mapToInt(source -> (int) config.replicas(source).stream()
+                                .filter(config::isActive)
+                                .count())
+                        .min()
+                        .orElse(1),
+                ShardMap.shardsOf(config.active(Role.STORE)).size(),
+                config.active(Role.WORKER).size(),
+                gateways.size(),
+                written != null
+                        ? written.port()
+                        : gateways.stream().mapToInt(NodeSpec::sqlPort).min().orElse(1));
+    }
+
+    private void resize() {
+        resizeStore();
+        for (String source : layout.sources()) {
+            resize(layout.replicas(), number -> NodeSpec.replica(source, number, NOWHERE, 1));
+        }
+        resize(layout.gateways(), number -> NodeSpec.gateway(number, NOWHERE, 1, 0, 0));
+        resize(layout.workers(), number -> NodeSpec.worker(number, NOWHERE, 1));
+    }
+
+    private void resizeStore() {
+        int kept = 0;
+        List<Integer> shards = ShardMap.shardsOf(members);
+        for (int shard : shards) {
+            List<NodeSpec> voters = members.stream()
+                    .filter(node -> node.shard() == shard && !node.draining())
+                    .toList();
+            if (!voters.isEmpty() && kept < layout.shards() && voters.stream().allMatch(this::mayStay)) {
+                kept++;
+            } else {
+                voters.forEach(voter -> draining.add(voter.name()));
+            }
+        }
+        int last = shards.isEmpty() ? 0 : shards.getLast();
+        IntStream.rangeClosed(last + 1, last + layout.shards() - kept).forEach(this::addShard);
+    }
+
+    private void resize(int wanted, IntFunction<NodeSpec> kind) {
+        String group = kind.apply(1).group();
+        int count = 0;
+        for (NodeSpec node : members) {
+            if (node.group().equals(group) && !node.draining()) {
+                if (count < wanted && mayStay(node)) {
+                    count++;
+                } else {
+                    draining.add(node.name());
+                }
+            }
+        }
+        for (int number = 1; count < wanted; number++) {
+            count += addIfNew(kind.apply(number)) ? 1 : 0;
+        }
+    }
+
+    private boolean mayStay(NodeSpec node) {
+        Seat seat = seats.get(node.host());
+        return seat != null && seat.host.takes(node.role());
+    }
+
+    private void addShard(int shard) {
+        addVoters(number -> NodeSpec.store(shard, number, NOWHERE, 1));
+    }
+
+    private void addVoters(IntFunction<NodeSpec> voter) {
+        IntStream.rangeClosed(1, VOTERS).mapToObj(voter).forEach(this::addIfNew);
+    }
+
+    private boolean addIfNew(NodeSpec node) {
+        if (members.stream().anyMatch(member -> member.name().equals(node.name()))) {
+            return false;
+        }
+        Comparator<Seat> apart = Comparator.<Seat>comparingInt(seat -> seat.alike.getOrDefault(node.group(), 0))
+                .thenComparingInt(seat -> alikeInZone.getOrDefault(node.group() + seat.zone, 0));
+        Comparator<Seat> idlest = Comparator.comparingInt(seat -> seat.load);
+        Seat seat = seats.values().stream()
+                .filter(each -> each.host.takes(node.role()))
+                .min(node.role() == Role.WORKER ? idlest.thenComparing(apart) : apart.thenComparing(idlest))
+                .orElseThrow(() -> new CommandException(
+                        "no machine may run a " + node.role().label() + " node"));
+        int sqlPort = 0;
+        if (node.role() == Role.GATEWAY) {
+            sqlPort = layout.port();
+            while (seat.ports.get(sqlPort) || seat.ports.get(sqlPort + 1)) {
+                sqlPort++;
+            }
+            seat.ports.set(sqlPort, sqlPort + 2);
+        }
+        String host = seat.host.name();
+        int port = seat.ports.nextClearBit(layout.port() + FIRST_NODE_PORT);
+        joining.add(new NodeSpec(
+                node.name(),
+                node.role(),
+                node.source(),
+                node.shard(),
+                host,
+                port,
+                sqlPort,
+                sqlPort == 0 ? 0 : sqlPort + 1,
+                host,
+                seat.zone,
+                0,
+                false));
+        account(joining.getLast());
+        return true;
+    }
+
+    private void account(NodeSpec node) {
+        Seat seat = seats.get(node.host());
+        if (seat == null) {
+            return;
+        }
+        IntStream.of(node.port(), node.sqlPort(), node.httpPort()).forEach(seat.ports::set);
+        // Zones are dealt by a machine's place in its pool, which an edit of the pool may have changed.
+        seat.zone = node.zone().isEmpty() ? seat.zone : node.zone();
+        if (!node.draining()) {
+            seat.load += weight(node.role());
+            seat.alike.merge(node.group(), 1, Integer::sum);
+            alikeInZone.merge(node.group() + seat.zone, 1, Integer::sum);
+        }
+    }
+
+    /** Roughly in proportion to the CPU that each takes under load. */
+    private static int weight(Role role) {
+        return switch (role) {
+            case GATEWAY -> 8;
+            case WORKER, STORE -> 3;
+            case SOURCE, REPLICA -> 2;
+            case CONTROLLER, CAPTURE, TOOL -> 1;
+        };
+    }
+}

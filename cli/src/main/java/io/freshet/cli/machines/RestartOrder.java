@@ -1,0 +1,88 @@
+package io.freshet.cli.machines;
+
+import io.freshet.controller.load.RunLoad;
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.config.Role;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Picks the nodes of a rolling restart that can go down together: those whose stand-ins are all ready, and stay up. */
+final class RestartOrder {
+    private final List<NodeSpec> left;
+    private final int machinesAtOnce;
+    private final boolean hasStandbys;
+
+    RestartOrder(ClusterConfig config, int machinesAtOnce) {
+        this.left = new ArrayList<>(config.nodes());
+        this.machinesAtOnce = machinesAtOnce;
+        this.hasStandbys =
+                config.setting("standbys", 1) > 0 && config.active(Role.WORKER).size() > 1;
+    }
+
+    boolean isDone() {
+        return left.isEmpty();
+    }
+
+    List<String> left() {
+        return left.stream().map(NodeSpec::name).toList();
+    }
+
+    /**
+     * Takes the next batch, which is empty if no node can be spared yet.
+     *
+     * @param areReady whether all these nodes have caught up
+     * @param runs the runs as they are now, if the controller answers
+     */
+    List<NodeSpec> next(ClusterConfig config, Predicate<List<String>> areReady, Optional<List<RunLoad>> runs) {
+        left.removeIf(node -> !config.isActive(node.name()));
+        List<NodeSpec> batch = new ArrayList<>();
+        Set<String> machines = new HashSet<>();
+        Set<String> groups = new HashSet<>();
+        Set<String> workers = new HashSet<>();
+        for (NodeSpec node : left) {
+            if (machines.size() >= machinesAtOnce && !machines.contains(node.machine())) {
+                continue;
+            }
+            boolean spared = node.role() == Role.WORKER
+                    ? runs.isPresent() && takeWorker(node.name(), workers, runs.get())
+                    : groups.add(node.group()) && areReady.test(standIns(node, config));
+            if (spared) {
+                batch.add(node);
+                machines.add(node.machine());
+            }
+        }
+        left.removeAll(batch);
+        return batch;
+    }
+
+    private static List<String> standIns(NodeSpec node, ClusterConfig config) {
+        return config.groupOf(node).stream()
+                .filter(name -> !name.equals(node.name()) && config.isActive(name))
+                .toList();
+    }
+
+    /** Each group of views that the worker computes must keep a run that is built, and needs none of those going down. */
+    private boolean takeWorker(String worker, Set<String> down, List<RunLoad> runs) {
+        down.add(worker);
+        for (RunLoad run : runs) {
+            boolean covered = hasStandbys
+                    ? runs.stream()
+                            .anyMatch(other -> other.group() == run.group() && other.ready() && !uses(other, down))
+                    : run.ready();
+            if (uses(run, Set.of(worker)) && !covered) {
+                down.remove(worker);
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static boolean uses(RunLoad run, Set<String> workers) {
+        return run.ranges().stream().anyMatch(range -> workers.contains(range.worker()));
+    }
+}

@@ -1,0 +1,205 @@
+package io.freshet.cli.machines;
+
+import static io.freshet.cli.CommandException.require;
+
+import io.freshet.cli.cluster.ClusterFolder;
+import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.cli.cluster.Poll;
+import io.freshet.cli.status.Admin;
+import io.freshet.controller.client.ControllerClient;
+import io.freshet.controller.load.RunLoad;
+import io.freshet.runtime.admin.AdminClient;
+import io.freshet.runtime.config.Blueprint;
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.Membership;
+import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.config.Role;
+import io.freshet.runtime.config.ShardMap;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Changes a running cluster, and waits for each change to take effect. Any step may be interrupted and asked for again. */
+public final class Steering implements AutoCloseable {
+    /** Long enough to copy a big source, or to build every view again. */
+    private static final Duration LIMIT = Duration.ofHours(1);
+
+    private static final Duration REMINDER = Duration.ofSeconds(10);
+
+    private final ClusterFolder folder;
+    private final Admin admin;
+    private final ControllerClient controller;
+    private final Consumer<String> progress;
+    private final LocalCluster cluster;
+
+    /** Says what it does to {@code progress}. */
+    public Steering(LocalCluster cluster, Consumer<String> progress) {
+        this.folder = cluster.folder();
+        this.admin = new Admin(cluster.config());
+        this.controller = admin.controller();
+        this.progress = progress;
+        this.cluster = cluster;
+    }
+
+    /** The cluster as the controller has it now. */
+    public ClusterConfig refresh() throws IOException {
+        commit(Membership.Change.joining(List.of()));
+        return admin.config();
+    }
+
+    /** The new nodes catch up before any old one starts to drain. */
+    public void apply(Blueprint layout) throws IOException {
+        Membership.Change change = Placer.change(layout, refresh());
+        if (!change.join().isEmpty()) {
+            progress.accept("Joining: "
+                    + describe(change.join().stream().map(NodeSpec::name).toList()));
+            commit(Membership.Change.joining(change.join()));
+        }
+        List<String> joined = admin.config().nodes().stream()
+                .filter(node ->
+                        node.joined() > 0 && !node.draining() && !change.drain().contains(node.name()))
+                .map(NodeSpec::name)
+                .toList();
+        if (admin.config().runsInOneFolder()) {
+            cluster.with(admin.config()).startStopped(joined);
+        }
+        awaitReady(joined, Map.of());
+        drain(change.drain());
+    }
+
+    /** Returns when these nodes, and any that were draining already, have left, and no view is moving. */
+    public void drain(List<String> names) throws IOException {
+        if (!names.isEmpty()) {
+            progress.accept("Draining: " + describe(names));
+            commit(Membership.Change.draining(names));
+        }
+        List<String> leaving = draining();
+        await(() -> {
+            ShardMap map = admin.config().shardMap();
+            if (map.phase() != ShardMap.Phase.SETTLED
+                    || !map.to().equals(ShardMap.shardsOf(admin.config().active(Role.STORE)))) {
+                return Optional.of("views to move between shards");
+            }
+            return Optional.of(draining()).filter(left -> !left.isEmpty()).map(left -> describe(left) + " to drain");
+        });
+        folder.saveMembership(admin.config().membership());
+        if (admin.config().runsInOneFolder()) {
+            cluster.processes().kill(leaving);
+            for (String node : leaving) {
+                folder.setAside(node);
+            }
+        }
+    }
+
+    /**
+     * Restarts every node, and returns when the last has caught up.
+     *
+     * @param machinesAtOnce how many machines may have nodes down at a time, or null for a tenth of them
+     * @param before is told of each node just before it ends
+     */
+    public void restartAll(@Nullable Integer machinesAtOnce, Consumer<NodeSpec> before) throws IOException {
+        ClusterConfig config = refresh();
+        int machines =
+                (int) config.nodes().stream().map(NodeSpec::machine).distinct().count();
+        RestartOrder order =
+                new RestartOrder(config, Objects.requireNonNullElse(machinesAtOnce, Math.ceilDiv(machines, 10)));
+        while (!order.isDone()) {
+            List<NodeSpec> batch = new ArrayList<>();
+            await(() -> {
+                batch.addAll(order.next(admin.config(), this::isReady, runs()));
+                return batch.isEmpty() && !order.isDone()
+                        ? Optional.of("stand-ins for " + describe(order.left()))
+                        : Optional.empty();
+            });
+            List<String> names = batch.stream().map(NodeSpec::name).toList();
+            if (!names.isEmpty()) {
+                progress.accept(
+                        "Restarting " + describe(names) + "; " + order.left().size() + " to go");
+                batch.forEach(before);
+                restart(names);
+            }
+        }
+        await(() -> controller.catalog().views().stream()
+                .filter(view -> !controller.isSettled(view.id()))
+                .findFirst()
+                .map(view -> "the standby of " + view.name()));
+    }
+
+    /** Returns when these nodes have caught up. A node that still has the given pid has yet to restart. */
+    public void awaitReady(List<String> names, Map<String, AdminClient.Report> earlier) {
+        List<String> waiting = new ArrayList<>(names);
+        await(() -> {
+            admin.reports(waiting).forEach((name, report) -> {
+                AdminClient.Report old = earlier.get(name);
+                if (report.status().ready() && (old == null || old.pid() != report.pid())) {
+                    waiting.remove(name);
+                }
+            });
+            return waiting.isEmpty() ? Optional.empty() : Optional.of(describe(waiting) + " to start and catch up");
+        });
+    }
+
+    @Override
+    public void close() {
+        admin.close();
+    }
+
+    private void restart(List<String> names) throws IOException {
+        Map<String, AdminClient.Report> earlier = admin.reports(names);
+        if (admin.config().runsInOneFolder()) {
+            cluster.processes().kill(names);
+            cluster.with(admin.config()).startStopped(names);
+        } else {
+            admin.client().restart(names);
+        }
+        awaitReady(names, earlier);
+    }
+
+    private boolean isReady(List<String> names) {
+        return admin.reports(names).values().stream()
+                        .filter(report -> report.status().ready())
+                        .count()
+                == names.size();
+    }
+
+    /** Nothing is known of the runs while the controller elects a leader. */
+    private Optional<List<RunLoad>> runs() {
+        return controller.load().handle((runs, _) -> Optional.ofNullable(runs)).join();
+    }
+
+    private void commit(Membership.Change change) throws IOException {
+        folder.saveMembership(controller.changeMembership(change).join());
+    }
+
+    private List<String> draining() {
+        return admin.config().nodes().stream()
+                .filter(NodeSpec::draining)
+                .map(NodeSpec::name)
+                .toList();
+    }
+
+    private void await(Supplier<Optional<String>> obstacle) {
+        for (long waited = 0; !Poll.until(() -> obstacle.get().isEmpty(), REMINDER); waited += REMINDER.toSeconds()) {
+            Optional<String> reason = obstacle.get();
+            if (reason.isEmpty()) {
+                return;
+            }
+            require(waited < LIMIT.toSeconds(), "gave up waiting for " + reason.get());
+            progress.accept("Waiting for " + reason.get());
+        }
+    }
+
+    private static String describe(List<String> names) {
+        int shown = 8;
+        return names.size() <= shown
+                ? String.join(", ", names)
+                : String.join(", ", names.subList(0, shown)) + " and " + (names.size() - shown) + " more";
+    }
+}

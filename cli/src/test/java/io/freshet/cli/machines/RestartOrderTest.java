@@ -1,0 +1,67 @@
+package io.freshet.cli.machines;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.cli.cluster.Layout;
+import io.freshet.controller.load.RangeLoad;
+import io.freshet.controller.load.RunLoad;
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.NodeSpec;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class RestartOrderTest {
+    private final ClusterConfig config = ClusterConfig.of(new Layout(List.of("s"), 1, 4, 2, 6543).nodes());
+    private final RestartOrder order = new RestartOrder(config, 1);
+
+    private static RunLoad run(long id, boolean ready, String... workers) {
+        RangeLoad idle = new RangeLoad(0, 0, 0, 0, 0, List.of(), false);
+        return new RunLoad(
+                id,
+                1,
+                List.of(),
+                false,
+                ready,
+                Map.of(),
+                Stream.of(workers)
+                        .map(worker -> new RunLoad.Range(worker, idle))
+                        .toList());
+    }
+
+    private List<String> next(Set<String> notReady, RunLoad... runs) {
+        return order.next(config, names -> Collections.disjoint(names, notReady), Optional.of(List.of(runs))).stream()
+                .map(NodeSpec::name)
+                .toList();
+    }
+
+    @Test
+    void takesOneOfEachGroupAndOneRunOfEachGroupOfViews() {
+        assertThat(next(Set.of(), run(1, true, "worker-1", "worker-3"), run(2, true, "worker-2", "worker-4")))
+                .contains("s-1", "s-r1", "controller-1", "store-1-1", "gateway-1", "worker-1", "worker-3")
+                .doesNotContain("s-2", "s-r2", "controller-2", "store-1-2", "gateway-2", "worker-2", "worker-4");
+    }
+
+    @Test
+    void leavesANodeAloneWhileItsStandInIsNotReady() {
+        assertThat(next(Set.of("s-3", "s-r2"), run(1, true, "worker-1"), run(2, false, "worker-2")))
+                .doesNotContain("s-1", "s-2", "s-r1", "worker-1")
+                .contains("worker-2");
+    }
+
+    @Test
+    void aNodeThatKeepsFailingWaitsLongerUntilItHasRunForAWhile() {
+        Backoff backoff = new Backoff();
+        List<Long> waits = Stream.generate(() -> backoff.afterFailure(0).toMillis())
+                .limit(10)
+                .toList();
+
+        assertThat(waits).startsWith(200L, 400L, 800L).endsWith(30_000L, 30_000L);
+        assertThat(backoff.afterFailure(Duration.ofMinutes(2).toNanos())).hasMillis(200);
+    }
+}

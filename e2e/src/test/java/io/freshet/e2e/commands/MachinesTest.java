@@ -1,0 +1,186 @@
+package io.freshet.e2e.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.cli.cluster.Layout;
+import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.cli.cluster.Ports;
+import io.freshet.cli.status.Admin;
+import io.freshet.cli.status.Logins;
+import io.freshet.e2e.Program;
+import io.freshet.e2e.TestCluster;
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.NodeSpec;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
+
+/** A cluster on four machines, which are addresses of the loopback, each with a folder and an agent of its own. */
+class MachinesTest {
+    @TempDir
+    Path root;
+
+    private final Map<Integer, Process> agents = new TreeMap<>();
+    private int rows;
+
+    @AfterEach
+    void stopAgents() {
+        agents.values().forEach(Process::destroy);
+        agents.values().forEach(agent -> agent.onExit().join());
+    }
+
+    @Test
+    void formsGrowsShrinksAndRestartsWhileItServes() throws IOException, SQLException {
+        int port = Ports.anywhereFree(new Layout(List.of("s"), 3, 9, 2, Layout.DEFAULT_PORT))
+                .port();
+        freshet(
+                        "init",
+                        "--machines",
+                        "127.0.0.[2-4]",
+                        "--zones",
+                        "a,b,c",
+                        "--sources",
+                        "shop",
+                        "--workers",
+                        2,
+                        "--shards",
+                        1,
+                        "--replicas",
+                        2,
+                        "--port",
+                        port,
+                        "--set",
+                        "store.move_overlap_ms=500",
+                        "--set",
+                        "java_options=-Xmx300m -XX:TieredStopAtLevel=1")
+                .succeeded();
+        for (int machine = 2; machine <= 5; machine++) {
+            startAgent(machine);
+        }
+        LocalCluster.open(folder(1)).awaitServing();
+        execute("CREATE TABLE shop.items (id int PRIMARY KEY)");
+        for (int view = 0; view < 8; view++) {
+            execute("CREATE MATERIALIZED VIEW total" + view + " AS SELECT count(*) FROM shop.items");
+        }
+        assertServes();
+
+        aKilledNodeComesBack();
+        theFourthMachineJoinsWithItsOldFile();
+        freshet("drain", "store-1-1", "worker-1", "shop-r1").succeeded();
+        assertServes();
+        assertThat(freshet("drain", "shop-2").failed()).contains("only all together");
+
+        Map<String, Long> before = pids();
+        freshet("restart").succeeded();
+        assertThat(pids())
+                .containsOnlyKeys(before.keySet())
+                .allSatisfy((node, pid) -> assertThat(pid).isNotEqualTo(before.get(node)));
+        assertThat(before).doesNotContainKeys("store-1-2", "worker-1", "shop-r1");
+        assertServes();
+
+        List<Long> running = List.copyOf(pids().values());
+        stopAgents();
+        assertThat(running).allMatch(pid -> ProcessHandle.of(pid).isEmpty());
+    }
+
+    private void aKilledNodeComesBack() throws IOException {
+        long killed = pids().get("worker-1");
+        ProcessHandle.of(killed).orElseThrow().destroyForcibly();
+        TestCluster.await("worker-1 is back", () -> pids().getOrDefault("worker-1", killed) != killed);
+    }
+
+    private void theFourthMachineJoinsWithItsOldFile() throws IOException, SQLException {
+        Path file = folder(1).resolve(ClusterConfig.FILE_NAME);
+        Files.writeString(file, Files.readString(file).replace("[2-4]", "[2-5]"));
+        freshet("apply", "--workers", 3, "--shards", 2, "--replicas", 3).succeeded();
+
+        assertThat(config(5).nodes())
+                .isEqualTo(config(1).nodes())
+                .anyMatch(node -> node.host().equals("127.0.0.5"));
+        assertThat(config(1).shardMap().to()).containsExactly(1, 2);
+        assertServes();
+    }
+
+    private void assertServes() throws IOException, SQLException {
+        try (Connection connection = connect();
+                Statement sql = connection.createStatement()) {
+            sql.execute("INSERT INTO shop.items VALUES (" + ++rows + ")");
+            sql.execute("SET freshet.min_frontier = '"
+                    + connection.unwrap(PGConnection.class).getParameterStatus("freshet.last_commit") + "'");
+            sql.execute("SET statement_timeout = '60s'");
+            for (int view = 0; view < 8; view++) {
+                try (ResultSet total = sql.executeQuery("SELECT * FROM total" + view)) {
+                    assertThat(total.next() ? total.getInt(1) : -1).isEqualTo(rows);
+                }
+            }
+        }
+    }
+
+    private void execute(String statement) throws IOException, SQLException {
+        try (Connection connection = connect();
+                Statement sql = connection.createStatement()) {
+            sql.execute(statement);
+        }
+    }
+
+    private Connection connect() throws IOException, SQLException {
+        return Logins.gateways(config(1)).firstEntry().getValue().connect();
+    }
+
+    private Map<String, Long> pids() {
+        Map<String, Long> pids = new TreeMap<>();
+        try (Admin admin = new Admin(config(1))) {
+            List<String> all =
+                    admin.config().nodes().stream().map(NodeSpec::name).toList();
+            admin.client().status(all, Duration.ofSeconds(20)).forEach((node, report) -> pids.put(node, report.pid()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return pids;
+    }
+
+    private void startAgent(int machine) throws IOException {
+        Files.createDirectories(folder(machine));
+        config(1).save(folder(machine).resolve(ClusterConfig.FILE_NAME));
+        agents.put(
+                machine,
+                new ProcessBuilder(
+                                Program.FRESHET,
+                                "agent",
+                                "--dir",
+                                folder(machine).toString(),
+                                "--machine",
+                                "127.0.0." + machine)
+                        .redirectErrorStream(true)
+                        .redirectOutput(folder(machine).resolve("agent.log").toFile())
+                        .start());
+    }
+
+    /** The first is the operator's, and runs no node. */
+    private Path folder(int machine) {
+        return root.resolve("machine" + machine);
+    }
+
+    private ClusterConfig config(int machine) throws IOException {
+        return ClusterConfig.load(folder(machine).resolve(ClusterConfig.FILE_NAME));
+    }
+
+    private Program.Result freshet(Object... arguments) {
+        return Program.freshet(Stream.concat(Stream.of(arguments), Stream.of("--dir", folder(1)))
+                .toArray());
+    }
+}

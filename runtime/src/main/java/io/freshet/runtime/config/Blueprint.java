@@ -1,0 +1,48 @@
+package io.freshet.runtime.config;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
+
+/**
+ * The part of the cluster file that a person writes: the machines, and how many nodes of each kind they should run.
+ * Nodes never read it. {@code freshet apply} turns it into the list of nodes.
+ *
+ * @param replicas how many replicas each source has
+ * @param shards how many shards the view store has, of three voters each
+ * @param port the first of the ports that are used on each machine
+ */
+public record Blueprint(
+        List<Pool> machines, List<String> sources, int replicas, int shards, int workers, int gateways, int port) {
+    /**
+     * Machines that are alike.
+     *
+     * @param hosts names or addresses, separated by commas, in which {@code [1-40]} stands for each number in turn
+     * @param zones dealt out to the machines in turn
+     * @param roles the kinds of node that they may run; none means any
+     */
+    public record Pool(
+            String hosts,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> zones,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Role> roles) {
+        public Pool {
+            if (hosts == null) {
+                throw new IllegalArgumentException("each entry of machines needs hosts");
+            }
+            zones = zones == null ? List.of() : List.copyOf(zones);
+            roles = roles == null ? List.of() : List.copyOf(roles);
+        }
+    }
+
+    /** Checks what a hand-written cluster file can get wrong. */
+    public Blueprint {
+        if (machines == null || machines.isEmpty() || sources == null) {
+            throw new IllegalArgumentException("a layout needs machines and sources");
+        }
+        if (replicas < 1 || shards < 1 || workers < 1 || gateways < 1 || port < 1) {
+            throw new IllegalArgumentException(
+                    "a layout's replicas, shards, workers, gateways and port must each be at least 1");
+        }
+        machines = List.copyOf(machines);
+        sources = sources.stream().sorted().toList();
+    }
+}
