@@ -149,21 +149,17 @@ final class Circuit {
             case Op.Feedback feedback -> feedback(feedback.loop());
             case Op.Boundary boundary ->
                 boundary.consolidates() ? new ConsolidateOperator(columns, workspace) : new Relay();
-            case Op.Exchange exchange -> exchange(step, exchange.keys(), false, columns);
-            case Op.Broadcast _ -> exchange(step, List.of(), true, columns);
+            case Op.Exchange exchange -> exchange(step, exchange, false, columns);
+            case Op.Broadcast _ -> exchange(step, new Op.Exchange(List.of()), true, columns);
             case Op.Output output -> new OutputOperator(output, columns, workspace);
         };
     }
 
-    private Operator exchange(Program.Step step, List<Integer> keys, boolean broadcast, Columns columns) {
+    private Operator exchange(Program.Step step, Op.Exchange by, boolean broadcast, Columns columns) {
         Stage sending = stages.get(step.stage() - 1);
         int number = exchanges.size();
         ExchangeOperator exchange = new ExchangeOperator(
-                keys,
-                broadcast,
-                columns,
-                here.count(),
-                (range, rows) -> sending.outbox.add(range, new Parcel(number, rows)));
+                by, broadcast, columns, here, (range, rows) -> sending.outbox.add(range, new Parcel(number, rows)));
         exchanges.add(exchange);
         sending.senders.add(exchange);
         return exchange;

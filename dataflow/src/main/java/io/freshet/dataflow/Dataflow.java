@@ -7,6 +7,7 @@ import io.freshet.dataflow.graph.Node;
 import io.freshet.dataflow.graph.Op;
 import io.freshet.dataflow.lower.Lowering;
 import io.freshet.dataflow.lower.Time;
+import io.freshet.dataflow.optimize.Hints;
 import io.freshet.dataflow.optimize.Optimizer;
 import io.freshet.dataflow.optimize.Program;
 import io.freshet.dataflow.optimize.Technique;
@@ -43,18 +44,19 @@ public final class Dataflow {
      */
     public static Dataflow compile(
             List<ViewDef> views, Collection<ViewDef> definitions, int ranges, Map<Long, Long> tableRows) {
-        return compile(views, definitions, ranges, tableRows, EnumSet.allOf(Technique.class));
+        return compile(views, definitions, ranges, Hints.ofRows(tableRows));
+    }
+
+    /** The same, knowing hot keys too. */
+    public static Dataflow compile(List<ViewDef> views, Collection<ViewDef> definitions, int ranges, Hints hints) {
+        return compile(views, definitions, ranges, hints, EnumSet.allOf(Technique.class));
     }
 
     static Dataflow compile(
-            List<ViewDef> views,
-            Collection<ViewDef> definitions,
-            int ranges,
-            Map<Long, Long> tableRows,
-            Set<Technique> techniques) {
+            List<ViewDef> views, Collection<ViewDef> definitions, int ranges, Hints hints, Set<Technique> techniques) {
         Graph graph = new Graph();
         List<Node> results = Time.replaceNow(graph, lower(graph, views, definitions));
-        Program program = Optimizer.optimize(graph, results, ranges, tableRows, techniques);
+        Program program = Optimizer.optimize(graph, results, ranges, hints, techniques);
         return new Dataflow(program, views.stream().map(ViewDef::id).toList(), ranges);
     }
 
@@ -84,7 +86,7 @@ public final class Dataflow {
 
     /** Something to find the hot keys in what one range is fed. */
     public KeySampler newKeySampler() {
-        return new KeySampler(program, inputs());
+        return new KeySampler(program, inputs(), ranges);
     }
 
     /** One line for each operator, inputs first. */

@@ -34,7 +34,7 @@ final class Explanation {
                         .formatted(lookup.keys(), lookup.entries().size());
             case Op.Join join -> lowerCase(join.kind().name()) + " join";
             case Op.Index index -> "index by " + index.keys();
-            case Op.Exchange exchange -> "exchange by " + exchange.keys();
+            case Op.Exchange exchange -> "exchange by " + exchange.keys() + describeHot(exchange);
             case Op.Aggregate aggregate ->
                 "%s by %s for %s"
                         .formatted(
@@ -51,6 +51,15 @@ final class Explanation {
                                 .sum());
             default -> lowerCase(op.getClass().getSimpleName());
         };
+    }
+
+    private static String describeHot(Op.Exchange exchange) {
+        return exchange.hot().isEmpty()
+                ? ""
+                : ", %s %d hot keys"
+                        .formatted(
+                                exchange.copiesHot() ? "copying" : "leaving",
+                                exchange.hot().size());
     }
 
     private static String lowerCase(String name) {

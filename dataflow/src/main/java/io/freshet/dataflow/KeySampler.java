@@ -2,31 +2,35 @@ package io.freshet.dataflow;
 
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowReader;
-import io.freshet.dataflow.graph.Node;
 import io.freshet.dataflow.graph.Op;
+import io.freshet.dataflow.graph.Origin;
 import io.freshet.dataflow.optimize.Program;
 import io.freshet.expr.Datum;
-import io.freshet.expr.Expr;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.TableDef;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Finds hot keys: values that a large share of a table's changes have, in a column by which the dataflow joins or
- * exchanges. It looks at a few rows of each batch, so its cost doesn't grow with the load.
+ * exchanges. It looks at the first few rows of each batch.
  */
 public final class KeySampler {
-    private static final int ROWS_A_BATCH = 4;
+    private static final int ONE_ROW_IN = 16;
+    private static final int LEAST_OF_A_BATCH = 2;
+    private static final int MOST_OF_A_BATCH = 128;
+    /** A key is hot if it has this share of its table's changes, or less where that is much of one range's share. */
     private static final double HOT_SHARE = 0.15;
+
+    private static final double SHARE_OF_A_RANGE = 0.2;
     /** Fewer sightings than this may be chance. */
     private static final int LEAST_SIGHTINGS = 12;
 
-    private static final int MOST_VALUES = 2000;
+    private static final int MOST_VALUES = 500;
 
     /** A hot key, and about how many of the rows fed had it. */
     public record Finding(TableDef table, ColumnDef column, Datum value, long rows) {}
@@ -37,22 +41,34 @@ public final class KeySampler {
     }
 
     /** @param place where the column is in the rows that are fed */
-    private record Watched(ColumnDef column, int place, Map<Datum, Sightings> values) {}
+    private record Watched(ColumnDef column, int place, Map<Datum, Sightings> values) {
+        /** A hot value shows up long before the table is full. */
+        void see(Datum value, double rows) {
+            Sightings seen = values.size() < MOST_VALUES
+                    ? values.computeIfAbsent(value, _ -> new Sightings())
+                    : values.get(value);
+            if (seen != null) {
+                seen.count++;
+                seen.rows += rows;
+            }
+        }
+    }
 
     private final List<TableInput> inputs;
     private final List<List<Watched>> watched = new ArrayList<>();
     private final long[] rowsFed;
+    private final double hotShare;
     private final RowReader reader = new RowReader();
 
-    KeySampler(Program program, List<TableInput> inputs) {
+    KeySampler(Program program, List<TableInput> inputs, int ranges) {
+        this.hotShare = Math.min(HOT_SHARE, SHARE_OF_A_RANGE / ranges);
         this.inputs = inputs;
         this.rowsFed = new long[inputs.size()];
-        Map<Node, BitSet> keys = keyColumns(program);
-        for (int i = 0; i < inputs.size(); i++) {
-            TableInput input = inputs.get(i);
-            watched.add(keys.getOrDefault(program.sources().get(i).node(), new BitSet()).stream()
-                    .filter(input.columns()::contains)
-                    .mapToObj(column -> new Watched(
+        Set<Origin> keys = keyColumns(program);
+        for (TableInput input : inputs) {
+            watched.add(input.columns().stream()
+                    .filter(column -> keys.contains(new Origin(input.table(), column)))
+                    .map(column -> new Watched(
                             input.table().columns().get(column),
                             input.columns().indexOf(column),
                             new LinkedHashMap<>()))
@@ -63,15 +79,13 @@ public final class KeySampler {
     /** Looks at rows that are fed to {@link RangeDataflow#feed}. */
     public void sample(int input, RowBatch rows) {
         rowsFed[input] += rows.size();
-        int sampled = Math.min(rows.size(), ROWS_A_BATCH);
+        int sampled = Math.min(rows.size(), Math.clamp(rows.size() / ONE_ROW_IN, LEAST_OF_A_BATCH, MOST_OF_A_BATCH));
         RowBatch.Cursor cursor = rows.cursor();
         for (int row = 0; row < sampled && cursor.next(); row++) {
             reader.wrap(cursor);
             for (Watched key : watched.get(input)) {
-                if (!reader.isNull(key.place()) && key.values().size() < MOST_VALUES) {
-                    Sightings seen = key.values().computeIfAbsent(Datum.of(reader, key.place()), _ -> new Sightings());
-                    seen.count++;
-                    seen.rows += (double) rows.size() / sampled;
+                if (!reader.isNull(key.place())) {
+                    key.see(Datum.of(reader, key.place()), (double) rows.size() / sampled);
                 }
             }
         }
@@ -82,7 +96,7 @@ public final class KeySampler {
         List<Finding> findings = new ArrayList<>();
         for (int input = 0; input < inputs.size(); input++) {
             TableDef table = inputs.get(input).table();
-            double least = HOT_SHARE * rowsFed[input];
+            double least = hotShare * rowsFed[input];
             for (Watched key : watched.get(input)) {
                 key.values().forEach((value, seen) -> {
                     if (seen.count >= LEAST_SIGHTINGS && seen.rows >= least) {
@@ -96,37 +110,16 @@ public final class KeySampler {
         return findings;
     }
 
-    /** For each node, its columns that reach a join's key or are an exchange's whole key. Readers come first. */
-    private static Map<Node, BitSet> keyColumns(Program program) {
-        Map<Node, BitSet> keys = new HashMap<>();
-        for (Program.Step step : program.steps().reversed()) {
-            Node node = step.node();
-            BitSet own = keys.computeIfAbsent(node, _ -> new BitSet());
-            if (node.op() instanceof Op.Index index) {
-                index.keys().forEach(own::set);
-            } else if (node.op() instanceof Op.Exchange(List<Integer> by) && by.size() == 1) {
-                own.set(by.getFirst());
-            }
-            own.stream().forEach(column -> passDown(node, column, keys));
+    private static Set<Origin> keyColumns(Program program) {
+        Set<Origin> keys = new HashSet<>();
+        for (Program.Step step : program.steps()) {
+            List<Integer> columns = switch (step.node().op()) {
+                case Op.Index index -> index.keys();
+                case Op.Exchange exchange when exchange.keys().size() == 1 -> exchange.keys();
+                default -> List.of();
+            };
+            columns.forEach(column -> Origin.of(step.node(), column).ifPresent(keys::add));
         }
         return keys;
-    }
-
-    /** Marks the input column that this one is a plain copy of, if there is one. */
-    private static void passDown(Node node, int column, Map<Node, BitSet> keys) {
-        int copied = switch (node.op()) {
-            case Op.Project project -> project.outputs().get(column) instanceof Expr.Column plain ? plain.index() : -1;
-            case Op.Aggregate aggregate ->
-                column < aggregate.keys().size() ? aggregate.keys().get(column) : -1;
-            case Op.Filter _, Op.Lookup _, Op.Join _, Op.Index _, Op.Exchange _, Op.Broadcast _, Op.Boundary _ ->
-                column;
-            default -> -1;
-        };
-        for (Node input : node.inputs()) {
-            if (copied >= 0 && copied < input.width()) {
-                keys.computeIfAbsent(input, _ -> new BitSet()).set(copied);
-            }
-            copied -= input.width();
-        }
     }
 }

@@ -8,6 +8,7 @@ import io.freshet.dataflow.graph.Graph;
 import io.freshet.dataflow.graph.Node;
 import io.freshet.dataflow.graph.Op;
 import io.freshet.dataflow.lower.Lowering;
+import io.freshet.dataflow.optimize.Hints;
 import io.freshet.dataflow.optimize.Optimizer;
 import io.freshet.dataflow.optimize.Program;
 import io.freshet.plan.Plan;
@@ -31,7 +32,8 @@ public final class OneShot {
      */
     public static RowBatch evaluate(Plan plan, Function<Plan, Iterable<RowBatch>> inputs, Limits limits) {
         Graph graph = new Graph();
-        Program program = Optimizer.optimize(graph, List.of(Lowering.alone(graph, plan)), 1, Map.of(), Set.of());
+        Program program =
+                Optimizer.optimize(graph, List.of(Lowering.alone(graph, plan)), 1, Hints.ofRows(Map.of()), Set.of());
         RunningRange range = new RunningRange(program, List.of(0L), KeyRange.ALL, limits);
         for (Program.Step source : program.sources()) {
             Node node = source.node();

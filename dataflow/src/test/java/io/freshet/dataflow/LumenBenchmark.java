@@ -1,6 +1,7 @@
 package io.freshet.dataflow;
 
 import io.freshet.core.row.RowBatch;
+import io.freshet.dataflow.optimize.Hints;
 import io.freshet.dataflow.optimize.Technique;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
@@ -60,7 +61,7 @@ final class LumenBenchmark {
         for (List<ViewDef> views : without.contains("GROUPS")
                 ? lumen.views().stream().map(List::of).toList()
                 : lumen.groups()) {
-            Dataflow dataflow = Dataflow.compile(views, lumen.views(), ranges, hints, techniques);
+            Dataflow dataflow = Dataflow.compile(views, lumen.views(), ranges, Hints.ofRows(hints), techniques);
             operators += dataflow.explain().size();
             String name = views.getFirst().sources() + " in " + dataflow.stages() + " stages";
             groups.add(new Group(name, new Ranges(dataflow, ranges, Limits.NONE)));

@@ -3,7 +3,9 @@ package io.freshet.dataflow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.dataflow.optimize.Hints;
 import io.freshet.dataflow.optimize.Technique;
+import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import java.io.IOException;
 import java.io.InputStream;
@@ -97,7 +99,14 @@ class ViewFilesTest {
         schema.tables()
                 .forEach(table ->
                         hints.put(table.id(), List.of(0L, 10L, 10_000_000L).get(random.nextInt(3))));
-        Dataflow dataflow = Dataflow.compile(group, views, ranges, hints, techniques);
+        List<Hints.HotValue> hot = new ArrayList<>();
+        for (TableDef table : schema.tables()) {
+            Map.of("k", "1", "v", "5", "t", "x", "id", "2", "n", "1.0").entrySet().stream()
+                    .sorted(Map.Entry.comparingByKey())
+                    .filter(_ -> random.nextInt(3) == 0)
+                    .forEach(key -> hot.add(new Hints.HotValue(table.qualifiedName(), key.getKey(), key.getValue())));
+        }
+        Dataflow dataflow = Dataflow.compile(group, views, ranges, new Hints(hints, hot), techniques);
         return new Build(group, new Ranges(dataflow, ranges, Limits.NONE), new Contents());
     }
 

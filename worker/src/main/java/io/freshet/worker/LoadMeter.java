@@ -6,6 +6,7 @@ import io.freshet.core.row.RowBatch;
 import io.freshet.dataflow.KeySampler;
 import io.freshet.expr.value.ValueType;
 import io.freshet.runtime.Env;
+import java.util.Comparator;
 import java.util.List;
 
 /** Measures what a range costs, from one reading to the next. */
@@ -13,7 +14,8 @@ final class LoadMeter {
     /** Hot keys are told from a sample, which takes longer to gather. */
     private static final long SAMPLE_NANOS = 5_000_000_000L;
 
-    private static final int LONGEST_VALUE = 100;
+    private static final int LONGEST_VALUE = 200;
+    private static final int MOST_KEYS = 12;
 
     private final Env env;
     private final KeySampler sampler;
@@ -48,8 +50,12 @@ final class LoadMeter {
         long cpu = env.cpuNanos();
         if (now - sampledSince >= SAMPLE_NANOS) {
             long nanos = now - sampledSince;
-            hotKeys =
-                    sampler.take().stream().map(found -> describe(found, nanos)).toList();
+            hotKeys = sampler.take().stream()
+                    .map(found -> describe(found, nanos))
+                    .filter(key -> key.value().length() <= LONGEST_VALUE)
+                    .sorted(Comparator.comparingLong(HotKey::rowsPerSecond).reversed())
+                    .limit(MOST_KEYS)
+                    .toList();
             sampledSince = now;
         }
         RangeLoad load = new RangeLoad(
@@ -68,13 +74,10 @@ final class LoadMeter {
     }
 
     private static HotKey describe(KeySampler.Finding found, long nanos) {
-        String value = ValueType.of(found.column().type()).format(found.value());
         return new HotKey(
                 found.table().qualifiedName(),
                 found.column().name(),
-                value.length() > LONGEST_VALUE
-                        ? value.substring(0, value.offsetByCodePoints(0, LONGEST_VALUE / 2)) + "..."
-                        : value,
+                ValueType.of(found.column().type()).format(found.value()),
                 perSecond(found.rows(), nanos));
     }
 

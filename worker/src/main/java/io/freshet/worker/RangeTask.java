@@ -8,6 +8,7 @@ import io.freshet.controller.protocol.Work;
 import io.freshet.core.KeyRange;
 import io.freshet.core.SqlException;
 import io.freshet.dataflow.Dataflow;
+import io.freshet.dataflow.optimize.Hints;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import java.util.HashSet;
@@ -83,7 +84,7 @@ final class RangeTask implements Refresh.Ending {
         }
         Dataflow dataflow;
         try {
-            dataflow = Dataflow.compile(views, definitions, range.count(), run.tableRows());
+            dataflow = Dataflow.compile(views, definitions, range.count(), hints());
         } catch (RuntimeException | StackOverflowError e) {
             broken(e);
             return;
@@ -91,6 +92,14 @@ final class RangeTask implements Refresh.Ending {
         refresh = new Refresh(loop, run, range, views, dataflow, this);
         loop.every(Work.REPORT_PERIOD, this::takeStock);
         loop.every(Work.LOAD_PERIOD, this::measure);
+    }
+
+    private Hints hints() {
+        return new Hints(
+                run.tableRows(),
+                run.hotKeys().stream()
+                        .map(key -> new Hints.HotValue(key.table(), key.column(), key.value()))
+                        .toList());
     }
 
     private void measure() {

@@ -32,7 +32,7 @@ public final class Dice {
     private final List<IntArrayList> fleets;
     private int trucks;
 
-    Dice(long seed, int customers, int carriers) {
+    public Dice(long seed, int customers, int carriers) {
         random = new SplittableRandom(seed);
         customerRanks = Weights.zipf(customers, 0.8);
         otherCarrierRanks = Weights.zipf(carriers - 1, 1.0);

@@ -41,6 +41,7 @@ import picocli.CommandLine.TypeConversionException;
             GoOnCommand.class,
             BenchCommand.class,
             RoutesCommand.class,
+            ScaleOutCommand.class,
             FaultCommand.class,
             BackupCommand.class,
             RestoreCommand.class

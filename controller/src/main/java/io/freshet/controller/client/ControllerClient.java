@@ -186,7 +186,6 @@ public final class ControllerClient {
         @Override
         public void onMessage(Watch.Event event) {
             switch (event) {
-                
                 case Watch.Members members -> env.current().adopt(members.membership());
                 case Watch.WholeCatalog whole -> adopt(Catalog.of(whole.catalog()));
                 case Watch.CatalogChanged changed -> adopt(cache.current().apply(changed.changes()));

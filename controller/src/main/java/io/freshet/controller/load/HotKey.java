@@ -7,4 +7,9 @@ package io.freshet.controller.load;
  * @param value in PostgreSQL's text form; it is a user's data
  * @param rowsPerSecond changed rows with this value, where an update counts as two
  */
-public record HotKey(String table, String column, String value, long rowsPerSecond) {}
+public record HotKey(String table, String column, String value, long rowsPerSecond) {
+    /** The key itself, which is equal whatever its rate. */
+    public HotKey withoutRate() {
+        return new HotKey(table, column, value, 0);
+    }
+}

@@ -40,7 +40,7 @@ public record RunLoad(
         Map<HotKey, Long> rates = new LinkedHashMap<>();
         for (Range range : ranges) {
             for (HotKey key : range.load().hotKeys()) {
-                rates.merge(new HotKey(key.table(), key.column(), key.value(), 0), key.rowsPerSecond(), Long::sum);
+                rates.merge(key.withoutRate(), key.rowsPerSecond(), Long::sum);
             }
         }
         return rates.keySet().stream()

@@ -24,6 +24,7 @@ final class Rebalancer {
         OUTGROWN(0, "its tables have outgrown its plan"),
         CROWDING(1, "it leaves no workers for a standby"),
         OVERLAP(1, "one failure would stop it and another copy"),
+        HOT_KEY(1, "a hot key overloads one of its ranges"),
         SPLIT(1, "it needs more key ranges"),
         IDLE_WORKER(1, "a worker computes for no lease"),
         IMBALANCE(2, "other workers have less to do"),
@@ -131,6 +132,9 @@ final class Rebalancer {
             }
             if (others.overlap(fresh) != others.overlap(current)) {
                 return move(Reason.OVERLAP, fresh);
+            }
+            if (Skew.lacksKeys(group, member.run())) {
+                return move(Reason.HOT_KEY, fresh.size() < current.size() ? current : fresh);
             }
             return resize(fresh).or(this::shift);
         }

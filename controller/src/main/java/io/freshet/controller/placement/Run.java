@@ -1,5 +1,6 @@
 package io.freshet.controller.placement;
 
+import io.freshet.controller.load.HotKey;
 import io.freshet.core.Moment;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import java.util.Map;
  * @param workers the worker of each key range
  * @param start the moment of the snapshot that it is filled from, restricted to its sources
  * @param tableRows how many rows each table that it reads had when it was placed
+ * @param hotKeys the keys whose rows it spreads over its ranges
  * @param primary whether it is meant to hold the leases, rather than to stand by
  * @param replaces the run of its group that stops once this one can take its place, or {@link #NONE}
  */
@@ -23,6 +25,7 @@ public record Run(
         List<WorkerId> workers,
         Moment start,
         Map<Long, Long> tableRows,
+        List<HotKey> hotKeys,
         boolean primary,
         long replaces) {
     /** The id of no run. */

@@ -1,5 +1,6 @@
 package io.freshet.controller.placement;
 
+import io.freshet.controller.load.HotKey;
 import io.freshet.controller.load.RangeLoad;
 import io.freshet.controller.placement.Group.Member;
 import io.freshet.controller.placement.Planner.Situation;
@@ -102,9 +103,21 @@ final class RunFactory {
             seat.load += sizing.demand(group).weightOver(seats.size());
             seat.primaries += primary ? 1 : 0;
         }
+        List<HotKey> hotKeys = situation.groups().stream()
+                .filter(each -> each.id() == group)
+                .flatMap(each -> Skew.keysToSpread(each).stream())
+                .toList();
         List<WorkerId> workers = seats.stream().map(seat -> seat.worker).toList();
         return new Run(
-                random.nextLong(1, Long.MAX_VALUE), group, views, workers, start, rowsRead(views), primary, replaces);
+                random.nextLong(1, Long.MAX_VALUE),
+                group,
+                views,
+                workers,
+                start,
+                rowsRead(views),
+                hotKeys,
+                primary,
+                replaces);
     }
 
     /** Adds a run to its workers' load or, with a {@code sign} of -1, takes it off. */

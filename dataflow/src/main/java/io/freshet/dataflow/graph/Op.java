@@ -90,8 +90,17 @@ public sealed interface Op {
      */
     record Boundary(boolean consolidates) implements Op {}
 
-    /** Moves each row to the range of its key. */
-    record Exchange(List<Integer> keys) implements Op {}
+    /**
+     * Moves each row to the range of its key.
+     *
+     * @param hot values of a one-column key whose rows stay where they are instead or, with {@code copiesHot}, go to
+     *     every range. The two sides of a join do one each.
+     */
+    record Exchange(List<Integer> keys, List<Datum> hot, boolean copiesHot) implements Op {
+        public Exchange(List<Integer> keys) {
+            this(keys, List.of(), false);
+        }
+    }
 
     /** Copies each row to every range. */
     record Broadcast() implements Op {}

@@ -1,11 +1,16 @@
 package io.freshet.dataflow.operator;
 
+import io.freshet.core.Hashing;
 import io.freshet.core.KeyRange;
 import io.freshet.core.row.RowBatch;
 import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.batch.Layout;
 import io.freshet.dataflow.batch.PackedRows;
 import io.freshet.dataflow.batch.Sieve;
+import io.freshet.dataflow.graph.Op;
+import io.freshet.expr.Datum;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -22,7 +27,12 @@ public final class ExchangeOperator extends Operator {
     private static final int BUFFER_BYTES = 1 << 18;
 
     private final int ranges;
+    private final int self;
     private final boolean broadcast;
+    /** Another key with the same hash is treated as hot on both sides of its join, which is just as right. */
+    private final LongSet hotHashes = new LongOpenHashSet();
+
+    private final boolean copiesHot;
     private final Post post;
     private final Sieve sieve;
     private final PackedRows packed;
@@ -32,12 +42,16 @@ public final class ExchangeOperator extends Operator {
     private int buffered;
 
     /** An exchange by these keys or, with none and {@code broadcast}, to every range. */
-    public ExchangeOperator(List<Integer> keys, boolean broadcast, Columns columns, int ranges, Post post) {
+    public ExchangeOperator(Op.Exchange by, boolean broadcast, Columns columns, KeyRange here, Post post) {
+        List<Integer> keys = by.keys();
         int[] sent = IntStream.concat(
                         keys.stream().mapToInt(Integer::intValue),
                         columns.live().stream().filter(column -> !keys.contains(column)))
                 .toArray();
-        this.ranges = ranges;
+        this.ranges = here.count();
+        this.self = here.index();
+        this.copiesHot = by.copiesHot();
+        by.hot().forEach(value -> hotHashes.add(Hashing.hash(Datum.toRow(List.of(value)))));
         this.broadcast = broadcast;
         this.post = post;
         this.sieve = new Sieve(columns.input());
@@ -52,13 +66,25 @@ public final class ExchangeOperator extends Operator {
         Chunk chunk = sieve.apply(changes);
         packed.pack(chunk);
         for (int row = 0; row < chunk.size(); row++) {
-            outgoing[KeyRange.indexOf(packed.hashes()[row], outgoing.length)].add(
-                    chunk.diffs()[row], packed.data(), packed.start(row), packed.length(row));
-            buffered += packed.length(row) + 1;
+            long hash = packed.hashes()[row];
+            if (hotHashes.isEmpty() || !hotHashes.contains(hash)) {
+                add(KeyRange.indexOf(hash, outgoing.length), chunk, row);
+            } else if (copiesHot) {
+                for (int range = 0; range < ranges; range++) {
+                    add(range, chunk, row);
+                }
+            } else {
+                add(self, chunk, row);
+            }
         }
         if (buffered > BUFFER_BYTES) {
             dispatch();
         }
+    }
+
+    private void add(int range, Chunk chunk, int row) {
+        outgoing[range].add(chunk.diffs()[row], packed.data(), packed.start(row), packed.length(row));
+        buffered += packed.length(row) + 1;
     }
 
     /** Hands every buffered row to the post. */

@@ -4,6 +4,7 @@ import io.freshet.dataflow.graph.Graph;
 import io.freshet.dataflow.graph.JoinKey;
 import io.freshet.dataflow.graph.Node;
 import io.freshet.dataflow.graph.Op;
+import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.plan.JoinKind;
 import java.util.HashMap;
@@ -95,7 +96,8 @@ final class Distribution {
             List<Expr> keys = aggregate.keys().stream().map(input::column).toList();
             return placed(graph.add(aggregate, input), follow(input, keys));
         }
-        if (EarlyAggregation.canSplit(aggregate) && reduces(input, aggregate.keys(), 1)) {
+        if (EarlyAggregation.canSplit(aggregate)
+                && (reduces(input, aggregate.keys(), 1) || isHot(input, aggregate.keys()))) {
             Op.Aggregate merging = EarlyAggregation.merging(aggregate);
             Node local = graph.add(new Op.Aggregate(aggregate.keys(), aggregate.folds(), true), input);
             return aggregate(merging, exchange(local, merging.keys()));
@@ -121,6 +123,33 @@ final class Distribution {
         if (shouldBroadcast(join, right, left)) {
             return joined(join, left, broadcast(right), placementOf(left));
         }
+        return aroundHotKeys(join, left, right).orElseGet(() -> byKey(join, left, right));
+    }
+
+    /**
+     * A range can't split one key. So the rows of a hot key stay spread over the ranges on the side where it is hot, and
+     * each range gets a copy of the other side's rows for it.
+     */
+    private Optional<Node> aroundHotKeys(Op.Join join, Node left, Node right) {
+        if (join.keys().size() != 1) {
+            return Optional.empty();
+        }
+        List<Datum> hotLeft = estimates.hotValues(left, join.columns(0).getFirst());
+        List<Datum> hotRight = join.kind() == JoinKind.INNER
+                ? estimates.hotValues(right, join.columns(1).getFirst())
+                : List.of();
+        boolean copiesLeft = hotLeft.isEmpty() || (!hotRight.isEmpty() && estimates.rows(left) < estimates.rows(right));
+        List<Datum> hot = copiesLeft ? hotRight : hotLeft;
+        if (hot.isEmpty()) {
+            return Optional.empty();
+        }
+        return Optional.of(indexed(
+                join,
+                graph.add(new Op.Exchange(join.columns(0), hot, copiesLeft), left),
+                graph.add(new Op.Exchange(join.columns(1), hot, !copiesLeft), right)));
+    }
+
+    private Node byKey(Op.Join join, Node left, Node right) {
         List<Integer> order = placementOf(left)
                 .flatMap(own -> own.orderOf(join.columns(0)))
                 .or(() -> placementOf(right).flatMap(own -> own.orderOf(join.columns(1))))
@@ -162,6 +191,10 @@ final class Distribution {
         return techniques.contains(Technique.EARLY_AGGREGATION)
                 && groups <= MAX_LOCAL_GROUPS
                 && groups * rowsPerKey * MIN_REDUCTION <= estimates.rows(input) / ranges;
+    }
+
+    private boolean isHot(Node input, List<Integer> keys) {
+        return keys.size() == 1 && !estimates.hotValues(input, keys.getFirst()).isEmpty();
     }
 
     private boolean isGrouped(Node node, List<Integer> keys) {

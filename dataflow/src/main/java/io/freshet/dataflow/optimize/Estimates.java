@@ -4,7 +4,9 @@ import io.freshet.dataflow.graph.Condition;
 import io.freshet.dataflow.graph.Graph;
 import io.freshet.dataflow.graph.Node;
 import io.freshet.dataflow.graph.Op;
+import io.freshet.dataflow.graph.Origin;
 import io.freshet.expr.Comparison;
+import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.plan.JoinKind;
 import io.freshet.plan.Plan;
@@ -22,11 +24,18 @@ final class Estimates {
     private static final double EQUALITY_SHARE = 0.2;
     private static final double OTHER_SHARE = 0.5;
 
-    private final Map<Long, Long> tableRows;
+    private final Hints hints;
     private final Map<Node, Double> rows = new HashMap<>();
 
-    Estimates(Map<Long, Long> tableRows) {
-        this.tableRows = tableRows;
+    Estimates(Hints hints) {
+        this.hints = hints;
+    }
+
+    /** The values of this column that are known to be hot among the node's rows. */
+    List<Datum> hotValues(Node node, int column) {
+        return hints.hotValues().isEmpty() || node.isUniqueOn(List.of(column))
+                ? List.of()
+                : Origin.of(node, column).map(hints::hotValuesOf).orElse(List.of());
     }
 
     double rows(Node node) {
@@ -48,7 +57,7 @@ final class Estimates {
             below = below.input();
         }
         long hint = below.op() instanceof Op.Source(Plan.TableScan scan)
-                ? tableRows.getOrDefault(scan.table().id(), 0L)
+                ? hints.tableRows().getOrDefault(scan.table().id(), 0L)
                 : 0;
         return hint > 0 ? OptionalDouble.of((double) hint) : OptionalDouble.empty();
     }

@@ -4,7 +4,6 @@ import io.freshet.dataflow.graph.Graph;
 import io.freshet.dataflow.graph.Node;
 import io.freshet.dataflow.graph.Op;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /** Runs the passes in order. */
@@ -15,11 +14,9 @@ public final class Optimizer {
      * Plans a group for this many key ranges.
      *
      * @param views each view's lowered result
-     * @param tableRows hints, by table id
      */
-    public static Program optimize(
-            Graph graph, List<Node> views, int ranges, Map<Long, Long> tableRows, Set<Technique> techniques) {
-        Estimates estimates = new Estimates(tableRows);
+    public static Program optimize(Graph graph, List<Node> views, int ranges, Hints hints, Set<Technique> techniques) {
+        Estimates estimates = new Estimates(hints);
         EarlyAggregation early = new EarlyAggregation(graph, estimates);
         List<Node> reshaped = Graph.rewrite(views, (node, inputs) -> switch (node.op()) {
             case Op.Join join

@@ -1,0 +1,90 @@
+package io.freshet.cli.command;
+
+import static io.freshet.cli.CommandException.require;
+
+import io.freshet.bench.scaleout.HotJoin;
+import io.freshet.cli.cluster.BenchCluster;
+import io.freshet.cli.cluster.Layout;
+import io.freshet.cli.cluster.Pinning;
+import io.freshet.cli.cluster.Ports;
+import io.freshet.cli.cluster.TemporaryCluster;
+import io.freshet.runtime.config.ClusterConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "bench-scale-out",
+        description = {
+            "Time one heavy join and aggregate with a hot key, on workers that each have a core of their own.",
+            "It runs without standbys, on a cluster of its own. Compare runs with different --workers."
+        })
+final class ScaleOutCommand extends BaseCommand {
+    private static final int MAX_ROWS = 10_000_000;
+
+    @Mixin
+    private final LayoutOptions options = new LayoutOptions();
+
+    @Option(
+            names = "--rows",
+            paramLabel = "N",
+            description = "Shipments, all changed in each round. The default is ${DEFAULT-VALUE}.")
+    private int rows = 500_000;
+
+    @Option(names = "--rounds", paramLabel = "N", description = "How many are timed. The default is ${DEFAULT-VALUE}.")
+    private int rounds = 3;
+
+    @Option(
+            names = "--warm-up",
+            paramLabel = "N",
+            description = "Seconds of small changes before them. The default is ${DEFAULT-VALUE}.")
+    private int warmUp = 40;
+
+    @Option(names = "--dir", paramLabel = "D", description = "Keep the cluster's files and logs in this new folder.")
+    private @Nullable Path dir;
+
+    @Override
+    void run() throws IOException, SQLException {
+        require(rows >= 1 && rows <= MAX_ROWS, "--rows must be from 1 to " + MAX_ROWS);
+        require(rounds >= 1 && warmUp >= 0, "--rounds must be at least 1, and --warm-up can't be negative");
+        Layout layout = options.layout(List.of(HotJoin.SOURCE));
+        Pinning pinning = Pinning.forWorkers(layout.workers());
+        ClusterConfig config =
+                options.withSettings(options.newConfig(options.port == null ? Ports.anywhereFree(layout) : layout)
+                        .withSetting("standbys", 0)
+                        .withSetting("placement.min_ranges", layout.workers()));
+        try (TemporaryCluster temporary = new TemporaryCluster(config, dir);
+                BenchCluster cluster = new BenchCluster(temporary.cluster())) {
+            LumenCommand.start(temporary.cluster(), err());
+            pinning.apply(temporary.cluster());
+            print(
+                    layout.workers(),
+                    new HotJoin(cluster, ThreadLocalRandom.current().nextLong(), rows, err())
+                            .run(Duration.ofSeconds(warmUp), rounds));
+        }
+    }
+
+    private void print(int workers, List<HotJoin.Round> results) {
+        List<HotJoin.Round> bySpeed = results.stream()
+                .sorted(Comparator.comparingDouble(HotJoin.Round::changesPerSecond))
+                .toList();
+        out().printf(
+                        "%d workers: %.0f changes a second (%.0f to %.0f); the busiest used at most %.2f times the mean CPU%n",
+                        workers,
+                        bySpeed.get((bySpeed.size() - 1) / 2).changesPerSecond(),
+                        bySpeed.getFirst().changesPerSecond(),
+                        bySpeed.getLast().changesPerSecond(),
+                        results.stream()
+                                .mapToDouble(HotJoin.Round::busiestToMean)
+                                .max()
+                                .orElseThrow());
+    }
+}

@@ -1,0 +1,29 @@
+package io.freshet.dataflow.optimize;
+
+import io.freshet.dataflow.graph.Origin;
+import io.freshet.expr.Datum;
+import io.freshet.expr.value.ValueType;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What is known of the data. It affects cost, never answers.
+ *
+ * @param tableRows rough row counts by table id, for any of the tables
+ */
+public record Hints(Map<Long, Long> tableRows, List<HotValue> hotValues) {
+    /** A value, in its text form, that too many changes have for one range to take them all. */
+    public record HotValue(String qualifiedTable, String column, String value) {}
+
+    public static Hints ofRows(Map<Long, Long> tableRows) {
+        return new Hints(tableRows, List.of());
+    }
+
+    List<Datum> hotValuesOf(Origin origin) {
+        return hotValues.stream()
+                .filter(hot -> hot.qualifiedTable().equals(origin.table().qualifiedName())
+                        && hot.column().equals(origin.definition().name()))
+                .map(hot -> ValueType.of(origin.definition().type()).parse(hot.value()))
+                .toList();
+    }
+}
