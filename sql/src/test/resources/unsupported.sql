@@ -1,23 +1,14 @@
 -- Valid PostgreSQL that Freshet refuses with 0A000.
 SELECT t IS NULL FROM s.t
-SELECT count(t.*) FROM s.t
 SELECT ROW(1, 2)
 SELECT * FROM s.t FOR UPDATE
 SELECT * FROM s.t TABLESAMPLE SYSTEM (1)
-SELECT (ARRAY[1, 2])[1:2]
 SELECT ARRAY[[1]]
 SELECT B'101'
 SELECT U&'a'
-SELECT make_interval(days => 1)
-SELECT generate_series(1, 2), generate_series(1, 3)
-SELECT generate_series(1, 2), count(*) FROM s.t
 SELECT (WITH c AS (SELECT t.a) SELECT max((SELECT a FROM c))) FROM s.t
 SELECT random()
-SELECT mode() WITHIN GROUP (ORDER BY a) FROM s.t
-SELECT sum(a) OVER (ORDER BY id ROWS 1 PRECEDING EXCLUDE TIES) FROM s.t
 SELECT lag(a, a) OVER () FROM s.t
-SELECT * FROM s.t, generate_series(1, a, 2)
-SELECT (d, d) OVERLAPS (d, d) FROM s.t
 WITH gone AS (DELETE FROM s.t RETURNING id) SELECT * FROM gone
 WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT DISTINCT n FROM r) SELECT * FROM r
 CREATE TABLE s.z (a integer)
@@ -33,3 +24,12 @@ CREATE SCHEMA z
 ALTER TABLE s.t RENAME TO z
 LISTEN z
 TRUNCATE s.t, other.t
+SELECT to_tsvector('a')
+SELECT '{}'::jsonb @? '$.a'
+SELECT bit_or(a) FROM s.t
+SELECT jsonb_each('{}')
+SELECT * FROM jsonb_to_recordset('[]') AS r (a integer)
+SELECT rank(1) WITHIN GROUP (ORDER BY a) FROM s.t
+SELECT percentile_disc(a) WITHIN GROUP (ORDER BY id) FROM s.t GROUP BY a
+SELECT DISTINCT ON (a) generate_series(1, a) FROM s.t
+SELECT make_date(year => 1, month => 1, day => 1)

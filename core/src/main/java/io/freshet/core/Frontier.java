@@ -116,17 +116,9 @@ public record Frontier(List<String> sources, long[] positions) {
 
     /** The later position of each source that either frontier has. */
     public Frontier join(Frontier other) {
-        return merge(other, Math::max);
-    }
-
-    /** The earlier position of each source that either frontier has. */
-    public Frontier meet(Frontier other) {
-        return merge(other, Math::min);
-    }
-
-    private Frontier merge(Frontier other, LongBinaryOperator choose) {
+        
         SortedMap<String, Long> entries = toMap();
-        other.toMap().forEach((source, position) -> entries.merge(source, position, choose::applyAsLong));
+        other.toMap().forEach((source, position) -> entries.merge(source, position, Math::max));
         return of(entries);
     }
 

@@ -31,11 +31,11 @@ class FrontierTest {
     }
 
     @Test
-    void joinsMeetsAndRestricts() {
+    void joinsAndRestricts() {
         Frontier left = Frontier.parse("a:1,b:5");
         Frontier right = Frontier.parse("b:3,c:2");
         assertThat(left.join(right)).hasToString("a:1,b:5,c:2");
-        assertThat(left.meet(right)).hasToString("a:1,b:3,c:2");
+        
         assertThat(left.restrict(List.of("b", "c"))).hasToString("b:5");
     }
 }

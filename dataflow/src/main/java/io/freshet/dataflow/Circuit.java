@@ -1,5 +1,11 @@
 package io.freshet.dataflow;
 
+import io.freshet.dataflow.graph.Band;
+import io.freshet.dataflow.operator.band.BandJoinOperator;
+import io.freshet.dataflow.operator.ExpandOperator;
+import io.freshet.dataflow.graph.JoinKey;
+import io.freshet.plan.JoinKind;
+
 import io.freshet.core.Check;
 import io.freshet.core.Hashing;
 import io.freshet.core.KeyRange;
@@ -9,6 +15,7 @@ import io.freshet.dataflow.batch.Layout;
 import io.freshet.dataflow.graph.Node;
 import io.freshet.dataflow.graph.Op;
 import io.freshet.dataflow.operator.ClockOperator;
+import io.freshet.dataflow.operator.band.BandJoinOperator;
 import io.freshet.dataflow.operator.Columns;
 import io.freshet.dataflow.operator.ConsolidateOperator;
 import io.freshet.dataflow.operator.ConstantOperator;
@@ -105,7 +112,11 @@ final class Circuit {
     private void connect(Node node, Operator operator) {
         switch (operator) {
             case JoinOperator _ -> {} // It listens to its indexes.
-            case ThresholdOperator threshold -> {
+            case BandJoinOperator join -> {
+operatorOf(node.input()).addReader(join.input(0));
+operatorOf(node.inputs().getLast()).addReader(join.input(1));
+}
+case ThresholdOperator threshold -> {
                 operatorOf(node.input()).addReader(threshold);
                 operatorOf(node.inputs().getLast()).addReader(threshold.boundInput());
             }
@@ -130,7 +141,9 @@ final class Circuit {
             case Op.Project project -> new ProjectOperator(project, columns);
             case Op.Lookup lookup -> new LookupOperator(lookup, columns, workspace);
             case Op.Index index -> new IndexOperator(index, columns, workspace);
-            case Op.Join join ->
+            case Op.Expand expand -> new ExpandOperator(expand, columns, workspace);
+case Op.Join(JoinKind _, List<JoinKey> keys, Band band) when band != null -> new BandJoinOperator(node, keys, band, columns, workspace);
+case Op.Join join ->
                 new JoinOperator(
                         join.kind(),
                         (IndexOperator) operatorOf(node.input()),

@@ -32,7 +32,7 @@ final class Explanation {
             case Op.Lookup lookup ->
                 "look up %s among %d views' constants"
                         .formatted(lookup.keys(), lookup.entries().size());
-            case Op.Join join -> lowerCase(join.kind().name()) + " join";
+            case Op.Join join -> lowerCase(join.kind().name()) + (join.band() == null ? " join" : " join by range");
             case Op.Index index -> "index by " + index.keys();
             case Op.Exchange exchange -> "exchange by " + exchange.keys() + describeHot(exchange);
             case Op.Aggregate aggregate ->

@@ -74,4 +74,7 @@ public enum Comparison {
             case DISTINCT -> NOT_DISTINCT;
         };
     }
+
+/** Whether it is one of {@code <}, {@code <=}, {@code >} and {@code >=}. */
+public boolean isInequality() { return holds(-1) != holds(1); }
 }

@@ -15,24 +15,13 @@ import java.util.List;
 /**
  * One value on its own, for literals, parameters and conversions; batches keep theirs in vectors and rows. Two datums
  * are equal when their encodings are, which is stricter than SQL's equality.
- *
- * <p>There are no default methods, because with them the constants could deadlock class initialisation.
  */
-public sealed interface Datum {
+public sealed interface Datum extends Contents {
     Datum NULL = new Null();
     Datum TRUE = new Word(1);
     Datum FALSE = new Word(0);
 
-    boolean isNull();
-
-    /** The word of a value that is one. */
-    long word();
-
-    /** The bytes of a value that has them, not a copy. */
-    byte[] bytes();
-
-    /** {@link #bytes} as UTF-8. */
-    String text();
+    
 
     RowBuilder addTo(RowBuilder row);
 
@@ -102,23 +91,7 @@ public sealed interface Datum {
     record Null() implements Datum {
         @Override
         public boolean isNull() {
-            return true;
-        }
-
-        @Override
-        public long word() {
-            throw new IllegalStateException(this + " has no word");
-        }
-
-        @Override
-        public byte[] bytes() {
-            throw new IllegalStateException(this + " has no bytes");
-        }
-
-        @Override
-        public String text() {
-            throw new IllegalStateException(this + " has no text");
-        }
+            return true; }
 
         @Override
         public RowBuilder addTo(RowBuilder row) {
@@ -132,20 +105,6 @@ public sealed interface Datum {
     }
 
     record Word(long word) implements Datum {
-        @Override
-        public boolean isNull() {
-            return false;
-        }
-
-        @Override
-        public byte[] bytes() {
-            throw new IllegalStateException(this + " has no bytes");
-        }
-
-        @Override
-        public String text() {
-            throw new IllegalStateException(this + " has no text");
-        }
 
         @Override
         public RowBuilder addTo(RowBuilder row) {
@@ -159,20 +118,6 @@ public sealed interface Datum {
     }
 
     record Bytes(byte[] bytes) implements Datum {
-        @Override
-        public boolean isNull() {
-            return false;
-        }
-
-        @Override
-        public long word() {
-            throw new IllegalStateException(this + " has no word");
-        }
-
-        @Override
-        public String text() {
-            return new String(bytes, UTF_8);
-        }
 
         @Override
         public RowBuilder addTo(RowBuilder row) {
@@ -202,25 +147,6 @@ public sealed interface Datum {
 
     /** An ERROR value. Reading its contents throws the error. */
     record Failure(SqlError error) implements Datum {
-        @Override
-        public boolean isNull() {
-            return false;
-        }
-
-        @Override
-        public long word() {
-            throw new SqlException(error);
-        }
-
-        @Override
-        public byte[] bytes() {
-            throw new SqlException(error);
-        }
-
-        @Override
-        public String text() {
-            throw new SqlException(error);
-        }
 
         @Override
         public RowBuilder addTo(RowBuilder row) {

@@ -1,5 +1,7 @@
 package io.freshet.expr;
 
+import java.util.function.IntPredicate;
+
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -140,7 +142,13 @@ public final class Exprs {
         return columns;
     }
 
-    public static Expr replaceColumns(Expr expr, Function<Expr.Column, Expr> replacement) {
+    /** Whether the expression reads some columns, and all of them are on one side. */
+public static boolean readsOnly(Expr expr, IntPredicate side) {
+    BitSet columns = columns(expr);
+    return !columns.isEmpty() && columns.stream().allMatch(side);
+}
+
+public static Expr replaceColumns(Expr expr, Function<Expr.Column, Expr> replacement) {
         return transform(expr, node -> node instanceof Expr.Column column ? replacement.apply(column) : node);
     }
 

@@ -45,7 +45,7 @@ class FunctionsTest {
     private static final Set<String> GROWING = Set.of("repeat", "lpad", "rpad", "round", "trunc", "right");
 
     /** They refuse some templates by name. */
-    private static final Set<String> PARTIAL = Set.of("to_char");
+    private static final Set<String> PARTIAL = Set.of("to_char", "to_number");
 
     private static final List<SqlType> ELEMENTS = List.of(SqlType.INT4, SqlType.NUMERIC, SqlType.TEXT);
 
@@ -139,7 +139,10 @@ class FunctionsTest {
         if (name.equals("timezone") && type.equals(SqlType.INTERVAL)) {
             return Term.literal(samples.pick(List.of("-08:00", "5:45", "1 day")), type);
         }
-        if (name.startsWith("convert_") && place == 1) {
+        if (name.startsWith("regexp_") && type.equals(SqlType.INT4)) {
+    return Term.literal(samples.pick(List.of("0", "1", "1", "1", "1", "2", "2", "5")), type).asColumn();
+}
+if (name.startsWith("convert_") && place == 1) {
             return Term.literal("UTF8", type);
         }
         String vocabulary = type.equals(SqlType.TEXT) ? vocabulary(name, place, signature) : null;
@@ -157,7 +160,8 @@ class FunctionsTest {
     private static @Nullable String vocabulary(String name, int place, Signature signature) {
         return switch (name) {
             case "extract", "date_part", "date_trunc" -> place == 0 ? "units" : "zones";
-            case "timezone", "make_timestamptz" -> "zones";
+            case "to_number" -> place == 0 ? "formatted-numbers" : "number-formats";
+case "timezone", "make_timestamptz", "date_add", "date_subtract" -> "zones";
             case "encode", "decode" -> place == 0 ? "encoded" : "encodings";
             case "format" -> place == 0 ? "format-strings" : null;
             case "to_char" ->
@@ -167,13 +171,13 @@ class FunctionsTest {
                         ? "time-formats"
                         : "number-formats";
             case "to_date", "to_timestamp" -> place == 0 ? "formatted-times" : "time-input-formats";
-            case "~", "!~", "~*", "!~*", "substring", "regexp_substr" -> place == 1 ? "regexes" : null;
-            case "regexp_like", "regexp_match", "regexp_count", "regexp_split_to_array" ->
+            case "~", "!~", "~*", "!~*", "substring" -> place == 1 ? "regexes" : null;
+            case "regexp_like", "regexp_match", "regexp_count", "regexp_split_to_array", "regexp_substr", "regexp_instr" ->
                 place == 0 ? null : place == 1 ? "regexes" : "regex-flags";
             case "regexp_replace" ->
                 place == 0
                         ? null
-                        : List.of("regexes", "replacements", "regex-flags").get(place - 1);
+                        : List.of("regexes", "replacements", "regex-flags").get(Math.min(place, 3) - 1);
             default -> null;
         };
     }

@@ -1,5 +1,7 @@
 package io.freshet.dataflow.graph;
 
+import org.jspecify.annotations.Nullable;
+
 import io.freshet.expr.Comparison;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
@@ -30,8 +32,16 @@ public sealed interface Op {
         public record Entry(List<Datum> key, List<Datum> values) {}
     }
 
-    /** An equijoin of any kind but FULL. */
-    record Join(JoinKind kind, List<JoinKey> keys) implements Op {
+    /** As {@link Plan.Expand}, with the arrays in these columns. */
+record Expand(List<Integer> arrays) implements Op {}
+
+/**
+ * An equijoin of any kind but FULL.
+ *
+ * @param band for an inner join, which of the pairs it may leave out because a filter above rejects them
+ */
+record Join(JoinKind kind, List<JoinKey> keys, @Nullable Band band) implements Op {
+public Join(JoinKind kind, List<JoinKey> keys) { this(kind, keys, null); }
         /** The key's columns in one input: 0 for the left and 1 for the right. */
         public List<Integer> columns(int side) {
             return keys.stream()

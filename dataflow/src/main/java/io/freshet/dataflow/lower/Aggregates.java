@@ -1,5 +1,7 @@
 package io.freshet.dataflow.lower;
 
+import io.freshet.expr.aggregate.AggregateKind;
+
 import static io.freshet.dataflow.lower.Lists.concat;
 
 import io.freshet.dataflow.graph.Fold;
@@ -88,7 +90,7 @@ final class Aggregates {
                 outputs.add(outputs.size());
             } else {
                 outputs.add(keys.size() + measures.size());
-                measures.add(Measure.of(Fold.Kind.MIN, key, false, key.type()));
+                measures.add(Measure.of(AggregateKind.MIN, key, false, key.type()));
             }
         }
         IntStream.range(0, requested.size()).forEach(i -> outputs.add(keys.size() + i));

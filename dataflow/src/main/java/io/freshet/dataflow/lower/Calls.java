@@ -1,5 +1,14 @@
 package io.freshet.dataflow.lower;
 
+import io.freshet.expr.aggregate.AggregateKind;
+import io.freshet.expr.value.ArrayValues;
+import io.freshet.expr.resolve.CastContext;
+import io.freshet.expr.Comparison;
+import io.freshet.expr.Datum;
+import io.freshet.expr.eval.Evaluator;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+
 import io.freshet.dataflow.graph.Fold;
 import io.freshet.dataflow.graph.Node;
 import io.freshet.expr.Expr;
@@ -36,46 +45,64 @@ final class Calls {
 
     private Expr result() {
         return switch (call.kind()) {
-            case COUNT -> measure(Fold.Kind.COUNT, call.type());
-            case SUM -> measure(Fold.Kind.SUM, call.type());
-            case AVG -> average();
-            case MIN -> resultOf.apply(Measure.of(Fold.Kind.MIN, filtered(value()), false, call.type()));
-            case MAX -> resultOf.apply(Measure.of(Fold.Kind.MAX, filtered(value()), false, call.type()));
-            case VAR_POP -> measure(Fold.Kind.VAR_POP, call.type());
-            case VAR_SAMP -> measure(Fold.Kind.VAR_SAMP, call.type());
-            case STDDEV_POP -> measure(Fold.Kind.STDDEV_POP, call.type());
-            case STDDEV_SAMP -> measure(Fold.Kind.STDDEV_SAMP, call.type());
-            case STRING_AGG -> list(Fold.Kind.STRING, value(), call.arguments().getLast(), call.type());
-            case ARRAY_AGG -> list(Fold.Kind.ARRAY, Exprs.TRUE, value(), call.type());
-            case JSONB_AGG -> {
-                Expr element = value().type().isArray() ? toJsonb(value()) : value();
-                yield toJsonb(list(
-                        Fold.Kind.ARRAY, Exprs.TRUE, element, element.type().array()));
-            }
-        };
+            case COUNT, COUNT_TOTAL, SUM, VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP -> measure(call.kind(), call.type());
+case AVG -> average();
+case MIN, MAX -> resultOf.apply(Measure.of(call.kind(), filtered(value()), false, call.type()));
+case STRING_AGG -> list(value(), call.arguments().getLast());
+case ARRAY_AGG -> list(Exprs.TRUE, value());
+case MODE -> ordered(0, call.type());
+case PERCENTILE_DISC, PERCENTILE_CONT -> percentiles(Evaluator.fold(call.arguments().getLast()));
+};
     }
 
     /** An exact average is a sum over a count, which unlike an average can be computed in parts. */
     private Expr average() {
         if (call.type().kind() != TypeKind.NUMERIC) {
-            return measure(Fold.Kind.AVERAGE, call.type());
+            return measure(AggregateKind.AVG, call.type());
         }
-        Expr sum = measure(Fold.Kind.SUM, SqlType.NUMERIC);
-        return new Resolver().operator("/", sum, measure(Fold.Kind.COUNT, SqlType.INT8));
+        Expr sum = measure(AggregateKind.SUM, SqlType.NUMERIC);
+        return new Resolver().operator("/", sum, measure(AggregateKind.COUNT, SqlType.INT8));
     }
 
-    private Expr measure(Fold.Kind kind, SqlType type) {
+    private Expr measure(AggregateKind kind, SqlType type) {
         return resultOf.apply(Measure.of(kind, filtered(value()), call.distinct(), type));
     }
 
-    private Expr list(Fold.Kind kind, Expr first, Expr second, SqlType type) {
+    private Expr percentiles(Expr fractions) {
+    if (!(fractions instanceof Expr.Literal(Datum given, SqlType type))) {
+        throw SqlException.unsupported("a percentile whose fraction is not constant");
+    }
+    if (!type.isArray() || given.isNull()) {
+        return percentile(given, call.type());
+    }
+    List<Expr> each = ArrayValues.elements(given).stream().map(fraction -> percentile(fraction, call.type().elementType())).toList();
+    Expr array = new Resolver().cast(new Resolver().array(each), call.type(), CastContext.IMPLICIT);
+    Expr any = new Expr.Compare(Comparison.GREATER, measure(AggregateKind.COUNT, SqlType.INT8), Exprs.int8(0));
+    return new Expr.Case(List.of(new Expr.When(any, array)), Exprs.nullOf(call.type()), call.type());
+}
+
+private Expr percentile(Datum fraction, SqlType type) {
+    if (fraction.isNull()) {
+        return Exprs.nullOf(type);
+    }
+    double share = Double.longBitsToDouble(fraction.word());
+    return share >= 0 && share <= 1 ? ordered(share, type)
+        : Resolver.raise(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "percentile value is not between 0 and 1", type);
+}
+
+private Expr ordered(double fraction, SqlType type) {
+    List<SortKey> order = List.of(new SortKey(0, call.order().getFirst().descending(), false));
+    return resultOf.apply(new Measure(call.kind(), List.of(filtered(value())), order, false, fraction, type));
+}
+
+private Expr list(Expr first, Expr second) {
         List<Expr> arguments = new ArrayList<>(List.of(filtered(first), second));
         List<SortKey> order = new ArrayList<>();
         for (SortKey key : call.order()) {
             order.add(new SortKey(arguments.size(), key.descending(), key.nullsFirst()));
             arguments.add(input.column(key.column()));
         }
-        return resultOf.apply(new Measure(kind, arguments, order, call.distinct(), type));
+        return resultOf.apply(new Measure(call.kind(), arguments, order, call.distinct(), 0, call.type()));
     }
 
     private Expr value() {
@@ -89,7 +116,5 @@ final class Calls {
                 : new Expr.Case(List.of(new Expr.When(call.filter(), value)), Exprs.nullOf(value.type()), value.type());
     }
 
-    private static Expr toJsonb(Expr value) {
-        return new Resolver().function("to_jsonb", List.of(value));
-    }
+    
 }

@@ -17,20 +17,16 @@ record Equality(Expr left, Expr right, boolean nullsMatch) {
             return Optional.empty();
         }
         boolean nullsMatch = operator == Comparison.NOT_DISTINCT;
-        if (readsOnly(first, onLeft) && readsOnly(second, onRight)) {
+        if (Exprs.readsOnly(first, onLeft) && Exprs.readsOnly(second, onRight)) {
             return Optional.of(new Equality(first, second, nullsMatch));
         }
-        if (readsOnly(second, onLeft) && readsOnly(first, onRight)) {
+        if (Exprs.readsOnly(second, onLeft) && Exprs.readsOnly(first, onRight)) {
             return Optional.of(new Equality(second, first, nullsMatch));
         }
         return Optional.empty();
     }
 
-    /** Whether the expression reads some columns, and all of them are on one side. */
-    static boolean readsOnly(Expr expr, IntPredicate side) {
-        BitSet columns = Exprs.columns(expr);
-        return !columns.isEmpty() && columns.stream().allMatch(side);
-    }
+    
 
     Equality map(UnaryOperator<Expr> forLeft, UnaryOperator<Expr> forRight) {
         return new Equality(forLeft.apply(left), forRight.apply(right), nullsMatch);

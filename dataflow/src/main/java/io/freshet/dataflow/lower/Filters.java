@@ -105,8 +105,8 @@ final class Filters {
         Thresholds thresholds = new Thresholds(
                 graph,
                 rows,
-                expr -> Equality.readsOnly(expr, column -> column < width),
-                expr -> Equality.readsOnly(expr, column -> column >= width),
+                expr -> Exprs.readsOnly(expr, column -> column < width),
+                expr -> Exprs.readsOnly(expr, column -> column >= width),
                 single,
                 bound -> Exprs.shiftColumns(bound, -width));
         List<Condition> taken = conditions.stream()
@@ -127,7 +127,8 @@ final class Filters {
                 column -> Math.max(column - node.input().width(), NOT_BELOW);
             case Op.Aggregate aggregate ->
                 column -> column < aggregate.keys().size() ? aggregate.keys().get(column) : NOT_BELOW;
-            case Op.TopK top -> column -> top.partition().contains(column) ? column : NOT_BELOW;
+            case Op.Expand _ -> column -> column < node.input().width() ? column : NOT_BELOW;
+case Op.TopK top -> column -> top.partition().contains(column) ? column : NOT_BELOW;
             case Op.Window window -> column -> window.partition().contains(column) ? column : NOT_BELOW;
             default -> _ -> NOT_BELOW;
         };

@@ -107,9 +107,9 @@ final class InnerJoins {
     private boolean completesCondition(Relation relation) {
         IntPredicate known = column -> isJoined(column) || relation.has(column);
         return conjuncts.stream()
-                .anyMatch(conjunct -> Equality.readsOnly(conjunct, known)
-                        && !Equality.readsOnly(conjunct, this::isJoined)
-                        && !Equality.readsOnly(conjunct, relation::has));
+                .anyMatch(conjunct -> Exprs.readsOnly(conjunct, known)
+                        && !Exprs.readsOnly(conjunct, this::isJoined)
+                        && !Exprs.readsOnly(conjunct, relation::has));
     }
 
     private Node join(Node joined, Relation relation) {

@@ -144,7 +144,7 @@ final class Joins {
                 parts.keys.add(key.get().map(e -> e, e -> Exprs.shiftColumns(e, -left.width())));
             } else if (Exprs.columns(conjunct).stream().noneMatch(onLeft)) {
                 parts.onRight.add(Exprs.shiftColumns(conjunct, -left.width()));
-            } else if (Equality.readsOnly(conjunct, onLeft) && !left.mayFail(conjunct)) {
+            } else if (Exprs.readsOnly(conjunct, onLeft) && !left.mayFail(conjunct)) {
                 parts.keys.add(new Equality(conjunct, Exprs.TRUE, false));
             } else {
                 parts.others.add(conjunct);

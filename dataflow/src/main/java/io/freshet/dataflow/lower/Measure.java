@@ -1,5 +1,7 @@
 package io.freshet.dataflow.lower;
 
+import io.freshet.expr.aggregate.AggregateKind;
+
 import io.freshet.dataflow.graph.Fold;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
@@ -9,9 +11,8 @@ import java.util.List;
 import java.util.function.Function;
 
 /** A {@link Fold} of expressions. {@code count(*)} is the count of the literal TRUE. */
-record Measure(Fold.Kind kind, List<Expr> arguments, List<SortKey> order, boolean distinct, SqlType type) {
-    static Measure of(Fold.Kind kind, Expr argument, boolean distinct, SqlType type) {
-        return new Measure(kind, List.of(argument), List.of(), distinct, type);
+record Measure(AggregateKind kind, List<Expr> arguments, List<SortKey> order, boolean distinct, double fraction, SqlType type) { static Measure of(AggregateKind kind, Expr argument, boolean distinct, SqlType type) {
+        return new Measure(kind, List.of(argument), List.of(), distinct, 0, type);
     }
 
     /** Whether its values must be made distinct before they are folded. */
@@ -21,15 +22,14 @@ record Measure(Fold.Kind kind, List<Expr> arguments, List<SortKey> order, boolea
 
     /** The expressions that need a column. */
     List<Expr> inputs() {
-        return kind == Fold.Kind.COUNT && arguments.equals(List.of(Exprs.TRUE)) ? List.of() : arguments;
+        return kind == AggregateKind.COUNT && arguments.equals(List.of(Exprs.TRUE)) ? List.of() : arguments;
     }
 
     /** The same measure of other expressions, whose values are already distinct if they need to be. */
     Measure over(List<Expr> others) {
-        return new Measure(kind, others, order, distinct && kind.isList(), type);
+        return new Measure(kind, others, order, distinct && kind.isList(), fraction, type);
     }
 
     Fold fold(Function<Expr, Integer> columnOf) {
-        return new Fold(kind, inputs().stream().map(columnOf).toList(), order, distinct, type);
-    }
+        return new Fold(kind, inputs().stream().map(columnOf).toList(), order, distinct, fraction, type); }
 }

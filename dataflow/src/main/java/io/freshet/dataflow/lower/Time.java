@@ -27,8 +27,7 @@ import java.util.stream.IntStream;
  * midnight.
  */
 public final class Time {
-    /** Longer spans than this many days could overflow in microseconds. */
-    private static final long MAX_SPAN_DAYS = 1_000_000;
+    
 
     /** Expressions without {@code now()}, and the node that they read. */
     private record Timeless(Node input, List<Expr> exprs) {}
@@ -76,7 +75,7 @@ public final class Time {
         Node clock = graph.add(new Op.Clock());
         Thresholds thresholds = new Thresholds(graph, input, Time::isOfRow, Time::isOfTime, clock, Time::overClock);
         List<Expr> compared = exprs.stream()
-                .map(expr -> thresholds.replace(Exprs.transform(expr, Time::isolateTime)))
+                .map(expr -> thresholds.replace(Exprs.transform(expr, Ages::isolateTime)))
                 .toList();
         Node rows = thresholds.rows();
         List<Expr> times = new ArrayList<>();
@@ -93,62 +92,11 @@ public final class Time {
                 : expr.mapChildren(child -> takeTimes(child, firstColumn, times));
     }
 
-    /** Turns {@code now() - x > d} into {@code x < now() - d}, and {@code x - now() > d} into {@code x > now() + d}. */
-    private static Expr isolateTime(Expr expr) {
-        if (!(expr instanceof Expr.Compare(Comparison operator, Expr left, Expr right))) {
-            return expr;
-        }
-        return isolateTime(left, operator, right)
-                .or(() -> isolateTime(right, operator.flipped(), left))
-                .orElse(expr);
-    }
-
-    private static Optional<Expr> isolateTime(Expr difference, Comparison operator, Expr limit) {
-        if (!(difference instanceof Expr.Call(String name, List<Expr> operands, SqlType _))
-                || !name.equals("-")
-                || operands.size() != 2
-                || operands.getFirst().type().kind()
-                        != operands.getLast().type().kind()) {
-            return Optional.empty();
-        }
-        Expr first = operands.getFirst();
-        Expr second = operands.getLast();
-        return exactSpan(first.type().kind(), limit).flatMap(span -> {
-            if (isOfTime(first) && isOfRow(second)) {
-                return Optional.of(
-                        new Expr.Compare(operator.flipped(), second, new Resolver().operator("-", first, span)));
-            }
-            return isOfRow(first) && isOfTime(second)
-                    ? Optional.of(new Expr.Compare(operator, first, new Resolver().operator("+", second, span)))
-                    : Optional.empty();
-        });
-    }
-
-    /** A constant that a difference of two such values is compared with, as a span that is the same at every date. */
-    private static Optional<Expr> exactSpan(TypeKind kind, Expr limit) {
-        if (!(limit instanceof Expr.Literal(Datum value, SqlType type)) || value.isNull() || Exprs.canFail(limit)) {
-            return Optional.empty();
-        }
-        if (kind == TypeKind.DATE && type.kind() == TypeKind.INT4) {
-            return Optional.of(limit).filter(_ -> Math.abs(value.word()) < MAX_SPAN_DAYS);
-        }
-        if ((kind != TypeKind.TIMESTAMP && kind != TypeKind.TIMESTAMPTZ) || type.kind() != TypeKind.INTERVAL) {
-            return Optional.empty();
-        }
-        Interval interval = Interval.of(value);
-        long days = (long) interval.months() * Interval.DAYS_PER_MONTH + interval.days();
-        if (Math.abs(days) + Math.abs(interval.micros() / Times.MICROS_PER_DAY) >= MAX_SPAN_DAYS) {
-            return Optional.empty();
-        }
-        Interval span = new Interval(0, 0, days * Times.MICROS_PER_DAY + interval.micros());
-        return Optional.of(new Expr.Literal(span.toDatum(), SqlType.INTERVAL));
-    }
-
-    private static boolean isOfRow(Expr expr) {
+    static boolean isOfRow(Expr expr) {
         return !Exprs.usesNow(expr) && !Exprs.columns(expr).isEmpty();
     }
 
-    private static boolean isOfTime(Expr expr) {
+    static boolean isOfTime(Expr expr) {
         return Exprs.usesNow(expr) && Exprs.columns(expr).isEmpty();
     }
 

@@ -82,7 +82,7 @@ final class Windows {
     }
 
     private Frame frame(Frame frame) {
-        return new Frame(edge(frame.start()), edge(frame.end()));
+        return new Frame(edge(frame.start()), edge(frame.end()), frame.exclusion());
     }
 
     private Edge edge(Edge edge) {

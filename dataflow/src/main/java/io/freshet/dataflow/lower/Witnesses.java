@@ -22,10 +22,10 @@ final class Witnesses {
         if (!(conjunct instanceof Expr.Compare(Comparison written, Expr first, Expr second)) || !written.isStrict()) {
             return right;
         }
-        boolean leftFirst = Equality.readsOnly(first, column -> column < leftWidth);
+        boolean leftFirst = Exprs.readsOnly(first, column -> column < leftWidth);
         Expr ofRight = leftFirst ? second : first;
-        if (!Equality.readsOnly(leftFirst ? first : second, column -> column < leftWidth)
-                || !Equality.readsOnly(ofRight, column -> column >= leftWidth)
+        if (!Exprs.readsOnly(leftFirst ? first : second, column -> column < leftWidth)
+                || !Exprs.readsOnly(ofRight, column -> column >= leftWidth)
                 || right.mayFail(Exprs.shiftColumns(ofRight, -leftWidth))) {
             return right;
         }

@@ -147,7 +147,5 @@ public final class ThresholdOperator extends Operator {
 
     /** Compares the sort keys that two strings start with. Neither key begins the other, unless they are equal. */
     private static int compare(ByteArrayList first, ByteArrayList second) {
-        int length = Math.min(first.size(), second.size());
-        return Arrays.compareUnsigned(first.elements(), 0, length, second.elements(), 0, length);
-    }
+        return TreeKeys.compareStarts(first, 0, second); }
 }

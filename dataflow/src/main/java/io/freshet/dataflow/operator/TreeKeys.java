@@ -1,5 +1,7 @@
 package io.freshet.dataflow.operator;
 
+import java.util.Arrays;
+
 import io.freshet.core.row.RowBatch;
 import io.freshet.dataflow.state.SortedBag;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
@@ -58,7 +60,19 @@ public final class TreeKeys {
         INTS.set(key.elements(), at, value);
     }
 
-    public static int readInt(ByteArrayList key, int at) {
+    /** Appends bytes that sort as signed numbers do. */
+public static void appendLong(ByteArrayList key, long value) {
+    appendInt(key, (int) (value >> Integer.SIZE) ^ Integer.MIN_VALUE);
+    appendInt(key, (int) value);
+}
+
+/** Compares two strings, the first from {@code at} on, as far as the shorter goes. That orders the sort keys that they start with. */
+public static int compareStarts(ByteArrayList first, int at, ByteArrayList second) {
+    int length = Math.min(first.size() - at, second.size());
+    return Arrays.compareUnsigned(first.elements(), at, at + length, second.elements(), 0, length);
+}
+
+public static int readInt(ByteArrayList key, int at) {
         return (int) INTS.get(key.elements(), at);
     }
 }

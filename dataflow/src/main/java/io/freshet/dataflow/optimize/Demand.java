@@ -34,7 +34,8 @@ final class Demand {
                                 read.or(Exprs.columns(project.outputs().get(column))));
             }
             case Op.Lookup lookup -> lookup.keys().forEach(read::set);
-            case Op.Exchange exchange -> exchange.keys().forEach(read::set);
+            case Op.Expand expand -> expand.arrays().forEach(read::set);
+case Op.Exchange exchange -> exchange.keys().forEach(read::set);
             case Op.Index index -> index.keys().forEach(read::set);
             case Op.Join join -> {
                 if (side == 1) {
@@ -42,6 +43,7 @@ final class Demand {
                     read.or(live.get(node.input().width(), node.input().width() + width));
                 }
                 join.columns(side).forEach(read::set);
+if (join.band() != null) { join.band().columns(side).forEach(read::set); }
             }
             case Op.Aggregate aggregate -> {
                 read.clear();

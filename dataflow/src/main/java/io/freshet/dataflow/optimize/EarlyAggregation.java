@@ -1,5 +1,7 @@
 package io.freshet.dataflow.optimize;
 
+import io.freshet.expr.aggregate.AggregateKind;
+
 import io.freshet.dataflow.graph.Fold;
 import io.freshet.dataflow.graph.Graph;
 import io.freshet.dataflow.graph.JoinKey;
@@ -39,7 +41,7 @@ final class EarlyAggregation {
     /** Whether partial results can be merged exactly. A partial sum of floats would already be rounded. */
     static boolean canSplit(Op.Aggregate aggregate) {
         return aggregate.folds().stream().allMatch(fold -> switch (fold.kind()) {
-            case COUNT, TOTAL, MIN, MAX -> true;
+            case COUNT, COUNT_TOTAL, MIN, MAX -> true;
             case SUM -> fold.type().kind() == TypeKind.INT8 || fold.type().kind() == TypeKind.NUMERIC;
             default -> false;
         });
@@ -50,7 +52,7 @@ final class EarlyAggregation {
         int keys = aggregate.keys().size();
         List<Fold> folds = new ArrayList<>();
         for (Fold fold : aggregate.folds()) {
-            Fold.Kind kind = fold.kind() == Fold.Kind.COUNT ? Fold.Kind.TOTAL : fold.kind();
+            AggregateKind kind = fold.kind() == AggregateKind.COUNT ? AggregateKind.COUNT_TOTAL : fold.kind();
             folds.add(Fold.of(kind, keys + folds.size(), fold.type()));
         }
         return new Op.Aggregate(IntStream.range(0, keys).boxed().toList(), folds, aggregate.partial());

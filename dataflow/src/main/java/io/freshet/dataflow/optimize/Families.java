@@ -158,6 +158,7 @@ final class Families {
                         graph.add(op, tagged(members, 0)), aggregate.keys().size());
             }
             case Op.TopK top -> topK(top, members);
+case Op.Expand expand -> moveToEnd(graph.add(expand, tagged(members, 0)), first.input().width());
             case Op.Window window -> {
                 int tag = first.input().width();
                 Op op = new Op.Window(with(window.partition(), tag), window.order(), window.functions(), window.ties());
@@ -198,7 +199,7 @@ final class Families {
             return moveToEnd(graph.add(join, tagged(members, 0), memberships.alone(right)), left.width());
         }
         List<JoinKey> keys = with(join.keys(), new JoinKey(left.width(), right.width(), false));
-        Node joined = graph.add(new Op.Join(join.kind(), keys), tagged(members, 0), tagged(members, 1));
+        Node joined = graph.add(new Op.Join(join.kind(), keys, join.band()), tagged(members, 0), tagged(members, 1));
         Node oneTag = join.kind().keepsRight()
                 ? graph.project(joined, joined.columns().subList(0, joined.width() - 1))
                 : joined;

@@ -18,7 +18,7 @@ public final class Optimizer {
     public static Program optimize(Graph graph, List<Node> views, int ranges, Hints hints, Set<Technique> techniques) {
         Estimates estimates = new Estimates(hints);
         EarlyAggregation early = new EarlyAggregation(graph, estimates);
-        List<Node> reshaped = Graph.rewrite(views, (node, inputs) -> switch (node.op()) {
+        List<Node> reshaped = Graph.rewrite(Bands.find(graph, views), (node, inputs) -> switch (node.op()) {
             case Op.Join join
             when techniques.contains(Technique.SHARED_INDEXES) -> LateFilters.join(graph, estimates, join, inputs);
             case Op.Aggregate aggregate -> {

@@ -1,5 +1,7 @@
 package io.freshet.dataflow.state;
 
+import io.freshet.core.Check;
+
 import static io.freshet.dataflow.state.TreePage.CAPACITY;
 import static io.freshet.dataflow.state.TreePage.COUNT;
 import static io.freshet.dataflow.state.TreePage.HIGH;
@@ -16,13 +18,16 @@ import org.jspecify.annotations.Nullable;
  * <p>A big tree is rarely in the cache, so changes to it wait for each other and go down the tree together, a level at a
  * time. Their cache misses then overlap.
  */
-final class BTree implements SortedBag {
+final class BTree implements RankedBag {
     private static final int BATCH = 32;
     /** Trees of fewer pages take each change at once. */
     private static final int CACHED_PAGES = 64;
 
     private final HeapStore store;
     private final Arena tails;
+
+/** Whether branches keep their children's counts, for which every change must go down from the root. */
+private final boolean ranked;
     private final TreeKey sought;
     private TreePage root;
     private int pages;
@@ -38,7 +43,8 @@ final class BTree implements SortedBag {
     @SuppressWarnings("UnusedVariable")
     private long touched;
 
-    BTree(HeapStore store) {
+    BTree(HeapStore store, boolean ranked) {
+this.ranked = ranked;
         this.store = store;
         this.tails = new Arena(store);
         this.sought = new TreeKey(tails);
@@ -47,7 +53,7 @@ final class BTree implements SortedBag {
 
     @Override
     public void add(ByteArrayList key, long diff) {
-        if (pages < CACHED_PAGES) {
+        if (ranked || pages < CACHED_PAGES) {
             addFromRoot(sought.load(key), diff);
             return;
         }
@@ -74,7 +80,36 @@ final class BTree implements SortedBag {
         return new LeafCursor();
     }
 
-    private void addWaiting() {
+    @Override
+public long countBefore(ByteArrayList key) {
+    sought.load(key);
+    long before = 0;
+    TreePage page = root;
+    while (!page.isLeaf()) {
+        int cell = sought.childIn(page);
+        before += page.countBefore(cell);
+        page = page.children[cell];
+    }
+    int cell = sought.cellIn(page);
+    return before + page.countBefore(cell >= 0 ? cell : ~cell);
+}
+
+@Override
+public void copyKeyAt(long place, ByteArrayList out) {
+    Check.that(ranked, "a place was sought in a tree that doesn't count");
+    long left = place;
+    for (TreePage page = root; ; ) {
+        int cell = 0;
+        while (left >= page.get(cell, COUNT)) { left -= page.get(cell++, COUNT); }
+        if (page.isLeaf()) {
+            sought.copy(page, cell, out);
+            return;
+        }
+        page = page.children[cell];
+    }
+}
+
+private void addWaiting() {
         findWaitingLeaves();
         int shape = reshapes;
         for (int i = 0; i < waiting; i++) {
@@ -128,6 +163,7 @@ final class BTree implements SortedBag {
         int cell = key.childIn(page);
         TreePage child = page.children[cell];
         add(child, key, diff);
+if (ranked) { page.set(cell, COUNT, Counts.add(page.get(cell, COUNT), diff)); }
         if (child.size == CAPACITY) {
             split(page, cell);
         } else if (child.size == 0) {
@@ -168,6 +204,7 @@ final class BTree implements SortedBag {
         } else {
             right.freeTail(0, tails);
         }
+if (ranked) { parent.recount(cell); parent.recount(cell + 1); }
     }
 
     /** Merges a leaf into the one before it, if that leaves room to grow. */
@@ -177,6 +214,7 @@ final class BTree implements SortedBag {
         if (left.size + right.size <= CAPACITY / 4 * 3) {
             right.moveTo(left, 0);
             removeChild(parent, cell);
+if (ranked) { parent.recount(cell - 1); }
         }
     }
 

@@ -16,8 +16,9 @@ final class HeapStore implements StateStore {
 
     @Override
     public SortedBag sortedBag() {
-        return new BTree(this);
-    }
+        return new BTree(this, false); }
+
+@Override public RankedBag rankedBag() { return new BTree(this, true); }
 
     @Override
     public Blobs blobs() {

@@ -16,6 +16,8 @@ public interface StateStore {
 
     SortedBag sortedBag();
 
+RankedBag rankedBag();
+
     Blobs blobs();
 
     /** The memory that all the structures take. */

@@ -4,7 +4,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A page of a {@link BTree}. A cell is four words: the key's first sixteen bytes, its length with the record that holds
- * the rest, and a count. In a branch, cell i is the least key that child i may hold, and cell 0 is not used.
+ * the rest, and a count. In a branch, cell i is the least key that child i may hold, and cell 0 has no key.
+ * In a ranked tree, its count is the sum of that child's.
  */
 final class TreePage {
     static final int CAPACITY = 32;
@@ -81,7 +82,17 @@ final class TreePage {
         return sum;
     }
 
-    /** Makes room for a cell. */
+    /** The sum of the counts in the cells before this one. */
+long countBefore(int cell) {
+    long sum = 0;
+    for (int i = 0; i < cell; i++) { sum += get(i, COUNT); }
+    return sum;
+}
+
+/** Takes the count of a branch's cell from its child. */
+void recount(int cell) { set(cell, COUNT, children[cell].countBefore(children[cell].size)); }
+
+/** Makes room for a cell. */
     void open(int cell) {
         copy(cell, this, cell + 1, size - cell);
         size++;

@@ -9,20 +9,22 @@ import java.util.StringJoiner;
  *
  * @param tuning seeds the row counts told to the planner, where passes end, and how time passes
  */
-record Case(List<String> tables, List<View> views, List<List<String>> transactions, int ranges, long tuning) {
+record Case(Aim aim, List<String> tables, List<View> views, List<List<String>> transactions, int ranges, long tuning) {
     /** Some variants of one query. Views that read it name the variant of their own number. */
     record View(String name, Fragment query, List<Type> types, List<Integer> variants) {
         String name(int variant) {
             return name + "_" + variant;
         }
+
+String definition(int variant) { return "CREATE MATERIALIZED VIEW " + name(variant) + " AS " + query.render(variant); }
     }
 
     Case withViews(List<View> changed) {
-        return new Case(tables, changed, transactions, ranges, tuning);
+        return new Case(aim, tables, changed, transactions, ranges, tuning);
     }
 
     Case withTransactions(List<List<String>> changed) {
-        return new Case(tables, views, changed, ranges, tuning);
+        return new Case(aim, tables, views, changed, ranges, tuning);
     }
 
     /** The case as a script. */
@@ -32,7 +34,7 @@ record Case(List<String> tables, List<View> views, List<List<String>> transactio
         tables.forEach(script::add);
         for (View view : views) {
             view.variants.forEach(
-                    v -> script.add("CREATE MATERIALIZED VIEW " + view.name(v) + " AS " + view.query.render(v)));
+                    v -> script.add(view.definition(v)));
         }
         transactions.forEach(
                 statements -> script.add("BEGIN; " + String.join("; ", Lists.append(statements, "COMMIT"))));

@@ -25,10 +25,13 @@ class DifferentialTest {
     private static final int THREADS = Integer.getInteger("differential.threads", 2);
     private static final int MAX_FAILURES = Integer.getInteger("differential.failures", 3);
 
-    private final AtomicLong nextSeed = new AtomicLong(FIRST);
+    private static final int CASES_BETWEEN_REPORTS = 20_000;
+
+private final AtomicLong nextSeed = new AtomicLong(FIRST);
     private final List<String> failures = Collections.synchronizedList(new ArrayList<>());
     private final Map<String, Integer> skipped = new TreeMap<>();
-    private long agreed;
+    private final Map<Aim, Integer> aims = new TreeMap<>();
+private long agreed;
     private long checks;
     private long nonEmpty;
 
@@ -40,8 +43,7 @@ class DifferentialTest {
                 done.get();
             }
         }
-        System.out.printf(
-                "%d cases agreed in %d checks, %d of them not empty. Skipped: %s%n", agreed, checks, nonEmpty, skipped);
+        System.out.println(summary());
         assertThat(String.join("\n", failures)).isEmpty();
         assertThat(agreed).as("cases that neither side refused").isGreaterThan(CASES / 2);
         assertThat(nonEmpty).as("checks with something to compare").isGreaterThan(checks / 3);
@@ -54,21 +56,27 @@ class DifferentialTest {
                     seed = nextSeed.getAndIncrement()) {
                 Case subject = CaseGenerator.generate(seed);
                 switch (Trial.run(subject, oracle)) {
-                    case Outcome.Agreed outcome -> count(outcome);
+                    case Outcome.Agreed outcome -> count(subject.aim(), outcome);
                     case Outcome.Skipped(String reason) -> skip(reason);
                     case Outcome.Failed failed ->
-                        failures.add("Seed " + seed + ", " + Shrinker.report(subject, failed, oracle));
+                        fail("Seed " + seed + ", " + Shrinker.report(subject, failed, smaller -> Trial.run(smaller, oracle)));
                 }
             }
         }
         return null;
     }
 
-    private synchronized void count(Outcome.Agreed outcome) {
-        agreed++;
-        checks += outcome.checks();
-        nonEmpty += outcome.nonEmpty();
-    }
+    /** A long run shows what it finds, and how far it is, as it goes. */
+private void fail(String report) { System.out.println(report); failures.add(report); }
+
+private synchronized void count(Aim aim, Outcome.Agreed outcome) {
+aims.merge(aim, 1, Integer::sum); checks += outcome.checks(); nonEmpty += outcome.nonEmpty();
+if (++agreed % CASES_BETWEEN_REPORTS == 0) { System.out.println(summary()); }
+}
+
+private synchronized String summary() {
+    return "%d cases agreed in %d checks, %d of them not empty. %d failed. Aims: %s. Skipped: %s".formatted(agreed, checks, nonEmpty, failures.size(), aims, skipped);
+}
 
     private synchronized void skip(String reason) {
         skipped.merge(reason.replaceAll("\"[^\"]*\"", "_"), 1, Integer::sum);

@@ -7,44 +7,7 @@ import java.util.Optional;
 
 /** Random expressions that never fail, so that the order of evaluation can't show. */
 final class ExpressionGenerator {
-    /** A function or operator, with the types of its operands. */
-    private record Form(Type result, String template, List<Type> operands) {}
-
-    private static final List<Form> FORMS = List.of(
-            form(Type.INTEGER, "({} + {})", Type.INTEGER, Type.INTEGER),
-            form(Type.INTEGER, "({} - {})", Type.INTEGER, Type.INTEGER),
-            form(Type.INTEGER, "({}::bigint * {} % 5)", Type.INTEGER, Type.INTEGER),
-            form(Type.INTEGER, "({} / 2)", Type.INTEGER),
-            form(Type.INTEGER, "({} / nullif({}, 0))", Type.INTEGER, Type.INTEGER),
-            form(Type.INTEGER, "abs({})", Type.INTEGER),
-            form(Type.INTEGER, "length({})", Type.TEXT),
-            form(Type.INTEGER, "{}::integer", Type.BOOLEAN),
-            form(Type.INTEGER, "(({} - {}) % 7)", Type.DATE, Type.DATE),
-            form(Type.TEXT, "({} || {})", Type.TEXT, Type.TEXT),
-            form(Type.TEXT, "substring({} FROM 1 FOR 1)", Type.TEXT),
-            form(Type.TEXT, "upper({})", Type.TEXT),
-            form(Type.TEXT, "{}::text", Type.INTEGER),
-            form(Type.TEXT, "{}::text", Type.MONEY),
-            form(Type.BOOLEAN, "({} LIKE 'a%')", Type.TEXT),
-            form(Type.BOOLEAN, "({} = {})", Type.INTEGER, Type.NUMERIC),
-            form(Type.BOOLEAN, "({} = {})", Type.MONEY, Type.NUMERIC),
-            form(Type.BOOLEAN, "({} <= {})", Type.DATE, Type.TIMESTAMP),
-            form(Type.BOOLEAN, "(({}, {}) < ({}, {}))", Type.INTEGER, Type.TEXT, Type.INTEGER, Type.TEXT),
-            form(Type.BOOLEAN, "({} IS NOT TRUE)", Type.BOOLEAN),
-            form(Type.MONEY, "({} + {})", Type.MONEY, Type.MONEY),
-            form(Type.MONEY, "({} * {})", Type.MONEY, Type.INTEGER),
-            form(Type.MONEY, "round({}, 2)", Type.NUMERIC),
-            form(Type.NUMERIC, "({} - {})", Type.NUMERIC, Type.NUMERIC),
-            form(Type.NUMERIC, "({} * {})", Type.NUMERIC, Type.INTEGER),
-            form(Type.NUMERIC, "({} / 3)", Type.MONEY),
-            form(Type.NUMERIC, "{}::numeric", Type.INTEGER),
-            form(Type.NUMERIC, "extract(day FROM {})", Type.TIMESTAMP),
-            form(Type.DATE, "({} + ({} % 3)::integer)", Type.DATE, Type.INTEGER),
-            form(Type.DATE, "{}::date", Type.TIMESTAMP),
-            form(Type.TIMESTAMP, "date_trunc('day', {})", Type.TIMESTAMP),
-            form(Type.TIMESTAMP, "({} + {})", Type.TIMESTAMP, Type.INTERVAL),
-            form(Type.INTERVAL, "({} - {})", Type.TIMESTAMP, Type.TIMESTAMP),
-            form(Type.INTERVAL, "({} + {})", Type.INTERVAL, Type.INTERVAL));
+    
 
     private final Dice dice;
     private final QueryGenerator queries;
@@ -54,9 +17,7 @@ final class ExpressionGenerator {
         this.queries = queries;
     }
 
-    private static Form form(Type result, String template, Type... operands) {
-        return new Form(result, template, List.of(operands));
-    }
+    
 
     Fragment value(Type type, Scope scope, int depth) {
         if (depth <= 0 || dice.percent(55)) {
@@ -102,10 +63,7 @@ final class ExpressionGenerator {
     }
 
     private Fragment form(Type type, Scope scope, int depth) {
-        Form form = dice.pick(FORMS.stream().filter(f -> f.result == type).toList());
-        return Fragment.of(
-                form.template,
-                form.operands.stream().map(t -> value(t, scope, depth)).toArray(Fragment[]::new));
+        Form form = Form.giving(type, dice); return Fragment.of(form.template(), form.operands().stream().map(t -> value(t, scope, depth)).toArray(Fragment[]::new));
     }
 
     Fragment condition(Scope scope, int depth) {
@@ -138,7 +96,7 @@ final class ExpressionGenerator {
         };
     }
 
-    private Value subject(Scope scope) {
+    Value subject(Scope scope) {
         return scope.own().isEmpty() ? Value.computed(leaf(Type.INTEGER, scope), Type.INTEGER) : dice.pick(scope.own());
     }
 
@@ -166,7 +124,11 @@ final class ExpressionGenerator {
                 .toList()) {
             for (Value first : dice.shuffled(left)) {
                 if (first.type() == second.type()) {
-                    String operator = mustHash || dice.percent(75) ? "=" : comparison();
+                    if (!mustHash && dice.percent(12)) {
+    Fragment high = value(first.type(), new Scope(right, List.of(), List.of()), 0);
+    return Optional.of(Fragment.of(dice.oneOf("({} >= {} AND {} <= {})", "({} > {} AND {} < {})"), first.sql(), second.sql(), first.sql(), high));
+}
+String operator = mustHash || dice.percent(75) ? "=" : comparison();
                     return Optional.of(Fragment.of("({} " + operator + " {})", first.sql(), second.sql()));
                 }
             }
@@ -179,46 +141,5 @@ final class ExpressionGenerator {
                 "=", "=", "=", "<>", "<>", "<", "<=", ">", ">=", ">=", "IS NOT DISTINCT FROM", "IS DISTINCT FROM");
     }
 
-    /** An aggregate call, as the call itself and a template that gives it the wanted type. */
-    record Aggregate(Fragment call, String wrapper) {
-        Fragment over(Fragment window) {
-            return Fragment.of(wrapper, Fragment.of("{}{}", call, window));
-        }
-    }
-
-    Aggregate aggregate(Type type, Scope scope, boolean windowed) {
-        Scope own = scope.ownOnly();
-        String distinct = !windowed && dice.percent(15) ? "DISTINCT " : "";
-        Fragment argument = value(type, own, 1);
-        Optional<Value> integer =
-                own.own().stream().filter(v -> v.type() == Type.INTEGER).findFirst();
-        if (type == Type.INTEGER && integer.isPresent() && !scope.outer().isEmpty() && dice.percent(20)) {
-            argument = Fragment.of("{} + {}", integer.get().sql(), leaf(type, scope.with(scope.outer())))
-                    .or(argument);
-        }
-        String function = switch (type) {
-            case INTEGER -> dice.oneOf("count", "count", "sum", "sum", "min", "max");
-            case MONEY, INTERVAL -> dice.oneOf("sum", "sum", "min", "max");
-            case NUMERIC -> dice.oneOf("sum", "avg", "min", "max");
-            case BOOLEAN -> dice.oneOf("bool_and", "bool_or");
-            case TEXT -> dice.oneOf("min", "max", windowed ? "max" : "string_agg");
-            case DATE, TIMESTAMP -> dice.oneOf("min", "max");
-        };
-        Fragment arguments = switch (function) {
-            case "count" ->
-                distinct.isEmpty() && dice.percent(60)
-                        ? Fragment.of("*")
-                        : subject(own).sql();
-            case "avg" -> value(dice.percent(50) ? Type.INTEGER : Type.MONEY, own, 1);
-            case "string_agg" ->
-                Fragment.of("{}::text, ',' ORDER BY {}::text" + dice.oneOf("", " DESC"), argument, argument);
-            default -> argument;
-        };
-        Fragment filter = dice.percent(15)
-                ? Fragment.of(" FILTER (WHERE {})", condition(own, 1)).optional()
-                : Fragment.EMPTY;
-        boolean widens = type == Type.INTEGER && function.equals("sum");
-        return new Aggregate(
-                Fragment.of(function + "(" + distinct + "{}){}", arguments, filter), widens ? "({})::bigint" : "({})");
-    }
+    
 }

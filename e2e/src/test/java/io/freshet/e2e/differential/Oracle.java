@@ -20,11 +20,13 @@ final class Oracle implements AutoCloseable {
 
     Oracle() throws SQLException {
         connection = PostgresServer.shared().newDatabase();
+
         execute(
                 "SET search_path = s, pg_catalog; SET jit = off; SET statement_timeout = '5s'; SET client_min_messages = error");
     }
 
     void reset() throws SQLException {
+execute("DEALLOCATE ALL");
         execute("DROP SCHEMA IF EXISTS s CASCADE; CREATE SCHEMA s");
         execute("CREATE FUNCTION s.now() RETURNS timestamptz STABLE RETURN current_setting('test.now')::timestamptz");
     }
@@ -87,10 +89,15 @@ final class Oracle implements AutoCloseable {
         return Lists.map(query(sql), List::getFirst);
     }
 
-    /** Throws if PostgreSQL can't even plan the view, as when it folds a constant that fails. */
+    /** Defines a view, and a statement that reads it, so that it is planned only once. */
+void defineView(String name, String query) throws SQLException {
+    execute("CREATE VIEW " + name + " AS " + query + "; PREPARE " + name + " AS TABLE " + name);
+}
+
+/** Throws if PostgreSQL can't even plan the view, as when it folds a constant that fails. */
     Answer read(String view, List<Type> types) throws SQLException {
         try {
-            return Answer.of(Lists.map(query("SELECT * FROM " + view), row -> Answer.row(row, types)));
+            return Answer.of(Lists.map(query("EXECUTE " + view), row -> Answer.row(row, types)));
         } catch (SQLException failure) {
             if (!failure.getSQLState().startsWith("2")) {
                 throw failure;

@@ -14,6 +14,8 @@ final class QueryGenerator {
     private final Dice dice;
     private final ExpressionGenerator expressions;
     private final FromGenerator from;
+private final AggregateGenerator aggregates;
+private final WindowGenerator windows;
     private final int maxWeight;
     private int weight;
     private int nesting;
@@ -25,6 +27,8 @@ final class QueryGenerator {
         this.maxWeight = maxWeight;
         this.expressions = new ExpressionGenerator(dice, this);
         this.from = new FromGenerator(dice, this, expressions);
+this.aggregates = new AggregateGenerator(dice, expressions);
+this.windows = new WindowGenerator(dice, this, from, aggregates);
     }
 
     int weight() {
@@ -54,11 +58,9 @@ final class QueryGenerator {
             case 0, 1 -> setOperation(types, scope);
             case 2 -> with(types, scope);
             case 3, 4 -> limited(types, scope, Fragment.varying(() -> String.valueOf(dice.below(4))));
-            case 5, 6 -> ranked(types, scope);
-            case 7 -> windowed(types, scope);
-            case 8 ->
-                dice.percent(50)
-                        ? firstOfEach(types, scope)
+            case 5, 6 -> windows.ranked(types, scope); case 7, 15 -> windows.windowed(types, scope);
+case 16 -> canNest() && dice.percent(50) ? using(types, scope) : expanded(types, scope);
+case 8 -> dice.percent(50) ? windows.firstOfEach(types, scope)
                         : scope.outer().isEmpty() && dice.percent(50) ? recursive(types, scope) : values(types, scope);
             case 9, 10, 11, 12, 13, 14 -> grouped(types, scope, dice.percent(80));
             default -> plain(types, scope);
@@ -120,7 +122,31 @@ final class QueryGenerator {
         return Fragment.of("SELECT {}{} FROM {}{}", distinct, outputs(types, rows), items.sql(), where);
     }
 
-    private Fragment where(Scope rows) {
+    private Fragment using(List<Type> types, Scope scope) {
+    List<Type> columns = List.of(Type.any(dice), Type.any(dice), Type.INTEGER);
+    String join = dice.oneOf(" JOIN", " LEFT JOIN", " RIGHT JOIN", " FULL JOIN");
+    String left = alias();
+    String right = alias();
+    Relation side = Relation.result(Fragment.EMPTY, columns, 0);
+    Value merged = Value.computed(Fragment.of("c0"), columns.getFirst());
+    Scope rows = scope.with(Lists.concat(List.of(merged, merged), Lists.concat(side.as(left), side.as(right))));
+    return Fragment.of("SELECT {} FROM ({}) " + left + join + " ({}) " + right + " USING (c0)",
+        selectList(Lists.map(types, type -> expressions.value(type, rows, 0))), query(columns, scope), query(columns, scope));
+}
+
+/** Set-returning functions in a select list, which may be grouped by. */
+private Fragment expanded(List<Type> types, Scope scope) {
+    FromGenerator.Items items = from.items(scope);
+    Scope rows = scope.with(items.columns()).ownOnly();
+    boolean grouped = dice.percent(40);
+    Fragment second = grouped ? Fragment.of("count(*)") : Fragment.of("generate_series(1, ({} % 3)::integer)", expressions.value(Type.INTEGER, rows, 0));
+    String alias = alias();
+    List<Value> columns = Relation.result(Fragment.EMPTY, List.of(Type.INTEGER, Type.INTEGER), 0).as(alias);
+    return Fragment.of("SELECT {} FROM (SELECT unnest({}) AS c0, {} AS c1 FROM {}" + (grouped ? " GROUP BY 1) " : ") ") + alias,
+        outputs(types, scope.with(columns)), expressions.value(Type.ARRAY, rows, 1), second, items.sql());
+}
+
+Fragment where(Scope rows) {
         List<Fragment> conditions = new ArrayList<>();
         if (dice.percent(75)) {
             expressions.link(rows.outer(), rows.own(), false).ifPresent(conditions::add);
@@ -140,7 +166,7 @@ final class QueryGenerator {
         List<Value> keys = keyed ? dice.several(1, 2, () -> key(rows, sets.equals("{}"))) : List.of();
         List<Value> values = new ArrayList<>(keys);
         for (Type type : Lists.append(types, Type.INTEGER)) {
-            Fragment aggregate = expressions.aggregate(type, rows, false).over(Fragment.EMPTY);
+            Fragment aggregate = aggregates.draw(type, rows, false).over(Fragment.EMPTY);
             values.add(Value.computed(aggregate.or(Fragment.of(type.nullLiteral())), type));
         }
         Scope groups = scope.with(values);
@@ -155,8 +181,7 @@ final class QueryGenerator {
                 : selectList(IntStream.range(0, types.size())
                         .mapToObj(i -> i > 0
                                 ? expressions.value(types.get(i), groups, 1)
-                                : expressions
-                                        .aggregate(types.get(i), rows, false)
+                                : aggregates.draw(types.get(i), rows, false)
                                         .over(Fragment.EMPTY))
                         .toList());
         return Fragment.of("SELECT {} FROM {}{}{}{}", outputs, items.sql(), where, groupBy, having);
@@ -182,116 +207,7 @@ final class QueryGenerator {
                 .or(rows);
     }
 
-    /** Some columns of a FROM clause, in a random order, which are all that a ranking or window may show. */
-    private record Shown(Fragment source, List<Value> values, List<Value> partition, Fragment order) {
-        Fragment window() {
-            Fragment parts = partition.isEmpty()
-                    ? Fragment.EMPTY
-                    : Fragment.of("PARTITION BY {} ", Fragment.join(", ", Value.sql(partition)))
-                            .optional();
-            return Fragment.of("{}ORDER BY {}", parts, order);
-        }
-    }
-
-    private Shown shown(Scope scope) {
-        FromGenerator.Items items = from.items(scope);
-        List<Value> values = dice.shuffled(items.columns()).stream()
-                .limit(dice.between(1, 4))
-                .toList();
-        return new Shown(
-                Fragment.of("{}{}", items.sql(), where(scope.with(items.columns()))),
-                values,
-                values.subList(0, dice.below(Math.min(values.size(), 3))),
-                dice.percent(75)
-                        ? order(Value.sql(values))
-                        : Fragment.of("{} IS NULL, {}", dice.pick(values).sql(), order(Value.sql(values))));
-    }
-
-    private Fragment ranked(List<Type> types, Scope scope) {
-        Shown shown = shown(scope);
-        String function = dice.percent(80) ? "row_number" : dice.oneOf("rank", "dense_rank");
-        Fragment place = Fragment.of(function + "() OVER ({})", shown.window());
-        String bound = ".c" + shown.values.size() + dice.oneOf(" <= ", " <= ", " < ", " = ", " > ");
-        String alias = alias();
-        return over(
-                types,
-                scope,
-                shown,
-                Value.computed(place, Type.INTEGER),
-                alias,
-                Fragment.of(
-                                " WHERE " + alias + bound + "{}",
-                                Fragment.varying(() -> String.valueOf(dice.between(1, 3))))
-                        .optional());
-    }
-
-    private Fragment windowed(List<Type> types, Scope scope) {
-        Shown shown = shown(scope);
-        Value subject = dice.pick(shown.values);
-        Value result;
-        if (dice.percent(35)) {
-            String call = dice.oneOf("lag({})", "lead({}, 2)", "first_value({})", "last_value({})", "nth_value({}, 2)");
-            result = Value.computed(
-                    Fragment.of(call + " OVER ({}" + frame("ROWS") + ")", subject.sql(), shown.window()),
-                    subject.type());
-        } else if (dice.percent(10)) {
-            result = Value.computed(Fragment.of("ntile(3) OVER ({})", shown.window()), Type.INTEGER);
-        } else {
-            Fragment window = switch (dice.below(4)) {
-                case 0 ->
-                    Fragment.of("PARTITION BY {}", dice.pick(shown.values).sql())
-                            .optional();
-                case 1 ->
-                    Fragment.of(
-                            "ORDER BY {}"
-                                    + frame(subject.type() == Type.INTEGER && dice.percent(50) ? "RANGE" : "GROUPS"),
-                            order(List.of(subject.sql())));
-                default -> Fragment.of("{}" + frame("ROWS"), shown.window());
-            };
-            Type type = dice.pick(shown.values).type();
-            result = Value.computed(
-                    expressions.aggregate(type, scope.with(shown.values), true).over(Fragment.of(" OVER ({})", window)),
-                    type);
-        }
-        return over(types, scope, shown, result, alias(), Fragment.EMPTY);
-    }
-
-    private String frame(String unit) {
-        List<String> edges = List.of(
-                "UNBOUNDED PRECEDING",
-                "2 PRECEDING",
-                "1 PRECEDING",
-                "CURRENT ROW",
-                "1 FOLLOWING",
-                "UNBOUNDED FOLLOWING");
-        int start = dice.below(edges.size() - 1);
-        int end = dice.between(Math.max(start, 1), edges.size() - 1);
-        return dice.percent(30) ? "" : " " + unit + " BETWEEN " + edges.get(start) + " AND " + edges.get(end);
-    }
-
-    /** A query over the shown values and one window function. */
-    private Fragment over(List<Type> types, Scope scope, Shown shown, Value result, String alias, Fragment where) {
-        List<Value> inner = Lists.append(shown.values, result);
-        List<Value> columns = Relation.result(Fragment.EMPTY, Lists.map(inner, Value::type), 0)
-                .as(alias);
-        return Fragment.of(
-                "SELECT {} FROM (SELECT {} FROM {}) " + alias + "{}",
-                outputs(types, scope.with(Lists.append(columns, columns.getLast()))),
-                selectList(Value.sql(inner)),
-                shown.source,
-                where);
-    }
-
-    private Fragment firstOfEach(List<Type> types, Scope scope) {
-        Shown shown = shown(scope);
-        return Fragment.of(
-                "SELECT DISTINCT ON ({}) {} FROM {} ORDER BY {}, {}",
-                shown.values.getFirst().sql(),
-                outputs(types, scope.with(shown.values)),
-                shown.source,
-                shown.values.getFirst().sql(),
-                shown.order);
-    }
+    
 
     private Fragment values(List<Type> types, Scope scope) {
         Scope visible = scope.with(List.of());
@@ -345,7 +261,7 @@ final class QueryGenerator {
                 outputs(types, scope.with(paths.as("p"))));
     }
 
-    private Fragment order(List<Fragment> keys) {
+    Fragment order(List<Fragment> keys) {
         return Fragment.join(
                 ", ",
                 Lists.map(
@@ -354,13 +270,13 @@ final class QueryGenerator {
                                 "{}" + dice.oneOf("", "", " DESC", " NULLS FIRST", " DESC NULLS LAST"), key)));
     }
 
-    private Fragment outputs(List<Type> types, Scope scope) {
+    Fragment outputs(List<Type> types, Scope scope) {
         return selectList(Lists.map(
                 types,
                 type -> expressions.value(type, scope, dice.percent(50) ? 0 : 2).or(Fragment.of(type.nullLiteral()))));
     }
 
-    private static Fragment selectList(List<Fragment> outputs) {
+    static Fragment selectList(List<Fragment> outputs) {
         return Fragment.join(
                 ", ",
                 IntStream.range(0, outputs.size())

@@ -12,20 +12,18 @@ import java.util.stream.IntStream;
 final class Shrinker {
     private static final int MAX_TRIALS = 3000;
 
-    private final Oracle oracle;
+    private final Function<Case, Outcome> trial;
     private Case smallest;
     private Outcome.Failed failure;
     private int trials;
 
-    private Shrinker(Case failing, Outcome.Failed failure, Oracle oracle) {
-        this.smallest = failing;
+    private Shrinker(Case failing, Outcome.Failed failure, Function<Case, Outcome> trial) { this.smallest = failing;
         this.failure = failure;
-        this.oracle = oracle;
+        this.trial = trial;
     }
 
     /** The failure, followed by the smallest script found that shows it. */
-    static String report(Case failing, Outcome.Failed failure, Oracle oracle) {
-        Shrinker shrinker = new Shrinker(failing, failure, oracle);
+    static String report(Case failing, Outcome.Failed failure, Function<Case, Outcome> trial) { Shrinker shrinker = new Shrinker(failing, failure, trial);
         Case before;
         do {
             before = shrinker.smallest;
@@ -41,7 +39,7 @@ final class Shrinker {
         List<Case> candidates = smaller.apply(smallest);
         for (int next = 0; next < candidates.size() && trials++ < MAX_TRIALS; ) {
             Case candidate = candidates.get(next);
-            if (Trial.run(candidate, oracle) instanceof Outcome.Failed failed
+            if (trial.apply(candidate) instanceof Outcome.Failed failed
                     && failed.kind().equals(failure.kind())) {
                 smallest = candidate;
                 failure = failed;
@@ -55,7 +53,7 @@ final class Shrinker {
     private static List<Case> fewerViews(Case c) {
         List<Case> cases = new ArrayList<>();
         if (c.ranges() > 1) {
-            cases.add(new Case(c.tables(), c.views(), c.transactions(), c.ranges() - 1, c.tuning()));
+            cases.add(new Case(c.aim(), c.tables(), c.views(), c.transactions(), c.ranges() - 1, c.tuning()));
         }
         withoutOne(c.views()).forEach(views -> cases.add(c.withViews(views)));
         withOneChanged(

@@ -115,6 +115,7 @@ class TpchTest {
                 oracle.execute(definition.replace("MATERIALIZED ", ""));
             }
         }
-        return database.catalog().view("q" + number).orElseThrow();
+        oracle.execute("PREPARE q" + number + " AS TABLE q" + number);
+return database.catalog().view("q" + number).orElseThrow();
     }
 }

@@ -86,3 +86,54 @@ SELECT count(*), sum(g), (SELECT count(*) FROM generate_series(2, 1)) AS p FROM 
 SELECT id, generate_series(1, 2) AS g, generate_series(1, 2) * a AS p FROM s.t0 ORDER BY g DESC, id LIMIT 9
 SELECT count(*) FROM (SELECT FROM s.t0 UNION SELECT FROM s.t1) z
 SELECT count(*) FROM (SELECT FROM s.t0 EXCEPT ALL SELECT FROM s.t1) z
+
+-- Set-returning functions
+SELECT id, g FROM s.t0, generate_series(a::int, b::int) g
+SELECT id, g.* FROM s.t0 LEFT JOIN LATERAL generate_series(b::int, 0, -2) WITH ORDINALITY g ON true
+SELECT id, generate_series(1, a::int) AS p, unnest(ARRAY[c, 'x']) AS q FROM s.t0
+SELECT unnest(string_to_array(c, NULL)) AS letter, count(*) FROM s.t0 GROUP BY 1
+SELECT a, unnest(array_agg(b)) FROM s.t0 GROUP BY a
+SELECT id, generate_series(1, rank() OVER (ORDER BY a)) FROM s.t0 ORDER BY 2, 1 LIMIT 4
+SELECT unnest(string_to_array(unnest(ARRAY[c, 'p,q']), ',')) FROM s.t0
+SELECT id, u.* FROM s.t0, unnest(ARRAY[a, b], string_to_array(c, NULL)) WITH ORDINALITY u (p, q, n)
+SELECT day::date, count(t.id) FROM generate_series(now()::date - 2, now()::date, '1 day') day LEFT JOIN s.t0 t ON t.e = day::date GROUP BY 1
+SELECT m, count(*) FROM generate_series((SELECT min(e) FROM s.t0), (SELECT max(e) FROM s.t1), '40 months') m GROUP BY m
+SELECT id, g FROM s.t0, generate_series(d, 3, 0.75) g
+SELECT sum(g), count(*) FROM generate_series(-5, 5000, 2) g, s.t0 WHERE id = 1
+SELECT * FROM generate_series('2024-03-08'::timestamptz, '2024-03-12', '1 day', 'America/New_York')
+SELECT id, g FROM s.t0, generate_series(1, 3, a::int) g
+SELECT id, (SELECT sum(x) FROM unnest(ARRAY[a, b]) x), ARRAY(SELECT x FROM unnest(ARRAY[b, a]) x WHERE x > 0 ORDER BY x) FROM s.t0
+SELECT id FROM s.t0 WHERE EXISTS (SELECT FROM generate_subscripts(string_to_array(c, NULL), 1, true) i JOIN s.t1 y ON y.a = i)
+SELECT id, e.key, value FROM s.t0 t, jsonb_each(to_jsonb(t)) e
+SELECT id, key, value FROM s.t0 t, json_each_text(row_to_json(t))
+SELECT id, v::text, v ->> 0 AS first, v.value::text AS again FROM s.t0, jsonb_array_elements(jsonb_build_array(a, c, ARRAY[b])) v
+SELECT id, json_array_elements_text(json_build_array(a, c)) AS p, jsonb_object_keys(jsonb_build_object('k' || id, 1, 'a', 2)) AS q FROM s.t0
+SELECT id, (SELECT count(*) FROM json_array_elements(j) v WHERE v::text <> 'null') FROM (SELECT id, json_build_array(a, b) AS j FROM s.t0) x
+SELECT id, v FROM (SELECT id, CASE WHEN a > 1 THEN to_jsonb(ARRAY[b]) ELSE to_jsonb(b) END AS j FROM s.t0) x, jsonb_array_elements(j) v WHERE jsonb_typeof(j) = 'array'
+SELECT id, m, w, p FROM s.t0, regexp_matches(c || ' "x', '(.)(b)?', 'g') m, regexp_split_to_table(c, '') w, string_to_table(c, 'a') p
+WITH RECURSIVE r (n) AS (SELECT id::bigint FROM s.t0 WHERE a = 1 UNION SELECT u FROM r JOIN s.t1 ON id = n, unnest(ARRAY[a, b]::bigint[]) u) SELECT * FROM r
+
+-- Ordered-set, JSON and two-variable aggregates
+SELECT a, percentile_disc(ARRAY[0, 0.5, NULL, 1]) WITHIN GROUP (ORDER BY c DESC) AS p, percentile_cont(ARRAY[0.25, 0.9]) WITHIN GROUP (ORDER BY b) FILTER (WHERE id > 1) AS q FROM s.t0 GROUP BY a
+SELECT percentile_cont(0.3) WITHIN GROUP (ORDER BY id * interval '1 month 1 hour') AS p, percentile_cont(NULL::float8) WITHIN GROUP (ORDER BY a) AS q FROM s.t0
+SELECT a, mode() WITHIN GROUP (ORDER BY b) AS p, trim_scale(mode() WITHIN GROUP (ORDER BY d DESC)) AS q, count(DISTINCT c) FROM s.t0 GROUP BY ROLLUP (a)
+SELECT a, json_agg(b ORDER BY id)::text AS p, json_agg(t ORDER BY id)::text AS q, jsonb_agg(ARRAY[b] ORDER BY id) AS r, json_agg(DISTINCT c)::text AS s FROM s.t0 t GROUP BY a
+SELECT a, json_object_agg(id, c ORDER BY id)::text AS p, jsonb_object_agg(coalesce(c, 'none'), d ORDER BY id) AS q FROM s.t0 GROUP BY a
+SELECT x.id, jsonb_agg(y ORDER BY y.id), count(y.*), json_agg(json_build_object('r', (y.a, y.c)) ORDER BY y.id)::text FROM s.t0 x LEFT JOIN s.t1 y ON y.a = x.a GROUP BY x.id
+SELECT count(DISTINCT (a, d)), count(DISTINCT ROW(c, f)) AS other FROM s.t0
+SELECT regr_count(a, b), round(corr(a, b)::numeric, 9) AS p, round(covar_pop(a, d)::numeric, 9) AS q, round(covar_samp(a, b)::numeric, 9) AS r, round(regr_r2(a, b)::numeric, 9) AS s FROM s.t0
+SELECT c, round(regr_slope(a, id)::numeric, 9) AS p, round(regr_intercept(a, id)::numeric, 9) AS q, round((regr_sxx(a, b) + 3 * regr_sxy(a, b) + 7 * regr_syy(a, b) + 11 * regr_avgx(a, b) + 13 * regr_avgy(a, b))::numeric, 9) AS r FROM s.t0 GROUP BY c
+SELECT id, round((regr_slope(a, id) OVER (ORDER BY id ROWS 2 PRECEDING))::numeric, 9) AS p, (json_agg(c) OVER (ORDER BY id))::text AS q FROM s.t0
+
+-- Ages, periods and slices
+SELECT id, now() - e > f AS p, e - now() >= f AS q, f <= now() - e AS r FROM s.t0
+SELECT id, extract(epoch FROM now() - e) / 3600 >= 36 AS p, date_part('day', e - now()) < 0 AS q, (extract(epoch FROM now() - e) / 86400)::int > 1 AS r FROM s.t0
+SELECT id FROM s.t0 WHERE extract(epoch FROM now()) - extract(epoch FROM e) > 43200
+SELECT x.id, y.id AS other FROM s.t0 x JOIN s.t1 y ON (x.e, x.f) OVERLAPS (y.e::timestamp, y.e + interval '1 day')
+SELECT id, (ARRAY[a, b, id])[a:b], (ARRAY[c, 'x'])[:1] AS p, (ARRAY[a, b])[2:] AS q, e + make_interval(hours => b::int, days => a::int) AS r FROM s.t0
+
+-- Joins on inequalities, some with bounds that fail
+SELECT x.id, y.id AS other FROM s.t0 x JOIN s.t1 y ON x.c BETWEEN y.c AND y.c || 'b'
+SELECT x.id, y.id AS other FROM s.t0 x JOIN s.t1 y ON x.b = y.b AND x.d >= y.a AND x.d < y.a + y.id
+SELECT x.id, y.id AS other FROM s.t0 x JOIN s.t1 y ON x.id < 12 / y.a
+SELECT x.id, y.id AS other FROM s.t0 x JOIN (VALUES (1), (5)) y (id) ON 12 / x.a BETWEEN y.id AND y.id + 4

@@ -1,5 +1,8 @@
 package io.freshet.expr.function;
 
+import io.freshet.expr.value.ArrayValues;
+import java.util.function.Function;
+
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -44,10 +47,38 @@ final class JsonAccess {
                 if (!array.isArray()) {
                     throw Errors.invalidParameter("cannot get array length of a non-array");
                 }
-                return Datum.of(array.size());
-            });
-        }
+                return Datum.of(array.size()); });
+defineSets(library, type);
+} }
+
+/** The columns of the {@link SetFunctions} that take a container apart. */
+private static void defineSets(Library library, String type) {
+    String ofType = "(" + type + ") ";
+    library.strict("$" + type + "_array_elements" + ofType + type + "[]", a -> parts(a, "[", child -> Datum.of(child.json)));
+    library.strict("$" + type + "_array_elements_text" + ofType + "text[]", a -> parts(a, "[", child -> asText(child.json)));
+    library.strict("$" + type + "_each" + ofType + type + "[]", a -> parts(a, "{", child -> Datum.of(child.json)));
+    library.strict("$" + type + "_each_text" + ofType + "text[]", a -> parts(a, "{", child -> asText(child.json)));
+    library.strict("$" + type + "_object_keys" + ofType + "text[]", a -> parts(a, "{", child -> Datum.of(Jsonb.checkString(child.key))));
+}
+
+private static Datum parts(Arguments a, String opening, Function<Child, Datum> part) {
+    String json = Ascii.trim(a.text(0));
+    boolean array = opening.equals("[");
+    if (!json.startsWith(opening)) {
+        throw Errors.invalidParameter(array ? "cannot extract elements from a non-array" : "cannot extract fields from a non-object");
     }
+    return ArrayValues.of(children(json, array ? JsonToken.START_ARRAY : JsonToken.START_OBJECT, null).stream().map(part).toList());
+}
+
+private static Datum asText(@Nullable String part) {
+    if (part == null || part.equals("null")) {
+        return Datum.NULL;
+    }
+    return Datum.of(part.startsWith("\"") ? Jsonb.checkString(Jsonb.read(part).textValue()) : part);
+}
+
+/** @param key empty in an array */
+private record Child(String key, String json) {}
 
     private interface Selector {
         @Nullable
@@ -61,14 +92,7 @@ final class JsonAccess {
             String part = selector.select(a);
             return part == null ? Datum.NULL : Datum.of(part);
         });
-        library.strict(asText + parameters + "text", a -> {
-            String part = selector.select(a);
-            if (part == null || part.equals("null")) {
-                return Datum.NULL;
-            }
-            return Datum.of(
-                    part.startsWith("\"") ? Jsonb.checkString(Jsonb.read(part).textValue()) : part);
-        });
+        library.strict(asText + parameters + "text", a -> asText(selector.select(a)));
     }
 
     /** To a subscript, a {@code jsonb} scalar is an array of itself. */
@@ -96,29 +120,27 @@ final class JsonAccess {
     }
 
     private static @Nullable String member(String json, String key) {
-        List<String> values = children(json, JsonToken.START_OBJECT, key);
-        return values.isEmpty() ? null : values.getLast();
+        List<Child> values = children(json, JsonToken.START_OBJECT, key);
+        return values.isEmpty() ? null : values.getLast().json;
     }
 
     private static @Nullable String element(String json, int index) {
-        List<String> elements = children(json, JsonToken.START_ARRAY, null);
+        List<Child> elements = children(json, JsonToken.START_ARRAY, null);
         int at = index < 0 ? elements.size() + index : index;
-        return at >= 0 && at < elements.size() ? elements.get(at) : null;
+        return at >= 0 && at < elements.size() ? elements.get(at).json : null;
     }
 
-    /** The text of each value directly in a container of this kind that has this key, which in an array is null. */
-    private static List<String> children(String json, JsonToken container, @Nullable String key) {
-        List<String> children = new ArrayList<>();
+    /** The values directly in a container of this kind: all, or those that have this key. */
+private static List<Child> children(String json, JsonToken container, @Nullable String key) {
+List<Child> children = new ArrayList<>();
         try (JsonParser parser = Jsonb.parser(json)) {
             boolean isContainer = parser.nextToken() == container;
             while (isContainer && !parser.nextValue().isStructEnd()) {
                 int start = (int) parser.currentTokenLocation().getCharOffset();
-                boolean wanted = Objects.equals(key, parser.currentName());
+                String name = Objects.requireNonNullElse(parser.currentName(), "");
                 parser.skipChildren().finishToken();
-                if (wanted) {
-                    children.add(
-                            json.substring(start, (int) parser.currentLocation().getCharOffset()));
-                }
+                if (key == null || key.equals(name)) {
+children.add(new Child(name, json.substring(start, (int) parser.currentLocation().getCharOffset()))); }
             }
         } catch (IOException e) {
             throw Errors.limitExceeded("cannot read JSON: " + e.getMessage());

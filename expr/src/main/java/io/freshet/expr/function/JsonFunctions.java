@@ -49,10 +49,11 @@ final class JsonFunctions {
         library.strict("-(jsonb, text[]) jsonb", a -> without(container(a), texts(a, 1)));
         library.strict("-(jsonb, int4) jsonb", JsonFunctions::withoutElement);
         library.strict("jsonb_strip_nulls(jsonb) jsonb", a -> Jsonb.toDatum(stripNulls(a.json(0))));
-        library.strict("jsonb_set(jsonb, text[], jsonb#) jsonb", List.of("", ", bool"), JsonFunctions::set);
+        library.strict("array_to_json(anyarray#) json", List.of("", ", bool"), a -> AggregateParts.jsonList(a, a.count() > 1 && a.bool(1) ? ",\n " : ",", ""));
+JsonEdits.define(library);
     }
 
-    private static String toJson(Arguments a, int index) {
+    static String toJson(Arguments a, int index) {
         StringBuilder out = new StringBuilder();
         JsonText.append(a.valueType(index), a.get(index), out);
         Errors.checkValueSize(out.length());
@@ -157,7 +158,7 @@ final class JsonFunctions {
                 : asArray(left).addAll(asArray(right));
     }
 
-    private static JsonNode container(Arguments a) {
+    static JsonNode container(Arguments a) {
         JsonNode document = a.json(0);
         if (document.isValueNode()) {
             throw Errors.invalidParameter("cannot change a part of a scalar");
@@ -190,42 +191,5 @@ final class JsonFunctions {
         return node;
     }
 
-    private static Datum set(Arguments a) {
-        JsonNode document = container(a);
-        boolean creates = a.count() == 3 || a.bool(3);
-        List<Datum> path = document.isEmpty() && !creates ? List.of() : a.elements(1);
-        JsonNode node = document;
-        for (int depth = 0; depth < path.size() && !node.isMissingNode(); depth++) {
-            if (path.get(depth).isNull()) {
-                throw new SqlException(
-                        SqlState.NULL_VALUE_NOT_ALLOWED, "path element at position " + (depth + 1) + " is null");
-            }
-            String step = path.get(depth).text();
-            JsonNode child = node.isArray() ? node.path(position(node, step)) : node.path(step);
-            if (depth == path.size() - 1 && (creates || !child.isMissingNode())) {
-                put(node, step, a.json(2));
-            }
-            node = child;
-        }
-        return Jsonb.toDatum(document);
-    }
-
-    private static void put(JsonNode parent, String step, JsonNode value) {
-        if (parent instanceof ObjectNode object) {
-            object.set(step, value);
-        } else if (parent instanceof ArrayNode array) {
-            int at = position(array, step);
-            array.remove(at);
-            array.insert(at, value);
-        }
-    }
-
-    private static int position(JsonNode array, String step) {
-        Integer index = JsonAccess.index(step);
-        if (index == null) {
-            throw new SqlException(
-                    SqlState.INVALID_TEXT_REPRESENTATION, "path element is not an integer: \"" + step + "\"");
-        }
-        return index < 0 ? array.size() + index : index;
-    }
+    
 }

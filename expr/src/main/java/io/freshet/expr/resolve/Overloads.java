@@ -1,5 +1,7 @@
 package io.freshet.expr.resolve;
 
+import java.util.function.Predicate;
+
 import io.freshet.core.Check;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -37,10 +39,10 @@ final class Overloads {
     /** @throws SqlException 42883 if none fits, or 42725 if no one fits best */
     static Choice choose(String name, List<Signature> signatures, List<SqlType> arguments) {
         Overloads call = new Overloads(name, arguments);
-        List<Signature> viable = signatures.stream()
-                .filter(signature -> signature.takes(arguments.size()) && call.fits(signature, arguments))
-                .toList();
-        if (viable.isEmpty()) {
+        Predicate<Signature> fits = signature -> signature.takes(arguments.size()) && call.fits(signature, arguments);
+List<Signature> viable = signatures.stream().filter(fits).toList();
+if (viable.isEmpty()) {
+AbsentFunctions.check(name, signatures, arguments.size(), fits);
             throw new SqlException(SqlState.UNDEFINED_FUNCTION, call.describe("does not exist"));
         }
         List<Signature> best = call.narrow(viable);

@@ -1,5 +1,7 @@
 package io.freshet.expr.resolve;
 
+import io.freshet.expr.function.SetFunctions;
+
 import io.freshet.core.Check;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
@@ -271,11 +273,19 @@ public final class Resolver {
                 aggregate.kind(), coercion.arguments(arguments, choice.parameters()), choice.result());
     }
 
-    private Expr call(String name, List<Expr> arguments) {
-        Overloads.Choice choice = Overloads.choose(name, Builtins.signatures(name), types(arguments));
-        return Evaluator.foldNode(
-                new Expr.Call(name, coercion.arguments(arguments, choice.parameters()), choice.result()));
-    }
+    /** The array of one column of a set-returning function. It is never folded, since a plan would then hold it whole. */
+public Expr setColumn(String name, SetFunctions.Output column, List<Expr> arguments) {
+    return call(name, column.array(), arguments);
+}
+
+private Expr call(String name, List<Expr> arguments) {
+    return Evaluator.foldNode(call(name, name, arguments));
+}
+
+private Expr call(String written, String name, List<Expr> arguments) {
+    Overloads.Choice choice = Overloads.choose(written, Builtins.signatures(name), types(arguments));
+    return new Expr.Call(name, coercion.arguments(arguments, choice.parameters()), choice.result());
+}
 
     private Expr compare(Comparison operator, Expr left, Expr right) {
         String symbol = operator.isStrict() ? operator.symbol() : "=";
@@ -321,7 +331,7 @@ public final class Resolver {
 
     private @Nullable Expr clock(String name) {
         SqlType type = switch (name) {
-            case "now", "current_timestamp", "transaction_timestamp" -> SqlType.TIMESTAMPTZ;
+            case "now", "current_timestamp", "transaction_timestamp", "statement_timestamp" -> SqlType.TIMESTAMPTZ;
             case "localtimestamp" -> SqlType.TIMESTAMP;
             case "current_date" -> SqlType.DATE;
             case "localtime" -> SqlType.TIME;
@@ -330,7 +340,6 @@ public final class Resolver {
                     "uuidv4",
                     "uuidv7",
                     "clock_timestamp",
-                    "statement_timestamp",
                     "timeofday" ->
                 throw SqlException.unsupported(name + "(), which gives a different result each time,");
             default -> null;

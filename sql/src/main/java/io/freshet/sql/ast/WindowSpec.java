@@ -1,5 +1,7 @@
 package io.freshet.sql.ast;
 
+import io.freshet.plan.WindowCall;
+
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import java.util.List;
@@ -17,7 +19,7 @@ public record WindowSpec(
         List<OrderItem> order,
         @Nullable Frame frame) {
 
-    public record Frame(Unit unit, Bound start, Bound end) {}
+    public record Frame(Unit unit, Bound start, Bound end, WindowCall.Exclusion exclusion) {}
 
     public enum Unit {
         ROWS,

@@ -35,7 +35,13 @@ enum Clause {
         }
     }
 
-    void checkWindowFunction() {
+    void checkSetFunction() {
+    if (this != OUTPUT && this != GROUP_BY) {
+        throw SqlException.unsupported("a set-returning function in " + description);
+    }
+}
+
+void checkWindowFunction() {
         if (this != OUTPUT) {
             throw new SqlException(SqlState.WINDOWING_ERROR, "window functions are not allowed in " + description);
         }

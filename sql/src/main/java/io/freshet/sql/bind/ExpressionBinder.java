@@ -1,5 +1,7 @@
 package io.freshet.sql.bind;
 
+import io.freshet.expr.function.Builtins;
+
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
@@ -48,7 +50,7 @@ final class ExpressionBinder {
     /** NOT, AND and OR keep the shape that they were written in, so that their parts can match a GROUP BY. */
     Expr bind(Expression expression) {
         return switch (expression) {
-            case Expression.ColumnName(List<String> qualifier, String name) -> scope.column(qualifier, name);
+            case Expression.ColumnName(List<String> qualifier, String name) -> column(qualifier, name);
             case Expression.Numeral(String digits) -> Resolver.number(digits);
             case Expression.Text(String value) -> Exprs.unknown(value);
             case Expression.Truth(boolean value) -> value ? Exprs.TRUE : Exprs.FALSE;
@@ -80,7 +82,8 @@ final class ExpressionBinder {
             case Expression.Array(List<Expression> elements) -> resolver.array(bindAll(elements));
             case Expression.Subscript(Expression array, Expression index) ->
                 resolver.subscript(bind(array), bind(index));
-            case Expression.Call call -> new CallBinder(context, scope, this).bind(call);
+            case Expression.Slice slice -> resolver.function(Builtins.SLICE, List.of(bind(slice.array()), index(slice.first()), index(slice.last())));
+case Expression.Call call -> new CallBinder(context, scope, this).bind(call);
             case Expression.Star _ -> throw SqlException.unsupported("a whole-row reference");
             case Expression.Row _ -> throw SqlException.unsupported("a row as a value");
             case Expression.Default _ ->
@@ -88,7 +91,16 @@ final class ExpressionBinder {
         };
     }
 
-    List<Expr> bindAll(List<Expression> expressions) {
+    private Expr column(List<String> qualifier, String name) {
+    Namespace.Range whole = qualifier.isEmpty() ? scope.wholeRow(name) : null;
+    return whole == null ? scope.column(qualifier, name) : context.rows.scalar(whole).orElseThrow(() -> SqlException.unsupported("a whole-row reference"));
+}
+
+private Expr index(Expression index) {
+    return resolver.assign(bind(index), SqlType.INT4, "array subscript");
+}
+
+List<Expr> bindAll(List<Expression> expressions) {
         return Lists.map(expressions, this::bind);
     }
 
@@ -231,7 +243,7 @@ final class ExpressionBinder {
     }
 
     private Expr lazily(Expression part, Supplier<Expr> reached) {
-        return context.subqueries.guarded(bind(part), () -> context.repeated(reached.get(), 1));
+        return context.subqueries.guarded(scope.level().sets.refuse(bind(part), "CASE"), () -> context.repeated(reached.get(), 1));
     }
 
     /** A cast of {@code ARRAY[...]} applies to each element, which is how an empty array gets its type. */

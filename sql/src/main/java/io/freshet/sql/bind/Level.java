@@ -34,12 +34,12 @@ final class Level {
     private final Map<List<Object>, Expr> subqueries = new HashMap<>();
 
     final Windows windows = new Windows();
+final SetCalls sets = new SetCalls();
 
     private final BitSet inputs = new BitSet();
     private final List<Column> inputColumns = new ArrayList<>();
     private Clause clause;
-    private Expression.@Nullable Call seriesCall;
-    private @Nullable Rel series;
+    
 
     Level(Clause clause) {
         this.clause = clause;
@@ -70,21 +70,7 @@ final class Level {
         return known;
     }
 
-    /** The column of the one {@code generate_series} that a select list may have. It repeats every row of the level. */
-    Column series(Expression.Call call, Supplier<Rel> binding) {
-        if (series == null) {
-            series = binding.get();
-            seriesCall = call;
-        } else if (!call.equals(seriesCall)) {
-            throw SqlException.unsupported("more than one generate_series() in a select list");
-        }
-        return series.columns().getFirst();
-    }
-
-    @Nullable
-    Rel series() {
-        return series;
-    }
+    
 
     void addInputs(Rel rel) {
         inputs.or(rel.columnSet());

@@ -70,21 +70,19 @@ final class SelectBinder {
         having = regroup.apply(having);
         Windows.Computation windows = level.windows.rewrite(regroup);
 
-        Rel series = level.series();
-        if (series != null) {
-            if (grouping != null || !windows.windows().isEmpty()) {
-                throw SqlException.unsupported("generate_series() in a select list with grouping or windows");
-            }
-            rel = context.subqueries.join(JoinKind.INNER, rel, series, Exprs.TRUE);
-        }
+        List<Expr> results = Lists.concat(Lists.concat(Field.values(fields), distinctOn), Lists.map(order, Sort::value));
+Map<Expr, Column> sets = level.sets.take(context.subqueries.needs(results, Rel.UNIT), context);
+List<Expr> arrays = Lists.map(List.copyOf(sets.keySet()), regroup);
+if (!sets.isEmpty() && !distinctOn.isEmpty()) {
+    throw SqlException.unsupported("a set-returning function beside DISTINCT ON");
+}
         if (grouping != null) {
             // PostgreSQL doesn't look at the rows if no group can pass, so nothing in them can fail.
             boolean never = Conditions.forFilter(having, Rel.UNIT).equals(Exprs.FALSE);
             rel = context.subqueries.filter(grouping.over(never ? rel.filter(Exprs.FALSE) : rel), having);
         }
-        List<Expr> results =
-                Lists.concat(Lists.concat(Field.values(fields), distinctOn), Lists.map(order, Sort::value));
-        rel = context.subqueries.attach(windows.over(rel, results, context), results);
+        rel = windows.over(rel, Lists.concat(results, arrays), context);
+rel = context.subqueries.attach(SetCalls.expand(rel, arrays, List.copyOf(sets.values()), context), results);
         return select.distinct() ? distinct(fields, order) : firstOfEach(distinctOn, fields, order);
     }
 
@@ -106,7 +104,11 @@ final class SelectBinder {
         if (level.windows.occurIn(used)) {
             Clause.GROUP_BY.checkWindowFunction();
         }
-        return new Grouping(context, scope, sets, groupBy.distinct());
+        // A set-returning function that is grouped by multiplies the rows before they are grouped.
+Map<Expr, Column> calls = level.sets.take(used, context);
+rel = SetCalls.expand(rel, List.copyOf(calls.keySet()), List.copyOf(calls.values()), context);
+if (!calls.isEmpty()) { level.addInputs(rel.keep(List.copyOf(calls.values()))); }
+return new Grouping(context, scope, sets, groupBy.distinct());
     }
 
     private Selection distinct(List<Field> fields, List<Sort> order) {

@@ -1,5 +1,8 @@
 package io.freshet.sql.bind;
 
+import java.util.stream.IntStream;
+import io.freshet.expr.function.SetFunctions;
+
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Comparison;
@@ -31,11 +34,8 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 
-/** Binds the functions that stand in FROM: the session's own, and {@code generate_series} over constants. */
+/** Binds the functions that stand in FROM: the session's own, the set-returning ones, and any other as one row. */
 final class TableFunctions {
-    private static final int RADIX = 1000;
-    private static final int MAX_STEP_DAYS = 1_000_000;
-    private static final long MAX_SERIES = 100_000_000;
 
     private final Context context;
     private final Resolver resolver;
@@ -63,102 +63,66 @@ final class TableFunctions {
             Plan scan = new Plan.SystemScan(schema, name.name(), arguments, ColumnDef.types(columns));
             return new Relations(context).input(null, name.name(), scan, columns);
         }
-        Rel rel;
-        if (schema.equals(Relations.SYSTEM_SCHEMA) && name.name().equals("generate_series")) {
-            rel = series(call.arguments());
-        } else if (schema.equals(Relations.SYSTEM_SCHEMA)
-                && name.name().equals("unnest")
-                && call.arguments().size() == 1) {
-            rel = new Elements(context).of(expressions.bind(call.arguments().getFirst()));
-        } else {
-            Expr value = resolver.settle(
-                    expressions.bind(new Expression.Call(name, call.arguments(), Expression.CallOptions.NONE)));
-            rel = new QueryBinder(context).rows(List.of(List.of(value)), List.of(value.type()));
-        }
-        // A function's one column takes the name of the table's alias.
-        String column = call.alias() == null ? name.name() : call.alias().name();
-        List<Field> fields = Field.zip(List.of(column), rel.columns());
-        return new Input(rel, Namespace.of(new Namespace.Range(null, name.name(), fields, List.of())));
-    }
+        List<SetFunctions.Output> outputs = schema.equals(Relations.SYSTEM_SCHEMA) ? SetFunctions.outputs(name.name()) : List.of();
+Rel rel = outputs.isEmpty() ? oneRow(call) : rows(call, outputs, expressions.bindAll(call.arguments()));
+int width = rel.columns().size() - 1;
+// A function's one column takes the name of the table's alias.
+String usual = call.alias() == null || width > 1 ? name.name() : call.alias().name();
+List<String> names = IntStream.range(0, width).mapToObj(i -> i < outputs.size() ? Objects.requireNonNullElse(outputs.get(i).name(), usual) : usual).toList();
+Rel shown = call.withOrdinality() ? rel : rel.keep(rel.columns().subList(0, width));
+if (shown.columns().size() == 1) {
+    context.rows.noteScalar(shown.columns().getFirst());
+}
+List<Field> fields = Field.zip(Lists.append(names, "ordinality"), shown.columns());
+return new Input(shown, Namespace.of(new Namespace.Range(null, name.name(), fields, List.of())));
+}
 
-    Rel series(List<Expression> written) {
-        List<Expr> arguments = expressions.bindAll(written);
-        if (arguments.size() != 2 && arguments.size() != 3) {
-            throw new SqlException(
-                    SqlState.UNDEFINED_FUNCTION, "function generate_series takes two or three arguments");
-        }
-        SqlType bounds = Resolver.commonType("generate_series", Lists.map(arguments.subList(0, 2), Expr::type));
-        boolean time = bounds.kind().category() == 'D' && arguments.size() == 3;
-        List<Expr> given = arguments.size() == 3 ? arguments : Lists.append(arguments, Exprs.int4(1));
-        SqlType type = !time
-                ? Resolver.commonType("generate_series", Lists.map(given, Expr::type))
-                        .withoutModifier()
-                : bounds.kind() == TypeKind.TIMESTAMP ? SqlType.TIMESTAMP : SqlType.TIMESTAMPTZ;
-        if (!time && !type.kind().isInteger()) {
-            throw SqlException.unsupported("generate_series() of type " + type);
-        }
-        List<Expr> typed = new QueryBinder(context).cast(given, List.of(type, type, time ? SqlType.INTERVAL : type));
-        if (!typed.stream().allMatch(Exprs::isConstant)) {
-            if (arguments.size() == 2) {
-                return new Elements(context).between(typed.get(0), typed.get(1));
-            }
-            throw SqlException.unsupported("generate_series() with arguments that are not constant");
-        }
-        List<Datum> values =
-                Lists.map(typed, argument -> Evaluator.compile(argument).value(Bindings.NONE));
-        if (values.contains(Datum.NULL)) {
-            return Rel.scan(new Plan.Values(List.of(type), List.of()), List.of(), context.ids);
-        }
-        long step = time ? micros(values.getLast()) : values.getLast().word();
-        Rel counter = counter(length(values.get(0).word(), values.get(1).word(), step));
-        Expr distance = resolver.operator("*", counter.columns().getFirst(), typed.getLast());
-        Expr value = resolver.cast(resolver.operator("+", typed.getFirst(), distance), type, CastContext.EXPLICIT);
-        return counter.project(List.of(value), List.of(context.ids.fresh(type)));
+/** The array of a set-returning function that has one column. */
+Expr array(String name, List<Expr> arguments) {
+    List<SetFunctions.Output> outputs = SetFunctions.outputs(name);
+    if (outputs.size() > 1) {
+        throw SqlException.unsupported(name + "(), which gives rows, outside FROM");
     }
+    return resolver.setColumn(name, outputs.getFirst(), arguments);
+}
 
-    private static long micros(Datum interval) {
-        ByteBuffer fields = ByteBuffer.wrap(ValueType.of(SqlType.INTERVAL).send(interval));
-        long micros = fields.getLong();
-        int days = fields.getInt();
-        if (fields.getInt() != 0 || Math.abs(days) > MAX_STEP_DAYS) {
-            throw SqlException.unsupported("generate_series() with a step of months");
-        }
-        return micros + TimeUnit.DAYS.toMicros(days);
-    }
+/** A function's value, from an element of its array. */
+Expr value(SetFunctions.Output output, Expr element) {
+    return output.holdsArrays() ? resolver.cast(element, SqlType.TEXT.array(), CastContext.EXPLICIT) : element;
+}
 
-    private static long length(long first, long last, long step) {
-        if (step == 0) {
-            throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "step size cannot equal zero");
-        }
-        if (step > 0 ? last < first : last > first) {
-            return 0;
-        }
-        BigInteger steps =
-                BigInteger.valueOf(last).subtract(BigInteger.valueOf(first)).divide(BigInteger.valueOf(step));
-        if (steps.compareTo(BigInteger.valueOf(MAX_SERIES)) >= 0) {
-            throw new SqlException(
-                    SqlState.PROGRAM_LIMIT_EXCEEDED, "generate_series() can give at most " + MAX_SERIES + " rows");
-        }
-        return steps.longValueExact() + 1;
-    }
+/** Like {@link #rows}, for a function that gives one value. */
+private Rel oneRow(From.TableFunction call) {
+    Expr value = resolver.settle(expressions.bind(new Expression.Call(call.name(), call.arguments(), Expression.CallOptions.NONE)));
+    return new QueryBinder(context).rows(List.of(List.of(value, Exprs.int8(1))), List.of(value.type(), SqlType.INT8));
+}
 
-    /** The numbers from 0 below {@code count}, as a product of lists of digits, which keeps the plan small. */
-    private Rel counter(long count) {
-        List<List<Expr>> rows = LongStream.range(0, Math.min(count, RADIX))
-                .mapToObj(digit -> List.<Expr>of(Exprs.int8(digit)))
-                .toList();
-        Rel low = Rel.scan(new Plan.Values(List.of(SqlType.INT8), rows), List.of(), context.ids);
-        if (count <= RADIX) {
-            return low;
-        }
-        Rel high = counter(Math.ceilDiv(count, RADIX));
-        Expr number = resolver.operator(
-                "+",
-                resolver.operator("*", high.columns().getFirst(), Exprs.int8(RADIX)),
-                low.columns().getFirst());
-        Column column = context.ids.fresh(SqlType.INT8);
-        return high.join(JoinKind.INNER, low, Exprs.TRUE)
-                .project(List.of(number), List.of(column))
-                .filter(new Expr.Compare(Comparison.LESS, column, Exprs.int8(count)));
+/** The function's columns, and then each row's number. */
+private Rel rows(From.TableFunction call, List<SetFunctions.Output> outputs, List<Expr> arguments) {
+    String name = call.name().name();
+    List<Expr> arrays = name.equals("unnest") && arguments.size() > 1
+        ? Lists.map(arguments, argument -> array(name, List.of(argument)))
+        : Lists.map(outputs, output -> resolver.setColumn(name, output, arguments));
+    Rel input = context.subqueries.attach(Rel.UNIT, arrays);
+    if (name.equals("generate_series") && !call.withOrdinality() && arrays.getFirst().type().elementType().kind().isInteger() && Exprs.columns(arrays.getFirst()).isEmpty()) {
+        return inBlocks(arrays.getFirst().children());
     }
+    List<Column> columns = elements(arrays);
+    List<Expr> values = Lists.map(columns, column -> column.equals(columns.getFirst()) ? value(outputs.getFirst(), column) : column);
+    return input.expand(arrays, columns).project(values, context.ids.freshFor(values));
+}
+
+/** A series of integers, which may be too long for one array. */
+private Rel inBlocks(List<Expr> given) {
+    List<Expr> arguments = given.size() == 3 ? given : Lists.append(given, Exprs.int4(1));
+    List<Expr> ends = Lists.map(SetFunctions.SERIES_BLOCKS, part -> resolver.function(part, arguments));
+    List<Column> block = elements(ends);
+    List<Expr> series = List.of(array("generate_series", List.of(block.get(0), block.get(1), arguments.getLast())));
+    List<Column> columns = elements(series);
+    return Rel.UNIT.expand(ends, block).expand(series, columns).keep(columns);
+}
+
+private List<Column> elements(List<Expr> arrays) {
+    return context.ids.fresh(Lists.append(Lists.map(arrays, array -> array.type().elementType()), SqlType.INT8));
+}
 }

@@ -67,10 +67,9 @@ final class WindowBinder {
         return scope.level().within(Clause.WINDOW, () -> {
             FrameBinder.Framed framed = new FrameBinder(context, expressions)
                     .bind(over, scope.level().windows.named());
-            if (Resolver.isAggregate(call.function().name())) {
-                AggregateCall aggregate = new CallBinder(context, scope, expressions).aggregateCall(call);
-                return add(framed.window(), new WindowCall.Aggregated(aggregate, framed.frame()));
-            }
+            if (AggregateBinder.isAggregate(call.function().name())) {
+    return new AggregateBinder(context, scope, expressions).express(call, aggregate -> add(framed.window(), new WindowCall.Aggregated(aggregate, framed.frame())));
+}
             return function(call, framed.window(), framed.frame());
         });
     }

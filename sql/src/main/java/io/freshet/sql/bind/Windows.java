@@ -110,7 +110,7 @@ final class Windows {
         private static Stream<AggregateCall> total(WindowCall call) {
             return call instanceof WindowCall.Aggregated(AggregateCall aggregate, WindowCall.Frame frame)
                             && frame.equals(WindowBinder.WHOLE_PARTITION)
-                            && !CallBinder.dependsOnOrder(aggregate.kind())
+                            && !AggregateBinder.dependsOnOrder(aggregate.kind())
                     ? Stream.of(aggregate)
                     : Stream.empty();
         }

@@ -53,7 +53,8 @@ final class Lowering {
                         places(window.partition()),
                         order(window.order()),
                         Lists.map(window.calls(), call -> call.mapExpressions(this::place)));
-            case Step.Recursive r -> new Plan.Recursive(lower(r.base()), lower(r.step()), r.distinct());
+            case Step.Expand(Rel input, List<Expr> arrays) -> new Plan.Expand(lower(input), Lists.map(arrays, this::placeArray));
+case Step.Recursive r -> new Plan.Recursive(lower(r.base()), lower(r.step()), r.distinct());
         };
     }
 
@@ -86,7 +87,12 @@ final class Lowering {
         return Exprs.remapColumns(Evaluator.fold(expression), this::placeOf);
     }
 
-    private int placeOf(int id) {
+    /** A constant series stays a call, which is far smaller than its value. */
+private Expr placeArray(Expr array) {
+    return array instanceof Expr.Call ? array.mapChildren(this::place) : place(array);
+}
+
+private int placeOf(int id) {
         return Check.notNull(places.get(id), "an operator's input column");
     }
 }

@@ -40,7 +40,8 @@ final class Nullability {
                 union.branches().stream()
                         .anyMatch(branch -> branch.mayBeNull(branch.columns().get(place)));
             case Step.TopK top -> !column.equals(top.number()) && top.input().mayBeNull(column);
-            case Step.Window window -> window.input().mayBeNull(column);
+            case Step.Expand expand -> expand.input().mayBeNull(column);
+case Step.Window window -> window.input().mayBeNull(column);
         };
     }
 }

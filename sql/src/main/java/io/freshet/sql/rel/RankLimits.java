@@ -1,5 +1,8 @@
 package io.freshet.sql.rel;
 
+import java.util.BitSet;
+import io.freshet.plan.WindowCall;
+
 import io.freshet.expr.Comparison;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
@@ -12,12 +15,17 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Turns an upper bound on a {@code row_number()} into the limit of the top-k that computes it. */
+/**
+ * Turns an upper bound on a {@code row_number()} into the limit of the top-k that computes it. A bounded {@code rank()} or
+ * {@code dense_rank()} is computed only over the rows that tie with a top-k, so that no change renumbers the rest.
+ */
 final class RankLimits {
-    private RankLimits() {}
+    private final ColumnIds ids;
+
+    RankLimits(ColumnIds ids) { this.ids = ids; }
 
     /** The rows of the input that meet all the conjuncts. */
-    static Rel filter(Rel input, List<Expr> conjuncts) {
+    Rel filter(Rel input, List<Expr> conjuncts) {
         Rel rel = input;
         List<Expr> remaining = new ArrayList<>();
         for (Expr conjunct : conjuncts) {
@@ -57,15 +65,20 @@ final class RankLimits {
         }
     }
 
-    /** The tree without the rows whose column exceeds {@code most}, or null if that column is no row number. */
-    private static @Nullable Rel limit(Rel rel, Column column, long most) {
+    /** The tree without the rows whose column exceeds {@code most}, or null if that column is no rank. */
+    private @Nullable Rel limit(Rel rel, Column column, long most) {
         int place = rel.columns().indexOf(column);
         return switch (rel.step()) {
             case Step _ when place < 0 -> null;
             case Step.TopK top
             when column.equals(top.number()) && top.offset() == 0 ->
                 top.input().topK(top.partition(), top.order(), 0, Math.min(top.limit(), most), column);
-            case Step.Filter(Rel input, Expr predicate) -> {
+            case Step.Window window when rel.addedColumns().contains(column) && window.calls().stream().allMatch(WindowCall.Rank.class::isInstance) -> {
+    WindowCall.Rank rank = (WindowCall.Rank) window.calls().get(rel.addedColumns().indexOf(column));
+    yield leaders(window, rank.ranking(), most).window(window.partition(), window.order(), window.calls(), rel.addedColumns())
+        .filter(new Expr.Compare(Comparison.LESS_OR_EQUAL, column, Exprs.int8(most)));
+}
+case Step.Filter(Rel input, Expr predicate) -> {
                 Rel limited = limit(input, column, most);
                 yield limited == null ? null : limited.filter(predicate);
             }
@@ -87,8 +100,19 @@ final class RankLimits {
         };
     }
 
-    /** The right side of an inner or left join, limited by what the join's condition says about it. */
-    static Rel restrict(Rel side, Expr condition) {
+    /** The window's rows that sort the same as one of its first {@code most} rows or, for dense ranks, distinct values. */
+private Rel leaders(Step.Window window, WindowCall.Ranking ranking, long most) {
+    Rel rows = window.input();
+    BitSet used = ColumnIds.usedBy(window.partition());
+    window.order().forEach(key -> used.set(key.column()));
+    Rel keys = rows.keep(used);
+    Rel first = (ranking == WindowCall.Ranking.DENSE_RANK ? keys.distinct() : keys).topK(window.partition(), window.order(), 0, most, null);
+    List<Column> copies = ids.freshFor(keys.columns());
+    return rows.join(JoinKind.SEMI, first.project(keys.columns(), copies), Exprs.and(Conditions.same(keys.columns(), copies)));
+}
+
+/** The right side of an inner or left join, limited by what the join's condition says about it. */
+Rel restrict(Rel side, Expr condition) {
         Rel rel = side;
         for (Expr conjunct : Exprs.conjuncts(condition)) {
             Rel before = rel;

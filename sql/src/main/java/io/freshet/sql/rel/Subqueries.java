@@ -1,5 +1,7 @@
 package io.freshet.sql.rel;
 
+import java.util.IdentityHashMap;
+
 import io.freshet.core.Check;
 import io.freshet.core.SqlException;
 import io.freshet.expr.Expr;
@@ -24,6 +26,9 @@ public final class Subqueries {
     private final Map<Integer, Subquery> pending = new HashMap<>();
     private final Map<Subquery, Column> columns = new HashMap<>();
     private final BitSet placeholders = new BitSet();
+
+/** Remembered, since IN uses its left side several times, and that may be such a subquery again. */
+private final IdentityHashMap<Subquery, BitSet> needs = new IdentityHashMap<>();
 
     public Subqueries(ColumnIds ids) {
         this.ids = ids;
@@ -72,6 +77,15 @@ public final class Subqueries {
     }
 
     private BitSet needs(Subquery subquery) {
+BitSet known = needs.get(subquery);
+if (known == null) {
+    known = findNeeds(subquery);
+    needs.put(subquery, known);
+}
+return known;
+}
+
+private BitSet findNeeds(Subquery subquery) {
         BitSet needed = needs(List.of(subquery.value(), subquery.guard()), subquery.rows());
         needed.andNot(subquery.rows().columnSet());
         needed.or(subquery.rows().free());
@@ -87,7 +101,7 @@ public final class Subqueries {
     public Rel filter(Rel input, Expr condition) {
         Map<Boolean, List<Expr>> nested = Exprs.conjuncts(Conditions.forFilter(condition, input)).stream()
                 .collect(Collectors.partitioningBy(this::occurIn));
-        Rel base = RankLimits.filter(input, nested.getOrDefault(false, List.of()));
+        Rel base = new RankLimits(ids).filter(input, nested.getOrDefault(false, List.of()));
         Rel rel = base;
         for (Expr conjunct : nested.getOrDefault(true, List.of())) {
             Expr tested = conjunct instanceof Expr.Not(Expr operand) ? operand : conjunct;
@@ -107,7 +121,7 @@ public final class Subqueries {
     public Rel join(JoinKind kind, Rel left, Rel right, Expr on) {
         Expr condition = Conditions.forFilter(on, Rel.UNIT);
         if (!occurIn(condition)) {
-            Rel limited = kind == JoinKind.FULL ? right : RankLimits.restrict(right, condition);
+            Rel limited = kind == JoinKind.FULL ? right : new RankLimits(ids).restrict(right, condition);
             return joins(left, left).join(kind, limited, condition);
         }
         if (kind == JoinKind.INNER) {

@@ -1,5 +1,11 @@
 package io.freshet.sql.syntax;
 
+import java.util.Collections;
+import java.util.Map;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import java.util.TreeMap;
+
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.Expression.Call;
 import io.freshet.sql.ast.Expression.CallOptions;
@@ -14,7 +20,9 @@ import java.util.function.Supplier;
 
 /** Calls, from their opening parenthesis: plain ones, those with keywords among their arguments, and aggregates. */
 final class CallParser {
-    private final Tokens in;
+    private static final List<String> INTERVAL_FIELDS = List.of("years", "months", "weeks", "days", "hours", "mins", "secs");
+
+private final Tokens in;
     private final ExpressionParser expressions;
     private final QueryParser queries;
 
@@ -32,7 +40,8 @@ final class CallParser {
             case "substring" -> special(name, this::substring);
             case "overlay" -> special(name, this::overlay);
             case "trim" -> in.parenthesized(() -> trim());
-            default -> general(name);
+            case "make_interval" -> special(name, this::intervalFields);
+default -> general(name);
         };
     }
 
@@ -81,7 +90,31 @@ final class CallParser {
         return arguments;
     }
 
-    private Expression trim() {
+    /** The one function that is usually called with named arguments. */
+private List<Expression> intervalFields() {
+    List<Expression> arguments = new ArrayList<>();
+    Map<Integer, Expression> named = new TreeMap<>();
+    for (boolean more = !in.sees(")"); more; more = in.accept(",")) {
+        if (in.peek(1).is("=>")) {
+            int place = INTERVAL_FIELDS.indexOf(in.label());
+            in.expect("=>");
+            if (place < arguments.size() || named.put(place, expressions.expression()) != null) {
+                throw new SqlException(SqlState.UNDEFINED_FUNCTION, "function make_interval does not take these named arguments");
+            }
+        } else if (named.isEmpty()) {
+            arguments.add(expressions.expression());
+        } else {
+            throw in.syntaxError();
+        }
+    }
+    named.forEach((place, value) -> {
+        arguments.addAll(Collections.nCopies(place - arguments.size(), new Expression.Numeral("0")));
+        arguments.add(value);
+    });
+    return arguments;
+}
+
+private Expression trim() {
         String function = in.sees("leading") ? "ltrim" : in.sees("trailing") ? "rtrim" : "btrim";
         in.acceptAny("leading", "trailing", "both");
         List<Expression> arguments = in.sees("from") ? new ArrayList<>() : expressions.list();

@@ -110,15 +110,22 @@ final class FromParser {
         Name name = in.qualifiedName();
         if (lateral || in.sees("(")) {
             List<Expression> arguments = in.parenthesized(() -> in.sees(")") ? List.of() : expressions.list());
-            in.refuse("with", "ordinality");
-            return new From.TableFunction(name, arguments, alias());
+            return new From.TableFunction(name, arguments, in.accept("with", "ordinality"), functionAlias());
         }
         From relation = new From.Relation(name, alias());
         in.refuse("tablesample");
         return relation;
     }
 
-    private From.@Nullable Alias alias() {
+    private From.@Nullable Alias functionAlias() {
+    int open = in.sees("as") ? 2 : 1;
+    if (in.peek(open).is("(") && in.peek(open + 1).isName() && in.peek(open + 2).kind() == Token.Kind.WORD && (open == 2 || in.peek().isName())) {
+        throw SqlException.unsupported("a column definition list");
+    }
+    return alias();
+}
+
+private From.@Nullable Alias alias() {
         return in.accept("as") || in.peek().isName() ? new From.Alias(in.name(), in.optionalNames()) : null;
     }
 }

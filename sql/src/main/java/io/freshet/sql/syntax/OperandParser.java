@@ -1,5 +1,7 @@
 package io.freshet.sql.syntax;
 
+import java.util.stream.Stream;
+
 import io.freshet.core.SqlException;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.Expression.Call;
@@ -99,7 +101,10 @@ final class OperandParser {
         in.expect("(");
         List<Expression> fields = expressions.list();
         in.expect(")");
-        in.refuse("overlaps");
+        if (fields.size() == 2 && in.accept("overlaps")) {
+    List<Expression> other = in.parenthesized(expressions::list);
+    return Call.of("overlaps", Stream.concat(fields.stream(), other.stream()).toList());
+}
         if (fields.size() == 1 && (in.sees(".", "x") || in.sees(".", "n"))) {
             // The only record there is comes from _pg_expandarray, and is an array of these two fields.
             in.next();

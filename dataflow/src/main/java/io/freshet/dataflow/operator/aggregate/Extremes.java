@@ -1,5 +1,7 @@
 package io.freshet.dataflow.operator.aggregate;
 
+import io.freshet.expr.aggregate.AggregateKind;
+
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.Vector;
 import io.freshet.dataflow.graph.Fold;
@@ -9,31 +11,24 @@ import io.freshet.expr.SqlType;
 import io.freshet.expr.value.ValueOrder;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 
-/**
- * {@code min} and {@code max} of any type, from one sorted bag of all groups' values. Among equal values that are
- * written differently, the encoding decides.
- */
+/** {@code min} and {@code max} of any type, from one sorted bag of all groups' values. */
 final class Extremes implements Accumulator {
-    private final ValueOrder order;
+    private final GroupedValues values;
     private final SortedBag bag;
     private final SortedBag.Cursor cursor;
     private final ByteArrayList key = new ByteArrayList();
-    private final RowBuilder encoded = new RowBuilder();
+    
 
     Extremes(SqlType type, SortedBag bag) {
-        this.order = ValueOrder.of(type);
+        this.values = new GroupedValues(ValueOrder.of(type));
         this.bag = bag;
         this.cursor = bag.cursor();
     }
 
     @Override
     public void add(int[] groups, Vector[] inputs, long[] diffs, int size) {
-        Vector values = inputs[0];
         for (int row = 0; row < size; row++) {
-            if (!values.isNull(row) && !values.isError(row)) {
-                order.appendSortKey(values, row, TreeKeys.start(key, groups[row]));
-                encoded.clear().add(values, row);
-                TreeKeys.appendRow(key, encoded.data(), 0, encoded.length());
+if (values.write(groups[row], inputs[0], row, key)) {
                 bag.add(key, diffs[row]);
             }
         }
@@ -41,7 +36,7 @@ final class Extremes implements Accumulator {
 
     @Override
     public void appendResult(int group, Fold fold, RowBuilder out) {
-        boolean least = fold.kind() == Fold.Kind.MIN;
+        boolean least = fold.kind() == AggregateKind.MIN;
         if (least ? TreeKeys.seekFirst(cursor, group, key) : TreeKeys.seekLast(cursor, group, key)) {
             cursor.copyKey(key);
             out.addEncoded(key.elements(), TreeKeys.rowOffset(key), TreeKeys.rowLength(key));

@@ -1,5 +1,7 @@
 package io.freshet.dataflow.operator.aggregate;
 
+import io.freshet.expr.value.ValueOrder;
+
 import io.freshet.core.row.RowBuilder;
 import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.graph.Fold;
@@ -25,7 +27,9 @@ public final class Groups {
         WORD_EXTREMES(WordExtremes.WORDS),
         EXTREMES(0),
         SPREAD(Spread.WORDS),
-        LIST(0);
+        LIST(0),
+PERCENTILES(Percentiles.WORDS),
+MODE(0);
 
         private final int words;
 
@@ -34,7 +38,9 @@ public final class Groups {
         }
     }
 
-    private record Need(Method method, List<Integer> columns, List<SortKey> order) {}
+    private record Need(Method method, List<Integer> columns, List<SortKey> order) {
+ValueOrder valueOrder(SqlType type) { return ValueOrder.of(type, order.getFirst().descending(), false); }
+}
 
     private final KeyedTable table;
     private final Fold[] folds;
@@ -105,12 +111,13 @@ public final class Groups {
     private static Need need(Fold fold, List<SqlType> types) {
         Method method = switch (fold.kind()) {
             case COUNT -> Method.COUNT;
-            case TOTAL -> Method.TOTAL;
-            case SUM, AVERAGE -> Method.SUM;
+            case COUNT_TOTAL -> Method.TOTAL; case SUM, AVG -> Method.SUM;
             case MIN, MAX ->
                 types.get(fold.columns().getFirst()).kind().isPlainWord() ? Method.WORD_EXTREMES : Method.EXTREMES;
             case VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP -> Method.SPREAD;
-            case STRING, ARRAY -> Method.LIST;
+            case STRING_AGG, ARRAY_AGG -> Method.LIST;
+case PERCENTILE_DISC, PERCENTILE_CONT -> Method.PERCENTILES;
+case MODE -> Method.MODE;
         };
         return new Need(method, fold.columns(), fold.order());
     }
@@ -126,6 +133,8 @@ public final class Groups {
             case EXTREMES -> new Extremes(type, store.sortedBag());
             case SPREAD -> new Spread(table, slot, type, store);
             case LIST -> new Listing(need.order, types, store.sortedBag());
+case PERCENTILES -> new Percentiles(table, slot, need.valueOrder(type), store.rankedBag());
+case MODE -> new Mode(need.valueOrder(type), store);
         };
     }
 }

@@ -1,5 +1,7 @@
 package io.freshet.dataflow.operator.aggregate;
 
+import io.freshet.expr.aggregate.AggregateKind;
+
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBuilder;
@@ -85,7 +87,7 @@ final class Listing implements Accumulator {
 
     /** An array is its elements as a row. */
     private void appendItem(Fold fold, boolean first, RowBuilder list) {
-        if (fold.kind() == Fold.Kind.ARRAY) {
+        if (fold.kind() == AggregateKind.ARRAY_AGG) {
             list.addEncoded(item.data(), item.start(1), item.end(1) - item.start(1));
             return;
         }

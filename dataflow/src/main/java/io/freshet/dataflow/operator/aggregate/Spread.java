@@ -52,7 +52,7 @@ final class Spread implements Accumulator {
     @Override
     public void appendResult(int group, Fold fold, RowBuilder out) {
         load(group);
-        Variance.of(AggregateKind.valueOf(fold.kind().name()), sum, squares).addTo(out);
+        Variance.of(fold.kind(), sum, squares).addTo(out);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.freshet.dataflow.operator.aggregate;
 
+import io.freshet.expr.aggregate.AggregateKind;
+
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBuilder;
@@ -69,13 +71,13 @@ final class Sum implements Accumulator {
         long count = table.word(group, countSlot);
         long total = table.word(group, totalSlot);
         boolean bigint = fold.type().kind() == TypeKind.INT8;
-        if (blob(group) != StateStore.NONE || fold.kind() == Fold.Kind.AVERAGE) {
+        if (blob(group) != StateStore.NONE || fold.kind() == AggregateKind.AVG) {
             loadExact(group);
             if (count != 0 || total != 0) {
                 exact.add(Numerics.of(total, scale(group)), 1);
                 exact.add(Numerics.of(0, scale(group)), count - 1);
             }
-            Datum result = fold.kind() == Fold.Kind.AVERAGE ? exact.average() : exact.sum();
+            Datum result = fold.kind() == AggregateKind.AVG ? exact.average() : exact.sum();
             (bigint ? toBigint(result) : result).addTo(out);
         } else if (count == 0) {
             out.addNull();

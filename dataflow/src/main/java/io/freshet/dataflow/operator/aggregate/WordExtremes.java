@@ -1,5 +1,7 @@
 package io.freshet.dataflow.operator.aggregate;
 
+import io.freshet.expr.aggregate.AggregateKind;
+
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowFormat;
 import io.freshet.core.row.Vector;
@@ -43,8 +45,7 @@ final class WordExtremes implements Accumulator {
             if (values.tag(row) == RowFormat.WORD) {
                 int group = groups[row];
                 long value = values.word(row);
-                TreeKeys.appendInt(TreeKeys.start(key, group), (int) (value >> Integer.SIZE) ^ Integer.MIN_VALUE);
-                TreeKeys.appendInt(key, (int) value);
+                TreeKeys.appendLong(TreeKeys.start(key, group), value);
                 bag.add(key, diffs[row]);
                 int stale = (value <= table.word(group, minSlot) ? KNOWS_MIN : 0)
                         | (value >= table.word(group, maxSlot) ? KNOWS_MAX : 0);
@@ -55,7 +56,7 @@ final class WordExtremes implements Accumulator {
 
     @Override
     public void appendResult(int group, Fold fold, RowBuilder out) {
-        boolean least = fold.kind() == Fold.Kind.MIN;
+        boolean least = fold.kind() == AggregateKind.MIN;
         int flag = least ? KNOWS_MIN : KNOWS_MAX;
         int slot = least ? minSlot : maxSlot;
         long known = table.word(group, knownSlot);

@@ -1,5 +1,7 @@
 package io.freshet.dataflow.operator.window;
 
+import io.freshet.plan.WindowCall;
+
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBatch;
@@ -86,7 +88,28 @@ final class Segment {
         return locate(frame.end(), row, 1);
     }
 
-    /**
+    /** The first of the rows that a frame may exclude. */
+int excludedStart(Frame frame, int row) {
+    return switch (frame.exclusion()) {
+        case NO_OTHERS, CURRENT_ROW -> row;
+        case GROUP, TIES -> firstPeer(row);
+    };
+}
+
+/** The row after those that a frame may exclude. For TIES, the current row among them stays. */
+int excludedEnd(Frame frame, int row) {
+    return switch (frame.exclusion()) {
+        case NO_OTHERS -> row;
+        case CURRENT_ROW -> row + 1;
+        case GROUP, TIES -> peerStarts.getInt(peerGroups[row] + 1);
+    };
+}
+
+boolean excludes(Frame frame, int row, long other) {
+    return other >= excludedStart(frame, row) && other < excludedEnd(frame, row) && (other != row || frame.exclusion() != WindowCall.Exclusion.TIES);
+}
+
+/**
      * Whether no row looks at both the core and a cut. Then every row that the change can affect is here, with all that it
      * looks at.
      */
@@ -95,7 +118,7 @@ final class Segment {
             int low = row;
             int high = row + 1;
             for (Frame frame : frames) {
-                int start = frame.start() instanceof Edge.Unbounded ? row : start(frame, row);
+                int start = frame.start() instanceof Edge.Unbounded ? excludedStart(frame, row) : start(frame, row);
                 int end = end(frame, row);
                 low = Math.min(low, Math.min(start, end));
                 high = Math.max(high, Math.max(start, end));

@@ -1,5 +1,7 @@
 package io.freshet.dataflow.operator.window;
 
+import io.freshet.plan.WindowCall;
+
 import io.freshet.core.Hashing;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.dataflow.batch.Chunk;
@@ -47,8 +49,21 @@ final class SlidingFold {
     void appendResult(Segment segment, int row, RowBuilder out) {
         int first = segment.start(frame, row);
         moveTo(segment, first, Math.max(first, segment.end(frame, row)));
-        groups.appendResults(group, out);
+        addExcluded(segment, row, -1);
+groups.appendResults(group, out);
+addExcluded(segment, row, 1);
+}
+
+private void addExcluded(Segment segment, int row, long diff) {
+    int from = Math.max(start, segment.excludedStart(frame, row));
+    int to = Math.min(end, segment.excludedEnd(frame, row));
+    if (frame.exclusion() == WindowCall.Exclusion.TIES) {
+        add(segment, from, Math.min(to, row), diff);
+        add(segment, Math.max(from, row + 1), to, diff);
+    } else {
+        add(segment, from, to, diff);
     }
+}
 
     /** Lets go of all the segment's rows, ready for another version of it. */
     void leave(Segment segment) {
@@ -64,20 +79,20 @@ final class SlidingFold {
     }
 
     private void moveTo(Segment segment, int newStart, int newEnd) {
-        add(segment, end, newEnd);
-        add(segment, newStart, start);
+        add(segment, end, newEnd, 1);
+add(segment, newEnd, end, -1);
+add(segment, newStart, start, 1);
+add(segment, start, newStart, -1);
         start = newStart;
         end = newEnd;
     }
 
-    /** Adds the rows from one place to another, or retracts them if the second comes first. */
-    private void add(Segment segment, int from, int to) {
-        int last = Math.max(from, to);
-        for (int first = Math.min(from, to); first < last; first += Chunk.ROWS) {
-            int[] rows =
-                    IntStream.range(first, Math.min(last, first + Chunk.ROWS)).toArray();
+    /** Adds or retracts the rows from one place up to another, if there are any. */
+private void add(Segment segment, int from, int to, long diff) {
+for (int first = from; first < to; first += Chunk.ROWS) {
+int[] rows = IntStream.range(first, Math.min(to, first + Chunk.ROWS)).toArray();
             long[] diffs = new long[rows.length];
-            Arrays.fill(diffs, from < to ? 1 : -1);
+            Arrays.fill(diffs, diff);
             int[] groupOfRow = new int[rows.length];
             Arrays.fill(groupOfRow, group);
             @Nullable Column[] columns = new Column[segment.rows().columns().length];

@@ -1,0 +1,147 @@
+package io.freshet.dataflow.operator.band;
+
+import io.freshet.dataflow.graph.Band;
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import io.freshet.dataflow.batch.Chunk;
+import io.freshet.dataflow.batch.ChunkWriter;
+import io.freshet.dataflow.operator.Columns;
+import io.freshet.dataflow.state.Counts;
+import java.util.stream.IntStream;
+import io.freshet.dataflow.graph.JoinKey;
+import io.freshet.dataflow.batch.Layout;
+import java.util.List;
+import io.freshet.dataflow.graph.Node;
+import io.freshet.dataflow.operator.Operator;
+import io.freshet.dataflow.batch.PackedRows;
+import io.freshet.dataflow.batch.Sieve;
+import io.freshet.dataflow.operator.TreeKeys;
+import io.freshet.expr.value.ValueOrder;
+import io.freshet.core.row.Vector;
+import io.freshet.dataflow.operator.Workspace;
+
+/** d(P ⋈ I) = dP ⋈ I + P ⋈ dI, where a point of P matches the intervals of I that have its key and contain it. */
+public final class BandJoinOperator extends Operator {
+    private final Band band;
+    private final List<JoinKey> keys;
+    private final ValueOrder order;
+    private final Side pointSide;
+    private final Side intervalSide;
+    private final Points points;
+    private final Intervals intervals;
+    private final ChunkWriter output;
+
+    private final ByteArrayList group = new ByteArrayList();
+    private final ByteArrayList low = new ByteArrayList();
+    private final ByteArrayList high = new ByteArrayList();
+
+    public BandJoinOperator(Node join, List<JoinKey> keys, Band band, Columns columns, Workspace workspace) {
+        this.band = band;
+        this.keys = keys;
+        this.order = ValueOrder.of(join.inputs().get(band.pointSide()).types().get(band.point()).withoutModifier());
+        this.pointSide = new Side(join, band.pointSide(), columns);
+        this.intervalSide = new Side(join, 1 - band.pointSide(), columns);
+        this.points = new Points(workspace.store());
+        this.intervals = new Intervals(workspace.store());
+        int[] places = IntStream.concat(IntStream.of(pointSide.places), IntStream.of(intervalSide.places)).toArray();
+        this.output = workspace.writer(new Layout(columns.width(), places), this::emit);
+    }
+
+    /** Takes changes to one side: 0 for the left and 1 for the right. */
+    public Operator input(int side) {
+        return side == band.pointSide() ? pointSide : intervalSide;
+    }
+
+    @Override
+    public void accept(Chunk changes) {
+        throw new IllegalStateException("a join takes its changes from its two inputs");
+    }
+
+    private void pointChanged(Vector values, int row, byte[] data, int offset, int length, long diff) {
+        if (sortKey(values, row, Points.ANYWHERE, low)) {
+            points.add(group, low, data, offset, length, diff);
+            intervals.containing(group, low, (entry, count) -> output.addRow(Counts.multiply(diff, count))
+                .addEncoded(data, offset, length)
+                .addEncoded(entry.elements(), TreeKeys.rowOffset(entry), TreeKeys.rowLength(entry)));
+        }
+    }
+
+    private void intervalChanged(Chunk chunk, int row, byte[] data, int offset, int length, long diff) {
+        if (bound(chunk, band.low(), row, Points.LEAST, low) && bound(chunk, band.high(), row, Points.GREATEST, high)  && TreeKeys.compareStarts(low, 0, high) <= 0) {
+            intervals.add(group, low, high, data, offset, length, diff);
+            points.between(group, low, high, (entry, count) -> output.addRow(Counts.multiply(diff, count))
+                .addEncoded(entry.elements(), TreeKeys.rowOffset(entry), TreeKeys.rowLength(entry))
+                .addEncoded(data, offset, length));
+        }
+    }
+
+    private boolean bound(Chunk chunk, int column, int row, byte open, ByteArrayList out) {
+        if (column != Band.OPEN) {
+            return sortKey(chunk.vector(column), row, open, out);
+        }
+        out.clear();
+        return out.add(open);
+    }
+
+    /** Replaces the contents of {@code out}, and says whether the value can match, as all but NULL can. */
+    private boolean sortKey(Vector values, int row, byte forError, ByteArrayList out) {
+        out.clear();
+        if (values.isError(row)) {
+            out.add(forError);
+        } else {
+            order.appendSortKey(values, row, out);
+        }
+        return !values.isNull(row);
+    }
+
+    /** One input. Its rows are packed as the key, and then the columns that the join's readers need. */
+    private final class Side extends Operator {
+        private final boolean hasPoints;
+        private final int[] keyColumns;
+        private final int[] places;
+        private final Sieve sieve;
+        private final PackedRows packed;
+
+        Side(Node join, int side, Columns columns) {
+            int first = side == 0 ? 0 : join.input().width();
+            int[] live = columns.live().get(first, first + join.inputs().get(side).width()).stream().toArray();
+            this.hasPoints = side == band.pointSide();
+            this.keyColumns = keys.stream().mapToInt(key -> side == 0 ? key.left() : key.right()).toArray();
+            this.places = IntStream.of(live).map(column -> first + column).toArray();
+            this.sieve = new Sieve(columns.read().get(side).stream().toArray());
+            this.packed = new PackedRows(IntStream.concat(IntStream.of(keyColumns), IntStream.of(live)).toArray(), keyColumns.length);
+        }
+
+        @Override
+        public void accept(Chunk changes) {
+            Chunk chunk = sieve.apply(changes);
+            packed.pack(chunk);
+            for (int row = 0; row < chunk.size(); row++) {
+                if (keyCanMatch(chunk, row)) {
+                    change(chunk, row);
+                }
+            }
+            output.flush();
+        }
+
+        private void change(Chunk chunk, int row) {
+            group.clear();
+            group.addElements(0, packed.data(), packed.start(row), packed.keyLength(row));
+            int offset = packed.start(row) + packed.keyLength(row);
+            int length = packed.length(row) - packed.keyLength(row);
+            if (hasPoints) {
+                pointChanged(chunk.vector(band.point()), row, packed.data(), offset, length, chunk.diffs()[row]);
+            } else {
+                intervalChanged(chunk, row, packed.data(), offset, length, chunk.diffs()[row]);
+            }
+        }
+
+        private boolean keyCanMatch(Chunk chunk, int row) {
+            for (int i = 0; i < keyColumns.length; i++) {
+                if (!keys.get(i).nullsMatch() && chunk.vector(keyColumns[i]).isNull(row)) {
+                    return false;
+                }
+            }
+            return true;
+        }
+    }
+}

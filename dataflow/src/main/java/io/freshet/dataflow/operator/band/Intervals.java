@@ -1,0 +1,106 @@
+package io.freshet.dataflow.operator.band;
+
+import java.util.Arrays;
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import io.freshet.dataflow.state.SortedBag;
+import io.freshet.dataflow.state.StateStore;
+import io.freshet.dataflow.operator.TreeKeys;
+
+import java.util.function.ObjLongConsumer;
+
+/**
+ * Rows with intervals, searched by a point: an interval tree whose nodes are the bit prefixes of sort keys, laid out in a
+ * sorted bag.
+ *
+ * <p>An interval belongs to the prefix that its bounds share, whose length is its level. Past that prefix its lower bound
+ * has a 0 and its upper bound a 1. So a point with the same prefix and a 1 next lies in exactly those of the node's
+ * intervals whose upper bound it doesn't exceed, and with a 0 the same goes for the lower bound. Each interval is stored
+ * under both bounds, the lower one inverted, so either search reads forward from the point and meets only matches.
+ */
+final class Intervals {
+    private static final byte BY_LOW = 0;
+    private static final byte BY_HIGH = 1;
+
+    /** Each key is the join key, a level, which bound follows, that bound, and the row. */
+    private final SortedBag bag;
+
+    private final SortedBag.Cursor cursor;
+    private final ByteArrayList sought = new ByteArrayList();
+    private final ByteArrayList entry = new ByteArrayList();
+
+    Intervals(StateStore store) {
+        this.bag = store.sortedBag();
+        this.cursor = bag.cursor();
+    }
+
+    void add(ByteArrayList group, ByteArrayList low, ByteArrayList high, byte[] row, int offset, int length, long diff) {
+        int level = sharedBits(low, high);
+        TreeKeys.appendRow(start(group, level, BY_LOW, low), row, offset, length);
+        bag.add(sought, diff);
+        TreeKeys.appendRow(start(group, level, BY_HIGH, high), row, offset, length);
+        bag.add(sought, diff);
+    }
+
+    /** Gives each entry, which ends with its row, and its count. */
+    void containing(ByteArrayList group, ByteArrayList point, ObjLongConsumer<ByteArrayList> match) {
+        if (point.getByte(0) == Points.ANYWHERE) {
+            all(group, match);
+            return;
+        }
+        int bits = Byte.SIZE * point.size();
+        for (int level = nextLevel(group, 0); level <= bits; level = nextLevel(group, level + 1)) {
+            boolean upper = level == bits || (point.getByte(level / Byte.SIZE) << (level % Byte.SIZE) & 0x80) != 0;
+            start(group, level, upper ? BY_HIGH : BY_LOW, point);
+            int nodeBits = Byte.SIZE * (sought.size() - point.size()) + level;
+            for (boolean more = read(cursor.seek(sought)); more && sharedBits(entry, sought) >= nodeBits; more = read(cursor.next())) {
+                match.accept(entry, cursor.count());
+            }
+        }
+    }
+
+    private void all(ByteArrayList group, ObjLongConsumer<ByteArrayList> match) {
+        for (boolean more = read(cursor.seek(group)); more && TreeKeys.compareStarts(entry, 0, group) == 0; more = read(cursor.next())) {
+            if (entry.getByte(group.size() + Integer.BYTES) == BY_HIGH) {
+                match.accept(entry, cursor.count());
+            }
+        }
+    }
+
+    /** The first level from this one on that has an interval, or more than any. */
+    private int nextLevel(ByteArrayList group, int level) {
+        boolean found = read(cursor.seek(start(group, level))) && TreeKeys.compareStarts(entry, 0, group) == 0;
+        return found ? TreeKeys.readInt(entry, group.size()) : Integer.MAX_VALUE;
+    }
+
+    private boolean read(boolean onEntry) {
+        if (onEntry) {
+            cursor.copyKey(entry);
+        }
+        return onEntry;
+    }
+
+    private ByteArrayList start(ByteArrayList group, int level) {
+        sought.clear();
+        sought.addElements(0, group.elements(), 0, group.size());
+        TreeKeys.appendInt(sought, level);
+        return sought;
+    }
+
+    private ByteArrayList start(ByteArrayList group, int level, byte by, ByteArrayList bound) {
+        start(group, level).add(by);
+        for (int i = 0; i < bound.size(); i++) {
+            sought.add((byte) (by == BY_LOW ? ~bound.getByte(i) : bound.getByte(i)));
+        }
+        return sought;
+    }
+
+    private static int sharedBits(ByteArrayList first, ByteArrayList second) {
+        int length = Math.min(first.size(), second.size());
+        int at = Arrays.mismatch(first.elements(), 0, length, second.elements(), 0, length);
+        if (at < 0) {
+            return Byte.SIZE * length;
+        }
+        int different = (first.getByte(at) ^ second.getByte(at)) << (Integer.SIZE - Byte.SIZE);
+        return Byte.SIZE * at + Integer.numberOfLeadingZeros(different);
+    }
+}

@@ -1,0 +1,66 @@
+package io.freshet.expr.function;
+
+import java.math.MathContext;
+import io.freshet.expr.value.ArrayValues;
+import java.math.BigDecimal;
+import io.freshet.expr.Datum;
+import io.freshet.expr.value.Errors;
+import java.util.stream.IntStream;
+import io.freshet.expr.value.JsonText;
+import java.math.MathContext;
+import io.freshet.expr.value.Numerics;
+import io.freshet.expr.value.ValueType;
+
+/** Functions without SQL names, for the aggregates and row values that are written in terms of others. */
+public final class AggregateParts {
+    /** A float's exact value. */
+    public static final String EXACT = "$exact";
+
+    /** A quotient of numerics as a float, or NULL if the divisor is zero. */
+    public static final String RATIO = "$ratio";
+
+    /** Its arguments as one string of bytes, for counting distinct rows. */
+    public static final String ROW_BYTES = "$row_bytes";
+
+    /** A row as {@code row_to_json} writes it, from its fields' names and values in turn. */
+    public static final String JSON_ROW = "$json_row";
+
+    /** An array as {@code json_agg} writes it, and whether its elements are rows or arrays, which start new lines. */
+    public static final String JSON_LIST = "$json_list";
+
+    private AggregateParts() {}
+
+    static void define(Library library) {
+        library.strict(EXACT + "(float8) numeric", a -> Double.isFinite(a.real(0)) ? Numerics.of(new BigDecimal(a.real(0))) : Numerics.NAN);
+        library.strict(RATIO + "(numeric, numeric) float8", AggregateParts::ratio);
+        library.takingNulls(ROW_BYTES + "(any...) bytea", a -> ArrayValues.of(IntStream.range(0, a.count()).mapToObj(a::get).toList()));
+        library.takingNulls(JSON_ROW + "(any...) json", a -> Datum.of("{" + StringFunctions.join(
+            IntStream.range(0, a.count() / 2).mapToObj(i -> JsonFunctions.toJson(a, 2 * i) + ":" + JsonFunctions.toJson(a, 2 * i + 1)).toList(), ",") + "}"));
+        library.strict(JSON_LIST + "(anyarray, bool) json", a -> jsonList(a, ", ", a.bool(1) ? "\n " : ""));
+    }
+
+    /** The first argument's elements, with {@code beforeValue} after each separator that a value follows. */
+    static Datum jsonList(Arguments a, String separator, String beforeValue) {
+        ValueType type = ValueType.of(a.type(0).elementType());
+        StringBuilder out = new StringBuilder("[");
+        for (Datum element : a.elements(0)) {
+            if (out.length() > 1) {
+                out.append(separator).append(element.isNull() ? "" : beforeValue);
+            }
+            JsonText.append(type, element, out);
+            Errors.checkValueSize(out.length());
+        }
+        return Datum.of(out.append(']').toString());
+    }
+
+    private static Datum ratio(Arguments a) {
+        if (Numerics.isFinite(a.get(1)) && Numerics.decimal(a.get(1)).signum() == 0) {
+            return Datum.NULL;
+        }
+        if (!Numerics.isFinite(a.get(0)) || !Numerics.isFinite(a.get(1))) {
+            return Datum.ofDouble(Double.NaN);
+        }
+        double quotient = Numerics.decimal(a.get(0)).divide(Numerics.decimal(a.get(1)), MathContext.DECIMAL128).doubleValue();
+        return Datum.ofDouble(FloatFunctions.inRange(quotient, Math.signum(quotient), 1));
+    }
+}

@@ -1,0 +1,82 @@
+package io.freshet.expr;
+
+import io.freshet.testkit.PostgresServer;
+import java.util.ArrayList;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Optional;
+import io.freshet.expr.resolve.Resolver;
+import java.sql.ResultSet;
+import java.sql.Connection;
+import java.sql.Statement;
+import java.sql.SQLException;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** What PostgreSQL has and we lack is refused as unsupported, and only a mistake is an undefined function. */
+class AbsentFunctionsTest {
+    /** The functions for users, without those that only implement operators, types, indexes and aggregates. */
+    private static final String FUNCTIONS = """
+        SELECT p.* FROM pg_proc p
+        WHERE pronamespace = 'pg_catalog'::regnamespace AND proname !~ 'send$|^binary_upgrade|^_'
+          AND NOT (proargtypes::oid[] || prorettype) && '{internal, cstring, trigger}'::regtype[]::oid[]
+          AND p.oid NOT IN (SELECT oprcode FROM pg_operator UNION SELECT amproc FROM pg_amproc
+                            UNION SELECT unnest(ARRAY[aggtransfn, aggfinalfn, aggcombinefn, aggmtransfn, aggminvtransfn]) FROM pg_aggregate)""";
+
+    private static final String LIST = """
+        SELECT name || ':' || string_agg(DISTINCT count, ',') FROM (
+          SELECT proname, generate_series(pronargs - pronargdefaults, pronargs::int) || CASE WHEN provariadic = 0 THEN '' ELSE '+' END FROM (%s) f
+          UNION SELECT oprname, '2' FROM pg_operator WHERE oprname IN ('@?', '@@')) entries (name, count)
+        GROUP BY name ORDER BY name""".formatted(FUNCTIONS);
+
+    @Test
+    void theListIsPostgresOwn() throws SQLException, IOException {
+        try (InputStream list = Resolver.class.getResourceAsStream("postgres-functions.txt")) {
+            assertThat(new String(list.readAllBytes(), StandardCharsets.UTF_8).split("\\s+")).containsAll(query(LIST));
+        }
+    }
+
+    @Test
+    void everyOverloadOverOurTypesIsTakenOrRefusedAsUnsupported() throws SQLException {
+        List<String> undefined = new ArrayList<>();
+        for (String function : query("SELECT concat_ws(' ', proname, proargtypes) FROM (" + FUNCTIONS + ") f WHERE prokind = 'f' AND NOT proretset AND provariadic = 0")) {
+            List<String> words = List.of(function.strip().split(" "));
+            List<Expr> arguments = words.stream().skip(1).flatMap(oid -> SqlType.ofOid(Integer.parseInt(oid)).stream()).<Expr>map(Exprs::nullOf).toList();
+            if (arguments.size() == words.size() - 1 && state(words.getFirst(), arguments).equals(Optional.of(SqlState.UNDEFINED_FUNCTION))) {
+                undefined.add(words.getFirst() + arguments.stream().map(Expr::type).toList());
+            }
+        }
+        assertThat(undefined).isEmpty();
+    }
+
+    @Test
+    void mistakesAreUndefined() {
+        assertThat(state("to_tsvector", List.of(Exprs.text("a")))).contains(SqlState.FEATURE_NOT_SUPPORTED);
+        assertThat(state("to_tsvector", List.of())).contains(SqlState.UNDEFINED_FUNCTION);
+        assertThat(state("lowr", List.of(Exprs.text("a")))).contains(SqlState.UNDEFINED_FUNCTION);
+        assertThat(state("lower", List.of(Exprs.int4(1)))).contains(SqlState.UNDEFINED_FUNCTION);
+    }
+
+    private static Optional<SqlState> state(String name, List<Expr> arguments) {
+        try {
+            new Resolver().function(name, arguments);
+            return Optional.empty();
+        } catch (SqlException refusal) {
+            return Optional.of(refusal.state());
+        }
+    }
+
+    private static List<String> query(String sql) throws SQLException {
+        try (Connection connection = PostgresServer.shared().connect();
+             Statement statement = connection.createStatement();
+             ResultSet result = statement.executeQuery(sql)) {
+            List<String> values = new ArrayList<>();
+            while (result.next()) { values.add(result.getString(1)); }
+            return values;
+        }
+    }
+}

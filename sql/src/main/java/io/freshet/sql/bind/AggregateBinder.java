@@ -1,0 +1,167 @@
+package io.freshet.sql.bind;
+
+import io.freshet.plan.AggregateCall;
+import io.freshet.expr.aggregate.AggregateKind;
+import io.freshet.expr.aggregate.AggregateSignature;
+import io.freshet.expr.value.ArrayValues;
+import java.util.function.BiFunction;
+import java.util.BitSet;
+import io.freshet.expr.resolve.CastContext;
+import io.freshet.expr.Expr;
+import io.freshet.sql.ast.Expression;
+import io.freshet.expr.Exprs;
+import java.util.function.Function;
+import java.util.List;
+import io.freshet.sql.rel.Lists;
+import java.util.Locale;
+import io.freshet.sql.syntax.Parser;
+import io.freshet.sql.rel.Rel;
+import io.freshet.expr.resolve.Resolver;
+import java.util.Set;
+import io.freshet.sql.rel.Sort;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeKind;
+
+/** Binds calls of aggregates and of GROUPING, and files them with the query level that they belong to. */
+final class AggregateBinder {
+    private static final int MAX_GROUPING_ARGUMENTS = 31;
+    private static final Set<String> ORDERED_SETS = Set.of("mode", "percentile_disc", "percentile_cont");
+
+    private final Context context;
+    private final Resolver resolver;
+    private final Scope scope;
+    private final ExpressionBinder expressions;
+
+    AggregateBinder(Context context, Scope scope, ExpressionBinder expressions) {
+        this.context = context;
+        this.resolver = context.resolver;
+        this.scope = scope;
+        this.expressions = expressions;
+    }
+
+    static boolean isAggregate(String name) {
+        return Resolver.isAggregate(name) || DerivedAggregates.has(name) || ORDERED_SETS.contains(name);
+    }
+
+    static boolean dependsOnOrder(AggregateKind kind) {
+        return switch (kind) {
+            case STRING_AGG, ARRAY_AGG, MODE, PERCENTILE_DISC, PERCENTILE_CONT -> true;
+            default -> false;
+        };
+    }
+
+    Expr bind(Expression.Call call) {
+        if (call.options().withinGroup()) {
+            return orderedSet(call);
+        }
+        List<Sort> order = Lists.map(call.options().order(), expressions::sort);
+        return express(call, aggregate -> {
+            if (aggregate.distinct() && !aggregate.arguments().containsAll(Lists.map(order, Sort::value))) {
+                throw new SqlException(SqlState.INVALID_COLUMN_REFERENCE, "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+            }
+            return register(aggregate, order);
+        });
+    }
+
+    /** The call, without its ORDER BY, in terms of plain aggregates whose results the function gives. */
+    Expr express(Expression.Call call, Function<AggregateCall, Expr> resultOf) {
+        Expression.CallOptions options = call.options();
+        String name = call.function().name();
+        if (call.arguments().isEmpty() && !options.star() && name.equals("count")) {
+            throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "count(*) must be used to call a parameterless aggregate function");
+        }
+        if (ORDERED_SETS.contains(name)) {
+            throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "WITHIN GROUP is required for ordered-set aggregate " + name);
+        }
+        List<Expr> given = new RowValues(context, scope, expressions).arguments(call);
+        Expr filter = filter(options);
+        BiFunction<String, List<Expr>, Expr> plain = (function, values) -> {
+            AggregateSignature signature = resolver.aggregate(function, values);
+            List<Expr> arguments = options.distinct() ? Lists.map(signature.arguments(), context::comparable) : signature.arguments();
+            return resultOf.apply(new AggregateCall(signature.kind(), arguments, options.distinct(), filter, List.of(), signature.type()));
+        };
+        if (!DerivedAggregates.has(name)) {
+            return plain.apply(name, given);
+        }
+        given.forEach(argument -> context.repeated(argument, 16));
+        return new DerivedAggregates(resolver, plain).of(name, given, options.distinct());
+    }
+
+    Expr grouping(List<Expr> arguments) {
+        if (arguments.isEmpty() || arguments.size() > MAX_GROUPING_ARGUMENTS) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "GROUPING must have from 1 to 31 arguments");
+        }
+        return levelFor(arguments).groupings.computeIfAbsent(arguments, _ -> context.ids.fresh(SqlType.INT4));
+    }
+
+    private Expr orderedSet(Expression.Call call) {
+        String name = call.function().name();
+        Expression.CallOptions options = call.options();
+        if (!ORDERED_SETS.contains(name) || options.over() != null) {
+            throw SqlException.unsupported(name + "() WITHIN GROUP" + (options.over() == null ? "" : " with OVER"));
+        }
+        AggregateKind kind = AggregateKind.valueOf(name.toUpperCase(Locale.ROOT));
+        if (call.arguments().size() != (kind == AggregateKind.MODE ? 0 : 1) || options.order().size() != 1 || options.distinct()) {
+            throw new SqlException(SqlState.UNDEFINED_FUNCTION, "function " + name + " does not exist for these arguments");
+        }
+        Sort order = expressions.sort(options.order().getFirst()).map(value -> {
+            boolean asFloat = kind == AggregateKind.PERCENTILE_CONT && value.type().kind() != TypeKind.INTERVAL;
+            SqlType type = value.type().kind() == TypeKind.TIME && asFloat ? SqlType.INTERVAL : asFloat ? SqlType.FLOAT8 : value.type().withoutModifier();
+            return implicitly(name, value, type);
+        });
+        List<Expr> fractions = Lists.map(expressions.bindAll(call.arguments()), fraction -> fraction(name, fraction));
+        SqlType type = order.value().type();
+        boolean several = fractions.stream().anyMatch(fraction -> fraction.type().isArray());
+        if (several && type.isArray()) {
+            throw ArrayValues.multidimensional();
+        }
+        return register(new AggregateCall(kind, Lists.concat(List.of(order.value()), fractions), false, filter(options), List.of(), several ? type.array() : type), List.of(order));
+    }
+
+    private Expr fraction(String function, Expr fraction) {
+        if (!Exprs.columns(fraction).isEmpty() || Exprs.usesNow(fraction)) {
+            throw SqlException.unsupported("a percentile whose fraction is not constant");
+        }
+        return implicitly(function, fraction, fraction.type().isArray() ? SqlType.FLOAT8.array() : SqlType.FLOAT8);
+    }
+
+    private Expr implicitly(String function, Expr value, SqlType type) {
+        if (!Resolver.canCast(value.type(), type, CastContext.IMPLICIT)) {
+            throw new SqlException(SqlState.UNDEFINED_FUNCTION, "function " + function + " does not exist for type " + value.type());
+        }
+        return resolver.cast(value, type, CastContext.IMPLICIT);
+    }
+
+    private Expr filter(Expression.CallOptions options) {
+        return options.filter() == null ? Exprs.TRUE : expressions.condition(options.filter(), "FILTER");
+    }
+
+    private Expr register(AggregateCall call, List<Sort> order) {
+        Level level = levelFor(Lists.append(Lists.concat(call.arguments(), Lists.map(order, Sort::value)), call.filter()));
+        if (level.aggregates.size() > Parser.MAX_COLUMNS) {
+            throw Parser.tooManyColumns("a query's aggregates");
+        }
+        Level.Aggregation aggregation = new Level.Aggregation(call, dependsOnOrder(call.kind()) ? order : List.of());
+        return level.aggregates.computeIfAbsent(aggregation, _ -> context.ids.fresh(call.type()));
+    }
+
+    private Level levelFor(List<Expr> operands) {
+        BitSet used = context.subqueries.needs(operands, Rel.UNIT);
+        Level level = scope.levelOf(used);
+        if (!level.equals(scope.level()) && scope.hasTableUsing(used)) {
+            // PostgreSQL places an aggregate by the columns that are written in it, which a WITH query's are not.
+            throw SqlException.unsupported("an outer query's aggregate beside a WITH query that uses the same columns");
+        }
+        if (level.hasAggregateIn(used)) {
+            throw new SqlException(SqlState.GROUPING_ERROR, "aggregate function calls cannot be nested");
+        }
+        scope.level().sets.refuse(used, "an aggregate");
+        if (scope.level().windows.occurIn(used)) {
+            throw new SqlException(SqlState.GROUPING_ERROR, "aggregate function calls cannot contain window function calls");
+        }
+        level.clause().checkAggregate();
+        return level;
+    }
+}
