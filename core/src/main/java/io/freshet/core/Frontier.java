@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.StringJoiner;
 import java.util.TreeMap;
-import java.util.function.LongBinaryOperator;
 
 /**
  * One position for each of some sources, written {@code carriers:77,shipments:9100}. Frontiers are only partly ordered,
@@ -116,7 +115,7 @@ public record Frontier(List<String> sources, long[] positions) {
 
     /** The later position of each source that either frontier has. */
     public Frontier join(Frontier other) {
-        
+
         SortedMap<String, Long> entries = toMap();
         other.toMap().forEach((source, position) -> entries.merge(source, position, Math::max));
         return of(entries);

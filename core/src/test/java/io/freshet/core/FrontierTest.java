@@ -35,7 +35,7 @@ class FrontierTest {
         Frontier left = Frontier.parse("a:1,b:5");
         Frontier right = Frontier.parse("b:3,c:2");
         assertThat(left.join(right)).hasToString("a:1,b:5,c:2");
-        
+
         assertThat(left.restrict(List.of("b", "c"))).hasToString("b:5");
     }
 }

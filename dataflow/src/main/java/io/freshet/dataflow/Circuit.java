@@ -1,25 +1,21 @@
 package io.freshet.dataflow;
 
-import io.freshet.dataflow.graph.Band;
-import io.freshet.dataflow.operator.band.BandJoinOperator;
-import io.freshet.dataflow.operator.ExpandOperator;
-import io.freshet.dataflow.graph.JoinKey;
-import io.freshet.plan.JoinKind;
-
 import io.freshet.core.Check;
 import io.freshet.core.Hashing;
 import io.freshet.core.KeyRange;
 import io.freshet.core.row.RowBatch;
 import io.freshet.dataflow.StageMessage.Parcel;
 import io.freshet.dataflow.batch.Layout;
+import io.freshet.dataflow.graph.Band;
+import io.freshet.dataflow.graph.JoinKey;
 import io.freshet.dataflow.graph.Node;
 import io.freshet.dataflow.graph.Op;
 import io.freshet.dataflow.operator.ClockOperator;
-import io.freshet.dataflow.operator.band.BandJoinOperator;
 import io.freshet.dataflow.operator.Columns;
 import io.freshet.dataflow.operator.ConsolidateOperator;
 import io.freshet.dataflow.operator.ConstantOperator;
 import io.freshet.dataflow.operator.ExchangeOperator;
+import io.freshet.dataflow.operator.ExpandOperator;
 import io.freshet.dataflow.operator.FilterOperator;
 import io.freshet.dataflow.operator.IndexOperator;
 import io.freshet.dataflow.operator.JoinOperator;
@@ -32,9 +28,11 @@ import io.freshet.dataflow.operator.ThresholdOperator;
 import io.freshet.dataflow.operator.TopKOperator;
 import io.freshet.dataflow.operator.Workspace;
 import io.freshet.dataflow.operator.aggregate.AggregateOperator;
+import io.freshet.dataflow.operator.band.BandJoinOperator;
 import io.freshet.dataflow.operator.recursion.FixpointOperator;
 import io.freshet.dataflow.operator.window.WindowOperator;
 import io.freshet.dataflow.optimize.Program;
+import io.freshet.plan.JoinKind;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -113,10 +111,10 @@ final class Circuit {
         switch (operator) {
             case JoinOperator _ -> {} // It listens to its indexes.
             case BandJoinOperator join -> {
-operatorOf(node.input()).addReader(join.input(0));
-operatorOf(node.inputs().getLast()).addReader(join.input(1));
-}
-case ThresholdOperator threshold -> {
+                operatorOf(node.input()).addReader(join.input(0));
+                operatorOf(node.inputs().getLast()).addReader(join.input(1));
+            }
+            case ThresholdOperator threshold -> {
                 operatorOf(node.input()).addReader(threshold);
                 operatorOf(node.inputs().getLast()).addReader(threshold.boundInput());
             }
@@ -142,8 +140,9 @@ case ThresholdOperator threshold -> {
             case Op.Lookup lookup -> new LookupOperator(lookup, columns, workspace);
             case Op.Index index -> new IndexOperator(index, columns, workspace);
             case Op.Expand expand -> new ExpandOperator(expand, columns, workspace);
-case Op.Join(JoinKind _, List<JoinKey> keys, Band band) when band != null -> new BandJoinOperator(node, keys, band, columns, workspace);
-case Op.Join join ->
+            case Op.Join(JoinKind _, List<JoinKey> keys, Band band)
+            when band != null -> new BandJoinOperator(node, keys, band, columns, workspace);
+            case Op.Join join ->
                 new JoinOperator(
                         join.kind(),
                         (IndexOperator) operatorOf(node.input()),

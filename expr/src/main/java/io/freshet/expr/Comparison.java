@@ -75,6 +75,8 @@ public enum Comparison {
         };
     }
 
-/** Whether it is one of {@code <}, {@code <=}, {@code >} and {@code >=}. */
-public boolean isInequality() { return holds(-1) != holds(1); }
+    /** Whether it is one of {@code <}, {@code <=}, {@code >} and {@code >=}. */
+    public boolean isInequality() {
+        return holds(-1) != holds(1);
+    }
 }

@@ -11,18 +11,28 @@ import java.nio.charset.StandardCharsets;
  * cases. Together with its constants, that could deadlock two threads.
  */
 public sealed interface Contents permits Datum {
-    default boolean isNull() { return false; }
+    default boolean isNull() {
+        return false;
+    }
 
     /** The word of a value that is one. */
-    default long word() { throw lacks("word"); }
+    default long word() {
+        throw lacks("word");
+    }
 
     /** The bytes of a value that has them, not a copy. */
-    default byte[] bytes() { throw lacks("bytes"); }
+    default byte[] bytes() {
+        throw lacks("bytes");
+    }
 
     /** {@link #bytes} as UTF-8. */
-    default String text() { return new String(bytes(), StandardCharsets.UTF_8); }
+    default String text() {
+        return new String(bytes(), StandardCharsets.UTF_8);
+    }
 
     private RuntimeException lacks(String contents) {
-        return this instanceof Datum.Failure(SqlError error) ? new SqlException(error) : new IllegalStateException(this + " has no " + contents);
+        return this instanceof Datum.Failure(SqlError error)
+                ? new SqlException(error)
+                : new IllegalStateException(this + " has no " + contents);
     }
 }

@@ -3,7 +3,6 @@ package io.freshet.expr;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.core.SqlError;
-import io.freshet.core.SqlException;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowFormat;
 import io.freshet.core.row.RowReader;
@@ -20,8 +19,6 @@ public sealed interface Datum extends Contents {
     Datum NULL = new Null();
     Datum TRUE = new Word(1);
     Datum FALSE = new Word(0);
-
-    
 
     RowBuilder addTo(RowBuilder row);
 
@@ -91,7 +88,8 @@ public sealed interface Datum extends Contents {
     record Null() implements Datum {
         @Override
         public boolean isNull() {
-            return true; }
+            return true;
+        }
 
         @Override
         public RowBuilder addTo(RowBuilder row) {

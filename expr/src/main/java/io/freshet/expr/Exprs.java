@@ -1,12 +1,11 @@
 package io.freshet.expr;
 
-import java.util.function.IntPredicate;
-
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -143,12 +142,12 @@ public final class Exprs {
     }
 
     /** Whether the expression reads some columns, and all of them are on one side. */
-public static boolean readsOnly(Expr expr, IntPredicate side) {
-    BitSet columns = columns(expr);
-    return !columns.isEmpty() && columns.stream().allMatch(side);
-}
+    public static boolean readsOnly(Expr expr, IntPredicate side) {
+        BitSet columns = columns(expr);
+        return !columns.isEmpty() && columns.stream().allMatch(side);
+    }
 
-public static Expr replaceColumns(Expr expr, Function<Expr.Column, Expr> replacement) {
+    public static Expr replaceColumns(Expr expr, Function<Expr.Column, Expr> replacement) {
         return transform(expr, node -> node instanceof Expr.Column column ? replacement.apply(column) : node);
     }
 

@@ -1,21 +1,22 @@
 package io.freshet.expr;
 
-import io.freshet.testkit.PostgresServer;
-import java.util.ArrayList;
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.List;
-import java.util.Optional;
-import io.freshet.expr.resolve.Resolver;
-import java.sql.ResultSet;
-import java.sql.Connection;
-import java.sql.Statement;
-import java.sql.SQLException;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.expr.resolve.Resolver;
+import io.freshet.testkit.PostgresServer;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** What PostgreSQL has and we lack is refused as unsupported, and only a mistake is an undefined function. */
 class AbsentFunctionsTest {
@@ -36,18 +37,26 @@ class AbsentFunctionsTest {
     @Test
     void theListIsPostgresOwn() throws SQLException, IOException {
         try (InputStream list = Resolver.class.getResourceAsStream("postgres-functions.txt")) {
-            assertThat(new String(list.readAllBytes(), StandardCharsets.UTF_8).split("\\s+")).containsAll(query(LIST));
+            assertThat(new String(list.readAllBytes(), StandardCharsets.UTF_8).split("\\s+"))
+                    .containsAll(query(LIST));
         }
     }
 
     @Test
     void everyOverloadOverOurTypesIsTakenOrRefusedAsUnsupported() throws SQLException {
         List<String> undefined = new ArrayList<>();
-        for (String function : query("SELECT concat_ws(' ', proname, proargtypes) FROM (" + FUNCTIONS + ") f WHERE prokind = 'f' AND NOT proretset AND provariadic = 0")) {
+        for (String function : query("SELECT concat_ws(' ', proname, proargtypes) FROM (" + FUNCTIONS
+                + ") f WHERE prokind = 'f' AND NOT proretset AND provariadic = 0")) {
             List<String> words = List.of(function.strip().split(" "));
-            List<Expr> arguments = words.stream().skip(1).flatMap(oid -> SqlType.ofOid(Integer.parseInt(oid)).stream()).<Expr>map(Exprs::nullOf).toList();
-            if (arguments.size() == words.size() - 1 && state(words.getFirst(), arguments).equals(Optional.of(SqlState.UNDEFINED_FUNCTION))) {
-                undefined.add(words.getFirst() + arguments.stream().map(Expr::type).toList());
+            List<Expr> arguments = words.stream()
+                    .skip(1)
+                    .flatMap(oid -> SqlType.ofOid(Integer.parseInt(oid)).stream())
+                    .<Expr>map(Exprs::nullOf)
+                    .toList();
+            if (arguments.size() == words.size() - 1
+                    && state(words.getFirst(), arguments).equals(Optional.of(SqlState.UNDEFINED_FUNCTION))) {
+                undefined.add(
+                        words.getFirst() + arguments.stream().map(Expr::type).toList());
             }
         }
         assertThat(undefined).isEmpty();
@@ -72,10 +81,12 @@ class AbsentFunctionsTest {
 
     private static List<String> query(String sql) throws SQLException {
         try (Connection connection = PostgresServer.shared().connect();
-             Statement statement = connection.createStatement();
-             ResultSet result = statement.executeQuery(sql)) {
+                Statement statement = connection.createStatement();
+                ResultSet result = statement.executeQuery(sql)) {
             List<String> values = new ArrayList<>();
-            while (result.next()) { values.add(result.getString(1)); }
+            while (result.next()) {
+                values.add(result.getString(1));
+            }
             return values;
         }
     }

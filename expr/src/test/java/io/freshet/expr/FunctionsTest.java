@@ -140,9 +140,10 @@ class FunctionsTest {
             return Term.literal(samples.pick(List.of("-08:00", "5:45", "1 day")), type);
         }
         if (name.startsWith("regexp_") && type.equals(SqlType.INT4)) {
-    return Term.literal(samples.pick(List.of("0", "1", "1", "1", "1", "2", "2", "5")), type).asColumn();
-}
-if (name.startsWith("convert_") && place == 1) {
+            return Term.literal(samples.pick(List.of("0", "1", "1", "1", "1", "2", "2", "5")), type)
+                    .asColumn();
+        }
+        if (name.startsWith("convert_") && place == 1) {
             return Term.literal("UTF8", type);
         }
         String vocabulary = type.equals(SqlType.TEXT) ? vocabulary(name, place, signature) : null;
@@ -161,7 +162,7 @@ if (name.startsWith("convert_") && place == 1) {
         return switch (name) {
             case "extract", "date_part", "date_trunc" -> place == 0 ? "units" : "zones";
             case "to_number" -> place == 0 ? "formatted-numbers" : "number-formats";
-case "timezone", "make_timestamptz", "date_add", "date_subtract" -> "zones";
+            case "timezone", "make_timestamptz", "date_add", "date_subtract" -> "zones";
             case "encode", "decode" -> place == 0 ? "encoded" : "encodings";
             case "format" -> place == 0 ? "format-strings" : null;
             case "to_char" ->
@@ -172,8 +173,12 @@ case "timezone", "make_timestamptz", "date_add", "date_subtract" -> "zones";
                         : "number-formats";
             case "to_date", "to_timestamp" -> place == 0 ? "formatted-times" : "time-input-formats";
             case "~", "!~", "~*", "!~*", "substring" -> place == 1 ? "regexes" : null;
-            case "regexp_like", "regexp_match", "regexp_count", "regexp_split_to_array", "regexp_substr", "regexp_instr" ->
-                place == 0 ? null : place == 1 ? "regexes" : "regex-flags";
+            case "regexp_like",
+                    "regexp_match",
+                    "regexp_count",
+                    "regexp_split_to_array",
+                    "regexp_substr",
+                    "regexp_instr" -> place == 0 ? null : place == 1 ? "regexes" : "regex-flags";
             case "regexp_replace" ->
                 place == 0
                         ? null

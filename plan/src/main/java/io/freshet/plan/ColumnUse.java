@@ -57,7 +57,11 @@ public final class ColumnUse {
                 aggregate.calls().forEach(call -> call.mapExpressions(noting(read)));
                 aggregate.calls().forEach(call -> call.order().forEach(key -> read.set(key.column())));
             }
-            case Plan.UnionAll _ -> {}
+            case Plan.Expand expand -> {
+    read.and(all(expand.input()));
+    expand.arrays().forEach(array -> read.or(Exprs.columns(array)));
+}
+case Plan.UnionAll _ -> {}
             case Plan.TopK top -> addOrder(top.input(), top.partition(), top.order(), read);
             case Plan.Window window -> {
                 addOrder(window.input(), window.partition(), window.order(), read);

@@ -29,7 +29,7 @@ public sealed interface Plan {
             case UnionAll union -> union.branches;
             case TopK top -> List.of(top.input);
             case Window window -> List.of(window.input);
-case Expand expand -> List.of(expand.input);
+            case Expand expand -> List.of(expand.input);
             case Recursive recursive -> List.of(recursive.base, recursive.step);
         };
     }
@@ -46,7 +46,7 @@ case Expand expand -> List.of(expand.input);
             case TopK t -> new TopK(rewrite.apply(t.input), t.partition, t.order, t.offset, t.limit, t.numbered);
             case Window w -> new Window(rewrite.apply(w.input), w.partition, w.order, w.calls);
             case Expand e -> new Expand(rewrite.apply(e.input), e.arrays);
-case Recursive r -> new Recursive(rewrite.apply(r.base), rewrite.apply(r.step), r.distinct);
+            case Recursive r -> new Recursive(rewrite.apply(r.base), rewrite.apply(r.step), r.distinct);
         };
     }
 
@@ -75,7 +75,7 @@ case Recursive r -> new Recursive(rewrite.apply(r.base), rewrite.apply(r.step), 
                                 .map(call -> call.mapExpressions(rewrite))
                                 .toList());
             case Expand e -> new Expand(e.input, all.apply(e.arrays));
-case Plan other -> other;
+            case Plan other -> other;
         };
     }
 
@@ -210,18 +210,19 @@ case Plan other -> other;
     }
 
     /**
- * Each row once for each place in the longest of the arrays, followed by each array's element there, or NULL, and by the
- * place as a bigint from 1. Every set-returning function is an array that is expanded like this.
- */
-record Expand(Plan input, List<Expr> arrays) implements Plan {
-    @Override
-    public List<SqlType> types() {
-        List<SqlType> elements = arrays.stream().map(array -> array.type().elementType()).toList();
-        return concat(input.types(), concat(elements, List.of(SqlType.INT8)));
+     * Each row once for each place in the longest of the arrays, followed by each array's element there, or NULL, and by the
+     * place as a bigint from 1. Every set-returning function is an array that is expanded like this.
+     */
+    record Expand(Plan input, List<Expr> arrays) implements Plan {
+        @Override
+        public List<SqlType> types() {
+            List<SqlType> elements =
+                    arrays.stream().map(array -> array.type().elementType()).toList();
+            return concat(input.types(), concat(elements, List.of(SqlType.INT8)));
+        }
     }
-}
 
-/**
+    /**
      * The least fixed point of {@code base UNION [ALL] step}. The step holds one {@link RecursiveScan} of its own, and is
      * linear in it: above that scan lie only filters, projections, expansions, unions, inner joins, and left, semi or anti joins
      * that have it on their left.

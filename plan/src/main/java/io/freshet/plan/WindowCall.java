@@ -48,7 +48,10 @@ public sealed interface WindowCall {
 
     /** The rows of the partition from one edge to the other, both included. It may be empty. */
     record Frame(Edge start, Edge end, Exclusion exclusion) {
-public Frame(Edge start, Edge end) { this(start, end, Exclusion.NO_OTHERS); }
+        public Frame(Edge start, Edge end) {
+            this(start, end, Exclusion.NO_OTHERS);
+        }
+
         Frame mapExpressions(UnaryOperator<Expr> rewrite) {
             UnaryOperator<Edge> map =
                     edge -> edge instanceof Edge.AtValue(Expr v) ? new Edge.AtValue(rewrite.apply(v)) : edge;
@@ -57,9 +60,14 @@ public Frame(Edge start, Edge end) { this(start, end, Exclusion.NO_OTHERS); }
     }
 
     /** The rows that a frame leaves out: none, the current one, it and its peers, or its peers alone. */
-enum Exclusion { NO_OTHERS, CURRENT_ROW, GROUP, TIES }
+    enum Exclusion {
+        NO_OTHERS,
+        CURRENT_ROW,
+        GROUP,
+        TIES
+    }
 
-/** An edge of a frame. A negative offset lies before the current row. */
+    /** An edge of a frame. A negative offset lies before the current row. */
     sealed interface Edge {
         record Unbounded() implements Edge {}
 

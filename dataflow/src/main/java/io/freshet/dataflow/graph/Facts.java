@@ -42,8 +42,14 @@ final class Facts {
                 concat(
                         inputs.getFirst().types(),
                         window.functions().stream().map(WindowFunction::type).toList());
-            case Op.Expand expand -> new Plan.Expand(new Plan.Values(inputs.getFirst().types(), List.of()), expand.arrays().stream().map(inputs.getFirst()::column).toList()).types();
-case Op.Threshold _ -> concat(inputs.getFirst().types(), List.of(SqlType.BOOLEAN));
+            case Op.Expand expand ->
+                new Plan.Expand(
+                                new Plan.Values(inputs.getFirst().types(), List.of()),
+                                expand.arrays().stream()
+                                        .map(inputs.getFirst()::column)
+                                        .toList())
+                        .types();
+            case Op.Threshold _ -> concat(inputs.getFirst().types(), List.of(SqlType.BOOLEAN));
             case Op.Clock _ -> List.of(SqlType.TIMESTAMPTZ);
             case Op.Fixpoint fixpoint -> fixpoint.types();
             case Op.Feedback feedback -> feedback.types();
@@ -101,7 +107,8 @@ case Op.Threshold _ -> concat(inputs.getFirst().types(), List.of(SqlType.BOOLEAN
                 List.of(Set.copyOf(scan.table().primaryKey()));
             case Op.Constant constant when constant.rows().size() <= 1 -> List.of(Set.of());
             case Op.Clock _ -> List.of(Set.of());
-            case Op.Source _, Op.Constant _, Op.Union _, Op.Lookup _, Op.Expand _, Op.Fixpoint _, Op.Feedback _ -> List.of();
+            case Op.Source _, Op.Constant _, Op.Union _, Op.Lookup _, Op.Expand _, Op.Fixpoint _, Op.Feedback _ ->
+                List.of();
             case Op.Project project -> projectedKeys(project, inputs.getFirst());
             case Op.Join join -> joinedKeys(join, inputs.getFirst(), inputs.getLast());
             case Op.Filter filter -> filteredKeys(filter, inputs.getFirst());
@@ -160,7 +167,8 @@ case Op.Threshold _ -> concat(inputs.getFirst().types(), List.of(SqlType.BOOLEAN
 
     private static boolean mayFail(Fold fold, BitSet input) {
         return switch (fold.kind()) {
-            case COUNT, COUNT_TOTAL, MIN, MAX, MODE, PERCENTILE_DISC -> fold.columns().stream().anyMatch(input::get);
+            case COUNT, COUNT_TOTAL, MIN, MAX, MODE, PERCENTILE_DISC ->
+                fold.columns().stream().anyMatch(input::get);
             default -> true;
         };
     }

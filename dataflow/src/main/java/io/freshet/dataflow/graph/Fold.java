@@ -1,8 +1,7 @@
 package io.freshet.dataflow.graph;
 
-import io.freshet.expr.aggregate.AggregateKind;
-
 import io.freshet.expr.SqlType;
+import io.freshet.expr.aggregate.AggregateKind;
 import io.freshet.plan.SortKey;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -16,7 +15,13 @@ import java.util.function.UnaryOperator;
  * @param distinct whether a list leaves out repeats; other folds get their distinct values from a grouping below
  * @param fraction a percentile's, from 0 to 1
  */
-public record Fold(AggregateKind kind, List<Integer> columns, List<SortKey> order, boolean distinct, double fraction, SqlType type) {
+public record Fold(
+        AggregateKind kind,
+        List<Integer> columns,
+        List<SortKey> order,
+        boolean distinct,
+        double fraction,
+        SqlType type) {
     public static Fold of(AggregateKind kind, int column, SqlType type) {
         return new Fold(kind, List.of(column), List.of(), false, 0, type);
     }
@@ -27,5 +32,6 @@ public record Fold(AggregateKind kind, List<Integer> columns, List<SortKey> orde
 
     /** The same fold of other columns. */
     public Fold map(UnaryOperator<Integer> places) {
-        return new Fold(kind, columns.stream().map(places).toList(), order, distinct, fraction, type); }
+        return new Fold(kind, columns.stream().map(places).toList(), order, distinct, fraction, type);
+    }
 }

@@ -1,7 +1,5 @@
 package io.freshet.dataflow.graph;
 
-import org.jspecify.annotations.Nullable;
-
 import io.freshet.expr.Comparison;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
@@ -10,6 +8,7 @@ import io.freshet.plan.JoinKind;
 import io.freshet.plan.Plan;
 import io.freshet.plan.SortKey;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a node does. Keys match when their encodings do, so the compiler makes them canonical first. */
 public sealed interface Op {
@@ -33,15 +32,17 @@ public sealed interface Op {
     }
 
     /** As {@link Plan.Expand}, with the arrays in these columns. */
-record Expand(List<Integer> arrays) implements Op {}
+    record Expand(List<Integer> arrays) implements Op {}
 
-/**
- * An equijoin of any kind but FULL.
- *
- * @param band for an inner join, which of the pairs it may leave out because a filter above rejects them
- */
-record Join(JoinKind kind, List<JoinKey> keys, @Nullable Band band) implements Op {
-public Join(JoinKind kind, List<JoinKey> keys) { this(kind, keys, null); }
+    /**
+     * An equijoin of any kind but FULL.
+     *
+     * @param band for an inner join, which of the pairs it may leave out because a filter above rejects them
+     */
+    record Join(JoinKind kind, List<JoinKey> keys, @Nullable Band band) implements Op {
+        public Join(JoinKind kind, List<JoinKey> keys) {
+            this(kind, keys, null);
+        }
         /** The key's columns in one input: 0 for the left and 1 for the right. */
         public List<Integer> columns(int side) {
             return keys.stream()

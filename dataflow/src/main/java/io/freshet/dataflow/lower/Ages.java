@@ -1,21 +1,21 @@
 package io.freshet.dataflow.lower;
 
-import io.freshet.expr.value.Ascii;
-import io.freshet.expr.function.Builtins;
 import io.freshet.expr.Comparison;
 import io.freshet.expr.Datum;
-import io.freshet.expr.eval.Evaluator;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
-import io.freshet.expr.value.Interval;
-import java.util.List;
-import io.freshet.expr.value.Numerics;
-import java.util.Optional;
-import io.freshet.expr.resolve.Resolver;
-import java.util.Set;
 import io.freshet.expr.SqlType;
-import io.freshet.expr.value.Times;
 import io.freshet.expr.TypeKind;
+import io.freshet.expr.eval.Evaluator;
+import io.freshet.expr.function.Builtins;
+import io.freshet.expr.resolve.Resolver;
+import io.freshet.expr.value.Ascii;
+import io.freshet.expr.value.Interval;
+import io.freshet.expr.value.Numerics;
+import io.freshet.expr.value.Times;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 
 /**
  * Rewrites a test of a row's age, such as {@code now() - x > d}, as a comparison with the time alone on one side. That can
@@ -31,8 +31,11 @@ final class Ages {
     /** {@code time - value}, or with {@code ahead} the other way round. Both have one kind of type. */
     private record Age(Expr time, Expr value, boolean ahead) {
         static Optional<Age> of(Expr expr) {
-            if (!(expr instanceof Expr.Call(String name, List<Expr> operands, SqlType _)) || !name.equals("-") || operands.size() != 2
-                    || operands.getFirst().type().kind() != operands.getLast().type().kind()) {
+            if (!(expr instanceof Expr.Call(String name, List<Expr> operands, SqlType _))
+                    || !name.equals("-")
+                    || operands.size() != 2
+                    || operands.getFirst().type().kind()
+                            != operands.getLast().type().kind()) {
                 return Optional.empty();
             }
             boolean ahead = Time.isOfRow(operands.getFirst());
@@ -46,7 +49,10 @@ final class Ages {
 
         /** The comparison with a constant span, which moves to the time's side. */
         Expr compareWith(Comparison operator, Expr span) {
-            return new Expr.Compare(ahead ? operator : operator.flipped(), value, new Resolver().operator(ahead ? "+" : "-", time, span));
+            return new Expr.Compare(
+                    ahead ? operator : operator.flipped(),
+                    value,
+                    new Resolver().operator(ahead ? "+" : "-", time, span));
         }
     }
 
@@ -56,19 +62,24 @@ final class Ages {
         if (!(expr instanceof Expr.Compare(Comparison operator, Expr left, Expr right))) {
             return expr;
         }
-        return isolateTime(left, operator, right).or(() -> isolateTime(right, operator.flipped(), left)).orElse(expr);
+        return isolateTime(left, operator, right)
+                .or(() -> isolateTime(right, operator.flipped(), left))
+                .orElse(expr);
     }
 
     private static Optional<Expr> isolateTime(Expr measure, Comparison operator, Expr limit) {
         Optional<Age> age = Age.of(measure);
         if (Time.isOfRow(limit)) {
-            return age.filter(a -> a.ofTimestamps() && operator.isInequality()).map(a -> againstOwnSpan(a, operator, limit));
+            return age.filter(a -> a.ofTimestamps() && operator.isInequality())
+                    .map(a -> againstOwnSpan(a, operator, limit));
         }
         if (!(limit instanceof Expr.Literal constant) || constant.value().isNull() || Exprs.canFail(limit)) {
             return Optional.empty();
         }
         return age.flatMap(a -> exactSpan(a, constant).map(span -> a.compareWith(operator, span)))
-            .or(() -> operator.isInequality() ? ageWithin(measure).flatMap(part -> solve(measure, part, operator, limit)) : Optional.empty());
+                .or(() -> operator.isInequality()
+                        ? ageWithin(measure).flatMap(part -> solve(measure, part, operator, limit))
+                        : Optional.empty());
     }
 
     /** The constant as a span that is the same at every date. */
@@ -87,12 +98,14 @@ final class Ages {
         }
         Interval interval = Interval.of(value);
         return Math.abs(interval.spanDays()) < MAX_SPAN_DAYS
-            ? Optional.of(span(0, interval.spanDays() * Times.MICROS_PER_DAY + Times.timeOf(interval.micros())))
-            : Optional.empty();
+                ? Optional.of(span(0, interval.spanDays() * Times.MICROS_PER_DAY + Times.timeOf(interval.micros())))
+                : Optional.empty();
     }
 
     private static boolean isNeverNan(Expr number) {
-        return number instanceof Expr.Cast cast ? cast.operand().type().kind().isInteger() : number instanceof Expr.Call call && call.name().equals("extract");
+        return number instanceof Expr.Cast cast
+                ? cast.operand().type().kind().isInteger()
+                : number instanceof Expr.Call call && call.name().equals("extract");
     }
 
     /** Compares the time with the row's deadline. An infinite age that equals its limit gets the deadline that gives the same verdict. */
@@ -100,7 +113,8 @@ final class Ages {
         Comparison ofTime = age.ahead ? operator.flipped() : operator;
         SqlType type = age.time.type().withoutModifier();
         long tie = ofTime.holds(0) == ofTime.holds(1) ? Times.NEGATIVE_INFINITY : Times.INFINITY;
-        List<Expr> arguments = List.of(age.value, limit, Exprs.int4(age.ahead ? -1 : 1), new Expr.Literal(Datum.of(tie), type));
+        List<Expr> arguments =
+                List.of(age.value, limit, Exprs.int4(age.ahead ? -1 : 1), new Expr.Literal(Datum.of(tie), type));
         return new Expr.Compare(ofTime, age.time, new Expr.Call(Builtins.DEADLINE, arguments, type));
     }
 
@@ -116,12 +130,18 @@ final class Ages {
             return Optional.empty();
         }
         if (name.equals("extract") || name.equals("date_part")) {
-            boolean rises = arguments.getFirst() instanceof Expr.Literal(Datum.Bytes field, SqlType _) && RISING_FIELDS.contains(Ascii.lower(field.text()));
-            return Optional.of(arguments.getLast()).filter(age -> rises && Age.of(age).filter(Age::ofTimestamps).isPresent());
+            boolean rises = arguments.getFirst() instanceof Expr.Literal(Datum.Bytes field, SqlType _)
+                    && RISING_FIELDS.contains(Ascii.lower(field.text()));
+            return Optional.of(arguments.getLast())
+                    .filter(age ->
+                            rises && Age.of(age).filter(Age::ofTimestamps).isPresent());
         }
         boolean rises = arguments.size() == 1
-            ? RISING.contains(name) && !name.equals("-")
-            : arguments.getLast() instanceof Expr.Literal operand && (RISING.contains(name) || (name.matches("[*/]") && isTrue(new Resolver().operator(">", operand, Exprs.int4(0)), false)));
+                ? RISING.contains(name) && !name.equals("-")
+                : arguments.getLast() instanceof Expr.Literal operand
+                        && (RISING.contains(name)
+                                || (name.matches("[*/]")
+                                        && isTrue(new Resolver().operator(">", operand, Exprs.int4(0)), false)));
         return rises ? ageWithin(arguments.getFirst()) : Optional.empty();
     }
 
@@ -142,8 +162,12 @@ final class Ages {
             }
         }
         Expr turn = span(0, low);
-        boolean found = Math.abs(low) < most && Evaluator.fold(Exprs.transform(test, part -> part.equals(age) ? span(0, 0) : part)) instanceof Expr.Literal(Datum.Word _, SqlType _);
-        return Age.of(age).filter(_ -> found).map(a -> a.compareWith(rising ? Comparison.GREATER_OR_EQUAL : Comparison.LESS, turn));
+        boolean found = Math.abs(low) < most
+                && Evaluator.fold(Exprs.transform(test, part -> part.equals(age) ? span(0, 0) : part))
+                        instanceof Expr.Literal(Datum.Word _, SqlType _);
+        return Age.of(age)
+                .filter(_ -> found)
+                .map(a -> a.compareWith(rising ? Comparison.GREATER_OR_EQUAL : Comparison.LESS, turn));
     }
 
     /** @param ifFailed the verdict on an age at which the measure overflows */

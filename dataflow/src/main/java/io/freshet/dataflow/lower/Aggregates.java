@@ -1,7 +1,5 @@
 package io.freshet.dataflow.lower;
 
-import io.freshet.expr.aggregate.AggregateKind;
-
 import static io.freshet.dataflow.lower.Lists.concat;
 
 import io.freshet.dataflow.graph.Fold;
@@ -10,6 +8,7 @@ import io.freshet.dataflow.graph.Node;
 import io.freshet.dataflow.graph.Op;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
+import io.freshet.expr.aggregate.AggregateKind;
 import io.freshet.plan.AggregateCall;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,7 +3,6 @@ package io.freshet.dataflow.lower;
 import io.freshet.expr.Comparison;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
-import java.util.BitSet;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
@@ -25,8 +24,6 @@ record Equality(Expr left, Expr right, boolean nullsMatch) {
         }
         return Optional.empty();
     }
-
-    
 
     Equality map(UnaryOperator<Expr> forLeft, UnaryOperator<Expr> forRight) {
         return new Equality(forLeft.apply(left), forRight.apply(right), nullsMatch);

@@ -128,7 +128,7 @@ final class Filters {
             case Op.Aggregate aggregate ->
                 column -> column < aggregate.keys().size() ? aggregate.keys().get(column) : NOT_BELOW;
             case Op.Expand _ -> column -> column < node.input().width() ? column : NOT_BELOW;
-case Op.TopK top -> column -> top.partition().contains(column) ? column : NOT_BELOW;
+            case Op.TopK top -> column -> top.partition().contains(column) ? column : NOT_BELOW;
             case Op.Window window -> column -> window.partition().contains(column) ? column : NOT_BELOW;
             default -> _ -> NOT_BELOW;
         };

@@ -110,7 +110,7 @@ public final class Lowering {
                         union.branches().stream().map(this::lower).toList());
             case Plan.TopK top -> topK(top, lower(top.input()));
             case Plan.Expand expand -> expand(lower(expand.input()), expand.arrays());
-case Plan.Window window -> Windows.lower(graph, window, lower(window.input()));
+            case Plan.Window window -> Windows.lower(graph, window, lower(window.input()));
             case Plan.Recursive recursive -> recursion(new Recursion(graph, recursive));
             case Plan.RecursiveScan _ -> throw SqlException.unsupported("this form of a recursive term");
         };
@@ -165,12 +165,17 @@ case Plan.Window window -> Windows.lower(graph, window, lower(window.input()));
     }
 
     private Node expand(Node input, List<Expr> arrays) {
-    Graph.Extended extended = graph.extend(input, arrays);
-    Node expanded = graph.add(new Op.Expand(extended.places()), Keys.checked(graph, extended.node(), extended.places()));
-    return graph.project(expanded, Lists.concat(input.columns(), expanded.columns().subList(extended.node().width(), expanded.width())));
-}
+        Graph.Extended extended = graph.extend(input, arrays);
+        Node expanded =
+                graph.add(new Op.Expand(extended.places()), Keys.checked(graph, extended.node(), extended.places()));
+        return graph.project(
+                expanded,
+                Lists.concat(
+                        input.columns(),
+                        expanded.columns().subList(extended.node().width(), expanded.width())));
+    }
 
-/** An offset becomes a filter on the places of the first {@code offset + limit} rows. */
+    /** An offset becomes a filter on the places of the first {@code offset + limit} rows. */
     private Node topK(Plan.TopK top, Node input) {
         Graph.Extended keyed = graph.extend(
                 input,

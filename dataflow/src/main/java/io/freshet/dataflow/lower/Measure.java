@@ -1,17 +1,23 @@
 package io.freshet.dataflow.lower;
 
-import io.freshet.expr.aggregate.AggregateKind;
-
 import io.freshet.dataflow.graph.Fold;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.aggregate.AggregateKind;
 import io.freshet.plan.SortKey;
 import java.util.List;
 import java.util.function.Function;
 
 /** A {@link Fold} of expressions. {@code count(*)} is the count of the literal TRUE. */
-record Measure(AggregateKind kind, List<Expr> arguments, List<SortKey> order, boolean distinct, double fraction, SqlType type) { static Measure of(AggregateKind kind, Expr argument, boolean distinct, SqlType type) {
+record Measure(
+        AggregateKind kind,
+        List<Expr> arguments,
+        List<SortKey> order,
+        boolean distinct,
+        double fraction,
+        SqlType type) {
+    static Measure of(AggregateKind kind, Expr argument, boolean distinct, SqlType type) {
         return new Measure(kind, List.of(argument), List.of(), distinct, 0, type);
     }
 
@@ -31,5 +37,6 @@ record Measure(AggregateKind kind, List<Expr> arguments, List<SortKey> order, bo
     }
 
     Fold fold(Function<Expr, Integer> columnOf) {
-        return new Fold(kind, inputs().stream().map(columnOf).toList(), order, distinct, fraction, type); }
+        return new Fold(kind, inputs().stream().map(columnOf).toList(), order, distinct, fraction, type);
+    }
 }

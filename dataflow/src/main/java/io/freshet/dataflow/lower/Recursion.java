@@ -80,8 +80,11 @@ final class Recursion {
                 Expr round = new Expr.Column(project.input().types().size(), SqlType.INT8);
                 yield new Plan.Project(carryRound(project.input()), Lists.concat(project.outputs(), List.of(round)));
             }
-            case Plan.Expand expand -> moveToEnd(new Plan.Expand(carryRound(expand.input()), expand.arrays()), expand.input().types().size());
-case Plan.UnionAll union ->
+            case Plan.Expand expand ->
+                moveToEnd(
+                        new Plan.Expand(carryRound(expand.input()), expand.arrays()),
+                        expand.input().types().size());
+            case Plan.UnionAll union ->
                 new Plan.UnionAll(
                         union.branches().stream().map(this::carryRound).toList());
             case Plan.Join join
@@ -96,13 +99,13 @@ case Plan.UnionAll union ->
         int round = join.left().types().size();
         Expr condition = Exprs.remapColumns(join.condition(), column -> column < round ? column : column + 1);
         return moveToEnd(new Plan.Join(join.kind(), carryRound(join.left()), join.right(), condition), round);
-}
+    }
 
-private static Plan moveToEnd(Plan part, int column) {
-    List<Expr> outputs = new ArrayList<>(columnsOf(part.types()));
-    outputs.add(outputs.remove(column));
-    return new Plan.Project(part, outputs);
-}
+    private static Plan moveToEnd(Plan part, int column) {
+        List<Expr> outputs = new ArrayList<>(columnsOf(part.types()));
+        outputs.add(outputs.remove(column));
+        return new Plan.Project(part, outputs);
+    }
 
     private static boolean isRecursive(Plan part) {
         return switch (part) {

@@ -4,20 +4,12 @@ import io.freshet.dataflow.graph.Condition;
 import io.freshet.dataflow.graph.Graph;
 import io.freshet.dataflow.graph.Node;
 import io.freshet.dataflow.graph.Op;
-import io.freshet.expr.Comparison;
-import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
-import io.freshet.expr.SqlType;
-import io.freshet.expr.TypeKind;
-import io.freshet.expr.resolve.Resolver;
-import io.freshet.expr.value.Interval;
-import io.freshet.expr.value.Times;
 import io.freshet.plan.JoinKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -27,7 +19,6 @@ import java.util.stream.IntStream;
  * midnight.
  */
 public final class Time {
-    
 
     /** Expressions without {@code now()}, and the node that they read. */
     private record Timeless(Node input, List<Expr> exprs) {}

@@ -1,16 +1,16 @@
 package io.freshet.dataflow.operator;
 
-import java.util.Arrays;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.core.row.RowFormat;
+import io.freshet.core.row.Vector;
 import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.batch.ChunkWriter;
 import io.freshet.dataflow.batch.Column;
-import java.util.stream.IntStream;
 import io.freshet.dataflow.batch.Layout;
-import io.freshet.dataflow.graph.Op;
-import io.freshet.core.row.RowBuilder;
-import io.freshet.core.row.RowFormat;
 import io.freshet.dataflow.batch.Sieve;
-import io.freshet.core.row.Vector;
+import io.freshet.dataflow.graph.Op;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** d(expand(A)) = expand(dA): a changed row comes out once for each place in its arrays. */
 public final class ExpandOperator extends Operator {
@@ -30,7 +30,8 @@ public final class ExpandOperator extends Operator {
         this.sieve = new Sieve(columns.input());
         this.next = new int[arrays.length];
         this.ends = new int[arrays.length];
-        int[] added = IntStream.range(columns.width() - arrays.length - 1, columns.width()).toArray();
+        int[] added = IntStream.range(columns.width() - arrays.length - 1, columns.width())
+                .toArray();
         this.output = workspace.writer(new Layout(columns.width(), added), rows -> {
             input.gatherInto(rows.columns(), 0, inputRows, rows.size());
             emit(rows);

@@ -14,7 +14,6 @@ import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.value.ValueOrder;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -147,5 +146,6 @@ public final class ThresholdOperator extends Operator {
 
     /** Compares the sort keys that two strings start with. Neither key begins the other, unless they are equal. */
     private static int compare(ByteArrayList first, ByteArrayList second) {
-        return TreeKeys.compareStarts(first, 0, second); }
+        return TreeKeys.compareStarts(first, 0, second);
+    }
 }

@@ -1,13 +1,12 @@
 package io.freshet.dataflow.operator;
 
-import java.util.Arrays;
-
 import io.freshet.core.row.RowBatch;
 import io.freshet.dataflow.state.SortedBag;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
  * Builds the keys of sorted bags that hold many groups: the group's number, then bytes that sort, then perhaps an encoded
@@ -61,18 +60,18 @@ public final class TreeKeys {
     }
 
     /** Appends bytes that sort as signed numbers do. */
-public static void appendLong(ByteArrayList key, long value) {
-    appendInt(key, (int) (value >> Integer.SIZE) ^ Integer.MIN_VALUE);
-    appendInt(key, (int) value);
-}
+    public static void appendLong(ByteArrayList key, long value) {
+        appendInt(key, (int) (value >> Integer.SIZE) ^ Integer.MIN_VALUE);
+        appendInt(key, (int) value);
+    }
 
-/** Compares two strings, the first from {@code at} on, as far as the shorter goes. That orders the sort keys that they start with. */
-public static int compareStarts(ByteArrayList first, int at, ByteArrayList second) {
-    int length = Math.min(first.size() - at, second.size());
-    return Arrays.compareUnsigned(first.elements(), at, at + length, second.elements(), 0, length);
-}
+    /** Compares two strings, the first from {@code at} on, as far as the shorter goes. That orders the sort keys that they start with. */
+    public static int compareStarts(ByteArrayList first, int at, ByteArrayList second) {
+        int length = Math.min(first.size() - at, second.size());
+        return Arrays.compareUnsigned(first.elements(), at, at + length, second.elements(), 0, length);
+    }
 
-public static int readInt(ByteArrayList key, int at) {
+    public static int readInt(ByteArrayList key, int at) {
         return (int) INTS.get(key.elements(), at);
     }
 }

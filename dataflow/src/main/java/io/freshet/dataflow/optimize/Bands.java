@@ -1,16 +1,16 @@
 package io.freshet.dataflow.optimize;
 
 import io.freshet.dataflow.graph.Band;
-import io.freshet.expr.Comparison;
 import io.freshet.dataflow.graph.Condition;
-import io.freshet.expr.Expr;
-import io.freshet.expr.Exprs;
 import io.freshet.dataflow.graph.Graph;
-import java.util.stream.IntStream;
-import io.freshet.plan.JoinKind;
-import java.util.List;
 import io.freshet.dataflow.graph.Node;
 import io.freshet.dataflow.graph.Op;
+import io.freshet.expr.Comparison;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
+import io.freshet.plan.JoinKind;
+import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -25,18 +25,23 @@ final class Bands {
     private Bands() {}
 
     static List<Node> find(Graph graph, List<Node> views) {
-        return Graph.rewrite(views, (node, inputs) ->
-            node.op() instanceof Op.Filter filter && inputs.getFirst().op() instanceof Op.Join join && join.kind() == JoinKind.INNER
-                ? graph.add(filter, narrow(graph, inputs.getFirst(), join, filter))
-                : graph.add(node.op(), inputs));
+        return Graph.rewrite(
+                views,
+                (node, inputs) -> node.op() instanceof Op.Filter filter
+                                && inputs.getFirst().op() instanceof Op.Join join
+                                && join.kind() == JoinKind.INNER
+                        ? graph.add(filter, narrow(graph, inputs.getFirst(), join, filter))
+                        : graph.add(node.op(), inputs));
     }
 
     private static Node narrow(Graph graph, Node joined, Op.Join join, Op.Filter filter) {
         List<Limit> limits = filter.conditions().stream()
-            .filter(condition -> condition.mode() != Condition.Mode.EVALUATES)
-            .flatMap(condition -> limits(condition.expr(), joined.input().width())).toList();
+                .filter(condition -> condition.mode() != Condition.Mode.EVALUATES)
+                .flatMap(condition -> limits(condition.expr(), joined.input().width()))
+                .toList();
         boolean keyed = !join.keys().isEmpty();
-        if (keyed && IntStream.of(0, 1).anyMatch(side -> joined.inputs().get(side).isUniqueOn(join.columns(side)))) {
+        if (keyed
+                && IntStream.of(0, 1).anyMatch(side -> joined.inputs().get(side).isUniqueOn(join.columns(side)))) {
             return joined;
         }
         for (Limit low : limits) {
@@ -52,13 +57,15 @@ final class Bands {
 
     /** An inequality between the sides, read both ways. Each expression is over its own side's columns. */
     private static Stream<Limit> limits(Expr condition, int leftWidth) {
-        if (!(condition instanceof Expr.Compare(Comparison written, Expr first, Expr second)) || !written.isInequality()) {
+        if (!(condition instanceof Expr.Compare(Comparison written, Expr first, Expr second))
+                || !written.isInequality()) {
             return Stream.empty();
         }
         boolean leftFirst = Exprs.readsOnly(first, column -> column < leftWidth);
         Expr left = leftFirst ? first : second;
         Expr right = leftFirst ? second : first;
-        if (!Exprs.readsOnly(left, column -> column < leftWidth) || !Exprs.readsOnly(right, column -> column >= leftWidth)) {
+        if (!Exprs.readsOnly(left, column -> column < leftWidth)
+                || !Exprs.readsOnly(right, column -> column >= leftWidth)) {
             return Stream.empty();
         }
         boolean leftIsGreater = written.holds(leftFirst ? 1 : -1);
@@ -69,14 +76,20 @@ final class Bands {
     private static Node banded(Graph graph, Node joined, Op.Join join, List<Limit> limits) {
         int side = limits.getFirst().pointSide;
         Graph.Extended points = graph.extend(joined.inputs().get(side), List.of(limits.getFirst().point));
-        Graph.Extended bounds = graph.extend(joined.inputs().get(1 - side), limits.stream().map(Limit::value).toList());
-        Band band = new Band(side, points.places().getFirst(),
-            limits.getFirst().isLow ? bounds.places().getFirst() : Band.OPEN,
-            limits.getLast().isLow ? Band.OPEN : bounds.places().getLast());
+        Graph.Extended bounds = graph.extend(
+                joined.inputs().get(1 - side), limits.stream().map(Limit::value).toList());
+        Band band = new Band(
+                side,
+                points.places().getFirst(),
+                limits.getFirst().isLow ? bounds.places().getFirst() : Band.OPEN,
+                limits.getLast().isLow ? Band.OPEN : bounds.places().getLast());
         List<Node> sides = side == 0 ? List.of(points.node(), bounds.node()) : List.of(bounds.node(), points.node());
         int leftWidth = joined.input().width();
         int added = sides.getFirst().width() - leftWidth;
-        return graph.select(graph.add(new Op.Join(join.kind(), join.keys(), band), sides),
-            IntStream.range(0, joined.width()).mapToObj(column -> column < leftWidth ? column : column + added).toList());
+        return graph.select(
+                graph.add(new Op.Join(join.kind(), join.keys(), band), sides),
+                IntStream.range(0, joined.width())
+                        .mapToObj(column -> column < leftWidth ? column : column + added)
+                        .toList());
     }
 }

@@ -35,7 +35,7 @@ final class Demand {
             }
             case Op.Lookup lookup -> lookup.keys().forEach(read::set);
             case Op.Expand expand -> expand.arrays().forEach(read::set);
-case Op.Exchange exchange -> exchange.keys().forEach(read::set);
+            case Op.Exchange exchange -> exchange.keys().forEach(read::set);
             case Op.Index index -> index.keys().forEach(read::set);
             case Op.Join join -> {
                 if (side == 1) {
@@ -43,7 +43,9 @@ case Op.Exchange exchange -> exchange.keys().forEach(read::set);
                     read.or(live.get(node.input().width(), node.input().width() + width));
                 }
                 join.columns(side).forEach(read::set);
-if (join.band() != null) { join.band().columns(side).forEach(read::set); }
+                if (join.band() != null) {
+                    join.band().columns(side).forEach(read::set);
+                }
             }
             case Op.Aggregate aggregate -> {
                 read.clear();

@@ -176,9 +176,9 @@ final class Distribution {
     }
 
     private Node indexed(Op.Join join, Node left, Node right) {
-if (join.band() != null) {
-    return graph.add(join, left, right); // It keeps both sides itself, in order.
-}
+        if (join.band() != null) {
+            return graph.add(join, left, right); // It keeps both sides itself, in order.
+        }
         List<Boolean> nullsMatch = join.keys().stream().map(JoinKey::nullsMatch).toList();
         int copy = techniques.contains(Technique.SHARED_INDEXES) ? 0 : 2 * copies++;
         Node leftIndex = graph.add(new Op.Index(join.columns(0), nullsMatch, copy), left);

@@ -1,7 +1,5 @@
 package io.freshet.dataflow.optimize;
 
-import io.freshet.expr.aggregate.AggregateKind;
-
 import io.freshet.dataflow.graph.Fold;
 import io.freshet.dataflow.graph.Graph;
 import io.freshet.dataflow.graph.JoinKey;
@@ -10,6 +8,7 @@ import io.freshet.dataflow.graph.Op;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.TypeKind;
+import io.freshet.expr.aggregate.AggregateKind;
 import io.freshet.plan.JoinKind;
 import java.util.ArrayList;
 import java.util.List;

@@ -23,7 +23,7 @@ final class Estimates {
 
     private static final double EQUALITY_SHARE = 0.2;
     private static final double OTHER_SHARE = 0.5;
-private static final double ARRAY_LENGTH = 10;
+    private static final double ARRAY_LENGTH = 10;
 
     private final Hints hints;
     private final Map<Node, Double> rows = new HashMap<>();
@@ -94,7 +94,7 @@ private static final double ARRAY_LENGTH = 10;
             when lookup.keys().isEmpty() ->
                 rows(node.input()) * lookup.entries().size();
             case Op.Expand _ -> rows(node.input()) * ARRAY_LENGTH;
-case Op.Join join -> joined(join, node.input(), node.inputs().getLast());
+            case Op.Join join -> joined(join, node.input(), node.inputs().getLast());
             case Op.Aggregate aggregate -> Math.min(rows(node.input()), combinations(node.input(), aggregate.keys()));
             case Op.TopK top ->
                 Math.min(

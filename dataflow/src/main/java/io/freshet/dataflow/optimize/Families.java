@@ -158,7 +158,8 @@ final class Families {
                         graph.add(op, tagged(members, 0)), aggregate.keys().size());
             }
             case Op.TopK top -> topK(top, members);
-case Op.Expand expand -> moveToEnd(graph.add(expand, tagged(members, 0)), first.input().width());
+            case Op.Expand expand ->
+                moveToEnd(graph.add(expand, tagged(members, 0)), first.input().width());
             case Op.Window window -> {
                 int tag = first.input().width();
                 Op op = new Op.Window(with(window.partition(), tag), window.order(), window.functions(), window.ties());

@@ -1,12 +1,11 @@
 package io.freshet.dataflow.state;
 
-import io.freshet.core.Check;
-
 import static io.freshet.dataflow.state.TreePage.CAPACITY;
 import static io.freshet.dataflow.state.TreePage.COUNT;
 import static io.freshet.dataflow.state.TreePage.HIGH;
 import static io.freshet.dataflow.state.TreePage.LOW;
 
+import io.freshet.core.Check;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +25,9 @@ final class BTree implements RankedBag {
     private final HeapStore store;
     private final Arena tails;
 
-/** Whether branches keep their children's counts, for which every change must go down from the root. */
-private final boolean ranked;
+    /** Whether branches keep their children's counts, for which every change must go down from the root. */
+    private final boolean ranked;
+
     private final TreeKey sought;
     private TreePage root;
     private int pages;
@@ -44,7 +44,7 @@ private final boolean ranked;
     private long touched;
 
     BTree(HeapStore store, boolean ranked) {
-this.ranked = ranked;
+        this.ranked = ranked;
         this.store = store;
         this.tails = new Arena(store);
         this.sought = new TreeKey(tails);
@@ -81,35 +81,37 @@ this.ranked = ranked;
     }
 
     @Override
-public long countBefore(ByteArrayList key) {
-    sought.load(key);
-    long before = 0;
-    TreePage page = root;
-    while (!page.isLeaf()) {
-        int cell = sought.childIn(page);
-        before += page.countBefore(cell);
-        page = page.children[cell];
-    }
-    int cell = sought.cellIn(page);
-    return before + page.countBefore(cell >= 0 ? cell : ~cell);
-}
-
-@Override
-public void copyKeyAt(long place, ByteArrayList out) {
-    Check.that(ranked, "a place was sought in a tree that doesn't count");
-    long left = place;
-    for (TreePage page = root; ; ) {
-        int cell = 0;
-        while (left >= page.get(cell, COUNT)) { left -= page.get(cell++, COUNT); }
-        if (page.isLeaf()) {
-            sought.copy(page, cell, out);
-            return;
+    public long countBefore(ByteArrayList key) {
+        sought.load(key);
+        long before = 0;
+        TreePage page = root;
+        while (!page.isLeaf()) {
+            int cell = sought.childIn(page);
+            before += page.countBefore(cell);
+            page = page.children[cell];
         }
-        page = page.children[cell];
+        int cell = sought.cellIn(page);
+        return before + page.countBefore(cell >= 0 ? cell : ~cell);
     }
-}
 
-private void addWaiting() {
+    @Override
+    public void copyKeyAt(long place, ByteArrayList out) {
+        Check.that(ranked, "a place was sought in a tree that doesn't count");
+        long left = place;
+        for (TreePage page = root; ; ) {
+            int cell = 0;
+            while (left >= page.get(cell, COUNT)) {
+                left -= page.get(cell++, COUNT);
+            }
+            if (page.isLeaf()) {
+                sought.copy(page, cell, out);
+                return;
+            }
+            page = page.children[cell];
+        }
+    }
+
+    private void addWaiting() {
         findWaitingLeaves();
         int shape = reshapes;
         for (int i = 0; i < waiting; i++) {
@@ -163,7 +165,9 @@ private void addWaiting() {
         int cell = key.childIn(page);
         TreePage child = page.children[cell];
         add(child, key, diff);
-if (ranked) { page.set(cell, COUNT, Counts.add(page.get(cell, COUNT), diff)); }
+        if (ranked) {
+            page.set(cell, COUNT, Counts.add(page.get(cell, COUNT), diff));
+        }
         if (child.size == CAPACITY) {
             split(page, cell);
         } else if (child.size == 0) {
@@ -204,7 +208,10 @@ if (ranked) { page.set(cell, COUNT, Counts.add(page.get(cell, COUNT), diff)); }
         } else {
             right.freeTail(0, tails);
         }
-if (ranked) { parent.recount(cell); parent.recount(cell + 1); }
+        if (ranked) {
+            parent.recount(cell);
+            parent.recount(cell + 1);
+        }
     }
 
     /** Merges a leaf into the one before it, if that leaves room to grow. */
@@ -214,7 +221,9 @@ if (ranked) { parent.recount(cell); parent.recount(cell + 1); }
         if (left.size + right.size <= CAPACITY / 4 * 3) {
             right.moveTo(left, 0);
             removeChild(parent, cell);
-if (ranked) { parent.recount(cell - 1); }
+            if (ranked) {
+                parent.recount(cell - 1);
+            }
         }
     }
 

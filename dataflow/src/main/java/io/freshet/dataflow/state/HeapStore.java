@@ -16,9 +16,13 @@ final class HeapStore implements StateStore {
 
     @Override
     public SortedBag sortedBag() {
-        return new BTree(this, false); }
+        return new BTree(this, false);
+    }
 
-@Override public RankedBag rankedBag() { return new BTree(this, true); }
+    @Override
+    public RankedBag rankedBag() {
+        return new BTree(this, true);
+    }
 
     @Override
     public Blobs blobs() {

@@ -16,7 +16,7 @@ public interface StateStore {
 
     SortedBag sortedBag();
 
-RankedBag rankedBag();
+    RankedBag rankedBag();
 
     Blobs blobs();
 

@@ -83,16 +83,20 @@ final class TreePage {
     }
 
     /** The sum of the counts in the cells before this one. */
-long countBefore(int cell) {
-    long sum = 0;
-    for (int i = 0; i < cell; i++) { sum += get(i, COUNT); }
-    return sum;
-}
+    long countBefore(int cell) {
+        long sum = 0;
+        for (int i = 0; i < cell; i++) {
+            sum += get(i, COUNT);
+        }
+        return sum;
+    }
 
-/** Takes the count of a branch's cell from its child. */
-void recount(int cell) { set(cell, COUNT, children[cell].countBefore(children[cell].size)); }
+    /** Takes the count of a branch's cell from its child. */
+    void recount(int cell) {
+        set(cell, COUNT, children[cell].countBefore(children[cell].size));
+    }
 
-/** Makes room for a cell. */
+    /** Makes room for a cell. */
     void open(int cell) {
         copy(cell, this, cell + 1, size - cell);
         size++;

@@ -1,17 +1,16 @@
 package io.freshet.dataflow.state;
 
-import java.util.Objects;
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
+import org.junit.jupiter.api.Test;
 
 class BTreeTest {
     private final StateStore store = StateStore.inMemory();
@@ -38,31 +37,35 @@ class BTreeTest {
     }
 
     @Test
-void rankedTreeKnowsEveryKeysPlaceWhileItGrowsAndShrinks() {
-    RankedBag ranked = store.rankedBag();
-    Random random = new Random(1);
-    for (int i = 1; i <= 60_000; i++) {
-        byte[] key = key(random);
-        boolean removes = i > 30_000 && !model.isEmpty();
-        Map.Entry<byte[], Long> change = removes ? Objects.requireNonNullElse(model.ceilingEntry(key), model.firstEntry()) : Map.entry(key, -1L - random.nextInt(3));
-        model.merge(change.getKey(), -change.getValue(), (a, b) -> a + b == 0 ? null : a + b);
-        ranked.add(new ByteArrayList(change.getKey()), -change.getValue());
-        if (i % 2000 == 0) { checkPlaces(ranked); }
+    void rankedTreeKnowsEveryKeysPlaceWhileItGrowsAndShrinks() {
+        RankedBag ranked = store.rankedBag();
+        Random random = new Random(1);
+        for (int i = 1; i <= 60_000; i++) {
+            byte[] key = key(random);
+            boolean removes = i > 30_000 && !model.isEmpty();
+            Map.Entry<byte[], Long> change = removes
+                    ? Objects.requireNonNullElse(model.ceilingEntry(key), model.firstEntry())
+                    : Map.entry(key, -1L - random.nextInt(3));
+            model.merge(change.getKey(), -change.getValue(), (a, b) -> a + b == 0 ? null : a + b);
+            ranked.add(new ByteArrayList(change.getKey()), -change.getValue());
+            if (i % 2000 == 0) {
+                checkPlaces(ranked);
+            }
+        }
     }
-}
 
-private void checkPlaces(RankedBag ranked) {
-    long place = 0;
-    ByteArrayList found = new ByteArrayList();
-    for (Map.Entry<byte[], Long> entry : model.entrySet()) {
-        assertThat(ranked.countBefore(new ByteArrayList(entry.getKey()))).isEqualTo(place);
-        place += entry.getValue();
-        ranked.copyKeyAt(place - 1, found);
-        assertThat(found.toByteArray()).isEqualTo(entry.getKey());
+    private void checkPlaces(RankedBag ranked) {
+        long place = 0;
+        ByteArrayList found = new ByteArrayList();
+        for (Map.Entry<byte[], Long> entry : model.entrySet()) {
+            assertThat(ranked.countBefore(new ByteArrayList(entry.getKey()))).isEqualTo(place);
+            place += entry.getValue();
+            ranked.copyKeyAt(place - 1, found);
+            assertThat(found.toByteArray()).isEqualTo(entry.getKey());
+        }
     }
-}
 
-private void add(byte[] key, long diff) {
+    private void add(byte[] key, long diff) {
         long sum = model.getOrDefault(key, 0L) + diff;
         model.compute(key, (_, _) -> sum == 0 ? null : sum);
         bag.add(new ByteArrayList(key), diff);

@@ -13,7 +13,9 @@ record Answer(List<String> rows, Set<String> errors) {
         StringJoiner row = new StringJoiner(" | ", "(", ")");
         for (int i = 0; i < values.size(); i++) {
             String text = values.get(i);
-            if (i < types.size() && types.get(i) == Type.TIED) { text = "any"; } else if (text != null && i < types.size() && types.get(i).isLoose()) {
+            if (i < types.size() && types.get(i) == Type.TIED) {
+                text = "any";
+            } else if (text != null && i < types.size() && types.get(i).isLoose()) {
                 ValueType type =
                         ValueType.of(SqlType.named(types.get(i).declarations.getFirst(), List.of()));
                 text = type.format(type.key(type.parse(text)));

@@ -16,7 +16,9 @@ record Case(Aim aim, List<String> tables, List<View> views, List<List<String>> t
             return name + "_" + variant;
         }
 
-String definition(int variant) { return "CREATE MATERIALIZED VIEW " + name(variant) + " AS " + query.render(variant); }
+        String definition(int variant) {
+            return "CREATE MATERIALIZED VIEW " + name(variant) + " AS " + query.render(variant);
+        }
     }
 
     Case withViews(List<View> changed) {
@@ -33,8 +35,7 @@ String definition(int variant) { return "CREATE MATERIALIZED VIEW " + name(varia
         StringJoiner script = new StringJoiner(";\n", "-- key ranges: " + ranges + "\n", ";\n");
         tables.forEach(script::add);
         for (View view : views) {
-            view.variants.forEach(
-                    v -> script.add(view.definition(v)));
+            view.variants.forEach(v -> script.add(view.definition(v)));
         }
         transactions.forEach(
                 statements -> script.add("BEGIN; " + String.join("; ", Lists.append(statements, "COMMIT"))));

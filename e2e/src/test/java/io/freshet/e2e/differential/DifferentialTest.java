@@ -27,11 +27,11 @@ class DifferentialTest {
 
     private static final int CASES_BETWEEN_REPORTS = 20_000;
 
-private final AtomicLong nextSeed = new AtomicLong(FIRST);
+    private final AtomicLong nextSeed = new AtomicLong(FIRST);
     private final List<String> failures = Collections.synchronizedList(new ArrayList<>());
     private final Map<String, Integer> skipped = new TreeMap<>();
     private final Map<Aim, Integer> aims = new TreeMap<>();
-private long agreed;
+    private long agreed;
     private long checks;
     private long nonEmpty;
 
@@ -59,7 +59,8 @@ private long agreed;
                     case Outcome.Agreed outcome -> count(subject.aim(), outcome);
                     case Outcome.Skipped(String reason) -> skip(reason);
                     case Outcome.Failed failed ->
-                        fail("Seed " + seed + ", " + Shrinker.report(subject, failed, smaller -> Trial.run(smaller, oracle)));
+                        fail("Seed " + seed + ", "
+                                + Shrinker.report(subject, failed, smaller -> Trial.run(smaller, oracle)));
                 }
             }
         }
@@ -67,16 +68,24 @@ private long agreed;
     }
 
     /** A long run shows what it finds, and how far it is, as it goes. */
-private void fail(String report) { System.out.println(report); failures.add(report); }
+    private void fail(String report) {
+        System.out.println(report);
+        failures.add(report);
+    }
 
-private synchronized void count(Aim aim, Outcome.Agreed outcome) {
-aims.merge(aim, 1, Integer::sum); checks += outcome.checks(); nonEmpty += outcome.nonEmpty();
-if (++agreed % CASES_BETWEEN_REPORTS == 0) { System.out.println(summary()); }
-}
+    private synchronized void count(Aim aim, Outcome.Agreed outcome) {
+        aims.merge(aim, 1, Integer::sum);
+        checks += outcome.checks();
+        nonEmpty += outcome.nonEmpty();
+        if (++agreed % CASES_BETWEEN_REPORTS == 0) {
+            System.out.println(summary());
+        }
+    }
 
-private synchronized String summary() {
-    return "%d cases agreed in %d checks, %d of them not empty. %d failed. Aims: %s. Skipped: %s".formatted(agreed, checks, nonEmpty, failures.size(), aims, skipped);
-}
+    private synchronized String summary() {
+        return "%d cases agreed in %d checks, %d of them not empty. %d failed. Aims: %s. Skipped: %s"
+                .formatted(agreed, checks, nonEmpty, failures.size(), aims, skipped);
+    }
 
     private synchronized void skip(String reason) {
         skipped.merge(reason.replaceAll("\"[^\"]*\"", "_"), 1, Integer::sum);

@@ -7,7 +7,6 @@ import java.util.Optional;
 
 /** Random expressions that never fail, so that the order of evaluation can't show. */
 final class ExpressionGenerator {
-    
 
     private final Dice dice;
     private final QueryGenerator queries;
@@ -16,8 +15,6 @@ final class ExpressionGenerator {
         this.dice = dice;
         this.queries = queries;
     }
-
-    
 
     Fragment value(Type type, Scope scope, int depth) {
         if (depth <= 0 || dice.percent(55)) {
@@ -63,7 +60,10 @@ final class ExpressionGenerator {
     }
 
     private Fragment form(Type type, Scope scope, int depth) {
-        Form form = Form.giving(type, dice); return Fragment.of(form.template(), form.operands().stream().map(t -> value(t, scope, depth)).toArray(Fragment[]::new));
+        Form form = Form.giving(type, dice);
+        return Fragment.of(
+                form.template(),
+                form.operands().stream().map(t -> value(t, scope, depth)).toArray(Fragment[]::new));
     }
 
     Fragment condition(Scope scope, int depth) {
@@ -125,10 +125,15 @@ final class ExpressionGenerator {
             for (Value first : dice.shuffled(left)) {
                 if (first.type() == second.type()) {
                     if (!mustHash && dice.percent(12)) {
-    Fragment high = value(first.type(), new Scope(right, List.of(), List.of()), 0);
-    return Optional.of(Fragment.of(dice.oneOf("({} >= {} AND {} <= {})", "({} > {} AND {} < {})"), first.sql(), second.sql(), first.sql(), high));
-}
-String operator = mustHash || dice.percent(75) ? "=" : comparison();
+                        Fragment high = value(first.type(), new Scope(right, List.of(), List.of()), 0);
+                        return Optional.of(Fragment.of(
+                                dice.oneOf("({} >= {} AND {} <= {})", "({} > {} AND {} < {})"),
+                                first.sql(),
+                                second.sql(),
+                                first.sql(),
+                                high));
+                    }
+                    String operator = mustHash || dice.percent(75) ? "=" : comparison();
                     return Optional.of(Fragment.of("({} " + operator + " {})", first.sql(), second.sql()));
                 }
             }
@@ -140,6 +145,4 @@ String operator = mustHash || dice.percent(75) ? "=" : comparison();
         return dice.oneOf(
                 "=", "=", "=", "<>", "<>", "<", "<=", ">", ">=", ">=", "IS NOT DISTINCT FROM", "IS DISTINCT FROM");
     }
-
-    
 }

@@ -47,7 +47,12 @@ final class FromGenerator {
         String kind = dice.oneOf(
                 "JOIN", "JOIN", "JOIN", "JOIN", "LEFT JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN");
         boolean full = kind.equals("FULL JOIN");
-        boolean lateral = !full && !kind.equals("RIGHT JOIN") && dice.percent(22); Items right = lateral ? (dice.percent(40) ? function(scope.with(left.columns)) : derived(scope.with(left.columns).nested())) : dice.percent(10) ? nested(scope) : item(scope);
+        boolean lateral = !full && !kind.equals("RIGHT JOIN") && dice.percent(22);
+        Items right = lateral
+                ? (dice.percent(40)
+                        ? function(scope.with(left.columns))
+                        : derived(scope.with(left.columns).nested()))
+                : dice.percent(10) ? nested(scope) : item(scope);
         List<Value> columns = Lists.concat(left.columns, right.columns);
         Scope visible = scope.with(columns);
         Optional<Fragment> link = full || dice.percent(lateral ? 20 : 92)
@@ -68,21 +73,31 @@ final class FromGenerator {
     }
 
     /** A set-returning function of the values in scope, with each row's number. */
-private Items function(Scope scope) {
-    record Call(String template, Type argument, List<Type> results) {}
-    Call call = dice.pick(List.of(
-        new Call("unnest({})", Type.ARRAY, List.of(Type.INTEGER)),
-        new Call("generate_series(({} % 4)::integer, 2)", Type.INTEGER, List.of(Type.INTEGER)),
-        new Call("generate_series(greatest({}, now() - interval '1 day'), now(), '12 hours')", Type.TIMESTAMP, List.of(Type.TIMESTAMP)),
-        new Call("string_to_table(left({}, 3), NULL)", Type.TEXT, List.of(Type.TEXT)),
-        new Call("jsonb_array_elements('[]' || {})", Type.JSONB, List.of(Type.JSONB)),
-        new Call("jsonb_each(jsonb_strip_nulls(jsonb_build_object('a', 1, 'b', {})))", Type.JSONB, List.of(Type.TEXT, Type.JSONB))));
-    String alias = queries.alias();
-    Relation result = Relation.result(Fragment.EMPTY, Lists.append(call.results, Type.INTEGER), 0);
-    return new Items(Fragment.of(call.template + " WITH ORDINALITY " + alias + " (" + String.join(", ", result.columns()) + ")", expressions.value(call.argument, scope, 1)), result.as(alias));
-}
+    private Items function(Scope scope) {
+        record Call(String template, Type argument, List<Type> results) {}
+        Call call = dice.pick(List.of(
+                new Call("unnest({})", Type.ARRAY, List.of(Type.INTEGER)),
+                new Call("generate_series(({} % 4)::integer, 2)", Type.INTEGER, List.of(Type.INTEGER)),
+                new Call(
+                        "generate_series(greatest({}, now() - interval '1 day'), now(), '12 hours')",
+                        Type.TIMESTAMP,
+                        List.of(Type.TIMESTAMP)),
+                new Call("string_to_table(left({}, 3), NULL)", Type.TEXT, List.of(Type.TEXT)),
+                new Call("jsonb_array_elements('[]' || {})", Type.JSONB, List.of(Type.JSONB)),
+                new Call(
+                        "jsonb_each(jsonb_strip_nulls(jsonb_build_object('a', 1, 'b', {})))",
+                        Type.JSONB,
+                        List.of(Type.TEXT, Type.JSONB))));
+        String alias = queries.alias();
+        Relation result = Relation.result(Fragment.EMPTY, Lists.append(call.results, Type.INTEGER), 0);
+        return new Items(
+                Fragment.of(
+                        call.template + " WITH ORDINALITY " + alias + " (" + String.join(", ", result.columns()) + ")",
+                        expressions.value(call.argument, scope, 1)),
+                result.as(alias));
+    }
 
-private Items nested(Scope scope) {
+    private Items nested(Scope scope) {
         Items join = join(item(scope), scope);
         return new Items(Fragment.of("({})", join.sql), join.columns);
     }

@@ -26,7 +26,7 @@ final class Oracle implements AutoCloseable {
     }
 
     void reset() throws SQLException {
-execute("DEALLOCATE ALL");
+        execute("DEALLOCATE ALL");
         execute("DROP SCHEMA IF EXISTS s CASCADE; CREATE SCHEMA s");
         execute("CREATE FUNCTION s.now() RETURNS timestamptz STABLE RETURN current_setting('test.now')::timestamptz");
     }
@@ -90,11 +90,11 @@ execute("DEALLOCATE ALL");
     }
 
     /** Defines a view, and a statement that reads it, so that it is planned only once. */
-void defineView(String name, String query) throws SQLException {
-    execute("CREATE VIEW " + name + " AS " + query + "; PREPARE " + name + " AS TABLE " + name);
-}
+    void defineView(String name, String query) throws SQLException {
+        execute("CREATE VIEW " + name + " AS " + query + "; PREPARE " + name + " AS TABLE " + name);
+    }
 
-/** Throws if PostgreSQL can't even plan the view, as when it folds a constant that fails. */
+    /** Throws if PostgreSQL can't even plan the view, as when it folds a constant that fails. */
     Answer read(String view, List<Type> types) throws SQLException {
         try {
             return Answer.of(Lists.map(query("EXECUTE " + view), row -> Answer.row(row, types)));

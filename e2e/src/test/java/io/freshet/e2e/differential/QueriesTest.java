@@ -25,7 +25,8 @@ class QueriesTest {
                     switch (Trial.run(subject, oracle)) {
                         case Outcome.Agreed _ -> {}
                         case Outcome.Skipped(String reason) -> failures.add(query + "\n" + reason);
-                        case Outcome.Failed failed -> failures.add(Shrinker.report(subject, failed, smaller -> Trial.run(smaller, oracle)));
+                        case Outcome.Failed failed ->
+                            failures.add(Shrinker.report(subject, failed, smaller -> Trial.run(smaller, oracle)));
                     }
                 }
             }

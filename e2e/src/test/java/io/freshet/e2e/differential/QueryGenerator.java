@@ -14,8 +14,8 @@ final class QueryGenerator {
     private final Dice dice;
     private final ExpressionGenerator expressions;
     private final FromGenerator from;
-private final AggregateGenerator aggregates;
-private final WindowGenerator windows;
+    private final AggregateGenerator aggregates;
+    private final WindowGenerator windows;
     private final int maxWeight;
     private int weight;
     private int nesting;
@@ -27,8 +27,8 @@ private final WindowGenerator windows;
         this.maxWeight = maxWeight;
         this.expressions = new ExpressionGenerator(dice, this);
         this.from = new FromGenerator(dice, this, expressions);
-this.aggregates = new AggregateGenerator(dice, expressions);
-this.windows = new WindowGenerator(dice, this, from, aggregates);
+        this.aggregates = new AggregateGenerator(dice, expressions);
+        this.windows = new WindowGenerator(dice, this, from, aggregates);
     }
 
     int weight() {
@@ -58,9 +58,12 @@ this.windows = new WindowGenerator(dice, this, from, aggregates);
             case 0, 1 -> setOperation(types, scope);
             case 2 -> with(types, scope);
             case 3, 4 -> limited(types, scope, Fragment.varying(() -> String.valueOf(dice.below(4))));
-            case 5, 6 -> windows.ranked(types, scope); case 7, 15 -> windows.windowed(types, scope);
-case 16 -> canNest() && dice.percent(50) ? using(types, scope) : expanded(types, scope);
-case 8 -> dice.percent(50) ? windows.firstOfEach(types, scope)
+            case 5, 6 -> windows.ranked(types, scope);
+            case 7, 15 -> windows.windowed(types, scope);
+            case 16 -> canNest() && dice.percent(50) ? using(types, scope) : expanded(types, scope);
+            case 8 ->
+                dice.percent(50)
+                        ? windows.firstOfEach(types, scope)
                         : scope.outer().isEmpty() && dice.percent(50) ? recursive(types, scope) : values(types, scope);
             case 9, 10, 11, 12, 13, 14 -> grouped(types, scope, dice.percent(80));
             default -> plain(types, scope);
@@ -123,30 +126,41 @@ case 8 -> dice.percent(50) ? windows.firstOfEach(types, scope)
     }
 
     private Fragment using(List<Type> types, Scope scope) {
-    List<Type> columns = List.of(Type.any(dice), Type.any(dice), Type.INTEGER);
-    String join = dice.oneOf(" JOIN", " LEFT JOIN", " RIGHT JOIN", " FULL JOIN");
-    String left = alias();
-    String right = alias();
-    Relation side = Relation.result(Fragment.EMPTY, columns, 0);
-    Value merged = Value.computed(Fragment.of("c0"), columns.getFirst());
-    Scope rows = scope.with(Lists.concat(List.of(merged, merged), Lists.concat(side.as(left), side.as(right))));
-    return Fragment.of("SELECT {} FROM ({}) " + left + join + " ({}) " + right + " USING (c0)",
-        selectList(Lists.map(types, type -> expressions.value(type, rows, 0))), query(columns, scope), query(columns, scope));
-}
+        List<Type> columns = List.of(Type.any(dice), Type.any(dice), Type.INTEGER);
+        String join = dice.oneOf(" JOIN", " LEFT JOIN", " RIGHT JOIN", " FULL JOIN");
+        String left = alias();
+        String right = alias();
+        Relation side = Relation.result(Fragment.EMPTY, columns, 0);
+        Value merged = Value.computed(Fragment.of("c0"), columns.getFirst());
+        Scope rows = scope.with(Lists.concat(List.of(merged, merged), Lists.concat(side.as(left), side.as(right))));
+        return Fragment.of(
+                "SELECT {} FROM ({}) " + left + join + " ({}) " + right + " USING (c0)",
+                selectList(Lists.map(types, type -> expressions.value(type, rows, 0))),
+                query(columns, scope),
+                query(columns, scope));
+    }
 
-/** Set-returning functions in a select list, which may be grouped by. */
-private Fragment expanded(List<Type> types, Scope scope) {
-    FromGenerator.Items items = from.items(scope);
-    Scope rows = scope.with(items.columns()).ownOnly();
-    boolean grouped = dice.percent(40);
-    Fragment second = grouped ? Fragment.of("count(*)") : Fragment.of("generate_series(1, ({} % 3)::integer)", expressions.value(Type.INTEGER, rows, 0));
-    String alias = alias();
-    List<Value> columns = Relation.result(Fragment.EMPTY, List.of(Type.INTEGER, Type.INTEGER), 0).as(alias);
-    return Fragment.of("SELECT {} FROM (SELECT unnest({}) AS c0, {} AS c1 FROM {}" + (grouped ? " GROUP BY 1) " : ") ") + alias,
-        outputs(types, scope.with(columns)), expressions.value(Type.ARRAY, rows, 1), second, items.sql());
-}
+    /** Set-returning functions in a select list, which may be grouped by. */
+    private Fragment expanded(List<Type> types, Scope scope) {
+        FromGenerator.Items items = from.items(scope);
+        Scope rows = scope.with(items.columns()).ownOnly();
+        boolean grouped = dice.percent(40);
+        Fragment second = grouped
+                ? Fragment.of("count(*)")
+                : Fragment.of("generate_series(1, ({} % 3)::integer)", expressions.value(Type.INTEGER, rows, 0));
+        String alias = alias();
+        List<Value> columns = Relation.result(Fragment.EMPTY, List.of(Type.INTEGER, Type.INTEGER), 0)
+                .as(alias);
+        return Fragment.of(
+                "SELECT {} FROM (SELECT unnest({}) AS c0, {} AS c1 FROM {}" + (grouped ? " GROUP BY 1) " : ") ")
+                        + alias,
+                outputs(types, scope.with(columns)),
+                expressions.value(Type.ARRAY, rows, 1),
+                second,
+                items.sql());
+    }
 
-Fragment where(Scope rows) {
+    Fragment where(Scope rows) {
         List<Fragment> conditions = new ArrayList<>();
         if (dice.percent(75)) {
             expressions.link(rows.outer(), rows.own(), false).ifPresent(conditions::add);
@@ -181,8 +195,7 @@ Fragment where(Scope rows) {
                 : selectList(IntStream.range(0, types.size())
                         .mapToObj(i -> i > 0
                                 ? expressions.value(types.get(i), groups, 1)
-                                : aggregates.draw(types.get(i), rows, false)
-                                        .over(Fragment.EMPTY))
+                                : aggregates.draw(types.get(i), rows, false).over(Fragment.EMPTY))
                         .toList());
         return Fragment.of("SELECT {} FROM {}{}{}{}", outputs, items.sql(), where, groupBy, having);
     }
@@ -206,8 +219,6 @@ Fragment where(Scope rows) {
         return Fragment.of("{} ORDER BY {} LIMIT {}{}", rows, order, limit, offset)
                 .or(rows);
     }
-
-    
 
     private Fragment values(List<Type> types, Scope scope) {
         Scope visible = scope.with(List.of());

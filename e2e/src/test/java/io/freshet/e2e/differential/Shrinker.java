@@ -17,13 +17,15 @@ final class Shrinker {
     private Outcome.Failed failure;
     private int trials;
 
-    private Shrinker(Case failing, Outcome.Failed failure, Function<Case, Outcome> trial) { this.smallest = failing;
+    private Shrinker(Case failing, Outcome.Failed failure, Function<Case, Outcome> trial) {
+        this.smallest = failing;
         this.failure = failure;
         this.trial = trial;
     }
 
     /** The failure, followed by the smallest script found that shows it. */
-    static String report(Case failing, Outcome.Failed failure, Function<Case, Outcome> trial) { Shrinker shrinker = new Shrinker(failing, failure, trial);
+    static String report(Case failing, Outcome.Failed failure, Function<Case, Outcome> trial) {
+        Shrinker shrinker = new Shrinker(failing, failure, trial);
         Case before;
         do {
             before = shrinker.smallest;

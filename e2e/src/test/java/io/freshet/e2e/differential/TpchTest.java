@@ -116,6 +116,6 @@ class TpchTest {
             }
         }
         oracle.execute("PREPARE q" + number + " AS TABLE q" + number);
-return database.catalog().view("q" + number).orElseThrow();
+        return database.catalog().view("q" + number).orElseThrow();
     }
 }

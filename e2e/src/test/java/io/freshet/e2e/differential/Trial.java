@@ -72,7 +72,7 @@ final class Trial {
         for (Case.View view : subject.views()) {
             for (int variant : view.variants()) {
                 oracle.defineView(view.name(variant), view.query().render(variant));
-database.define(view.definition(variant));
+                database.define(view.definition(variant));
                 ViewDef defined = database.catalog().view(view.name(variant)).orElseThrow();
                 views.add(new Watched(defined, view.types()));
                 List<String> columns = Lists.map(defined.columns(), column -> column.name() + " " + column.type());
@@ -123,13 +123,14 @@ database.define(view.definition(variant));
         String kind = expected.errors().equals(actual.errors()) ? "rows" : "errors";
         boolean agreed = actual.agreesWith(expected);
         // Which of the rows that tie are shown is not PostgreSQL's to say, but must not depend on the history.
-List<Type> untied = watched.types.stream().takeWhile(type -> type != Type.TIED).toList();
-if (agreed && (step == subject.transactions().size() - 1 || untied.size() < watched.types.size())) {
-    expected = engine.read(watched.view, untied);
-    actual = engine.recompute(watched.view, untied, database::contents);
-    agreed = expected.agreesWith(actual);
-    kind = "one-shot rows (as Freshet) against the view's (as PostgreSQL)";
-}
+        List<Type> untied =
+                watched.types.stream().takeWhile(type -> type != Type.TIED).toList();
+        if (agreed && (step == subject.transactions().size() - 1 || untied.size() < watched.types.size())) {
+            expected = engine.read(watched.view, untied);
+            actual = engine.recompute(watched.view, untied, database::contents);
+            agreed = expected.agreesWith(actual);
+            kind = "one-shot rows (as Freshet) against the view's (as PostgreSQL)";
+        }
         String detail = "%s after transaction %d:%n  Freshet    %s%n  PostgreSQL %s"
                 .formatted(watched.view.name(), step + 1, actual, expected);
         return agreed ? Optional.empty() : Optional.of(new Outcome.Failed(kind, detail));

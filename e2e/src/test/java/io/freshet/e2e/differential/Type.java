@@ -1,8 +1,7 @@
 package io.freshet.e2e.differential;
 
-import java.util.UUID;
-
 import java.util.List;
+import java.util.UUID;
 
 /** The kinds of value that generated expressions have. Each has few values, so that rows often match and tie. */
 enum Type {
@@ -16,14 +15,27 @@ enum Type {
     TIMESTAMP(
             List.of("timestamp", "timestamptz"), "'2024-02-29 00:00'", "'2024-02-29 12:30:00.5'", "'2024-03-01 00:00'"),
     INTERVAL(List.of("interval"), "'1 day'", "'24 hours'", "'0'", "'90 minutes'", "'-1 day 1 hour'"),
-/** Fractions of a power of two, whose sums PostgreSQL too gets exactly, in any order. */
-FLOAT(List.of("float8"), "'0'", "'-0'", "'1'", "'0.5'", "'-2.25'", "'3'", "'NaN'", "'Infinity'"),
-UUID(List.of("uuid"), "'00000000-0000-0000-0000-000000000001'", "'A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11'", "'7fffffff000000000000000000000000'"),
-BYTEA(List.of("bytea"), "''", "'\\x00'", "'a'", "'\\x6100ff'"),
-JSONB(List.of("jsonb"), "'1.0'", "'1.00'", "'null'", "'\"a\"'", "'[]'", "'[1, \"a\", null]'", "'{\"a\": 1, \"b\": [2]}'", "'{\"b\": [2.0], \"a\": 1}'"),
-ARRAY(List.of("bigint[]"), "'{ }'", "'{1}'", "'{1, 2}'", "'{2, 2, 0}'", "'{NULL, 3}'"),
-/** A column of rows that tie, of which PostgreSQL may choose others. It is never drawn. */
-TIED(List.of());
+    /** Fractions of a power of two, whose sums PostgreSQL too gets exactly, in any order. */
+    FLOAT(List.of("float8"), "'0'", "'-0'", "'1'", "'0.5'", "'-2.25'", "'3'", "'NaN'", "'Infinity'"),
+    UUID(
+            List.of("uuid"),
+            "'00000000-0000-0000-0000-000000000001'",
+            "'A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11'",
+            "'7fffffff000000000000000000000000'"),
+    BYTEA(List.of("bytea"), "''", "'\\x00'", "'a'", "'\\x6100ff'"),
+    JSONB(
+            List.of("jsonb"),
+            "'1.0'",
+            "'1.00'",
+            "'null'",
+            "'\"a\"'",
+            "'[]'",
+            "'[1, \"a\", null]'",
+            "'{\"a\": 1, \"b\": [2]}'",
+            "'{\"b\": [2.0], \"a\": 1}'"),
+    ARRAY(List.of("bigint[]"), "'{ }'", "'{1}'", "'{1, 2}'", "'{2, 2, 0}'", "'{NULL, 3}'"),
+    /** A column of rows that tie, of which PostgreSQL may choose others. It is never drawn. */
+    TIED(List.of());
 
     private static final List<Type> WEIGHTED = List.of(
             INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, TEXT, TEXT, TEXT, MONEY, MONEY, NUMERIC, NUMERIC,

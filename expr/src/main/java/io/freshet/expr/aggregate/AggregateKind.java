@@ -28,5 +28,7 @@ public enum AggregateKind {
     PERCENTILE_CONT;
 
     /** Whether its result holds every value. */
-    public boolean isList() { return this == STRING_AGG || this == ARRAY_AGG; }
+    public boolean isList() {
+        return this == STRING_AGG || this == ARRAY_AGG;
+    }
 }

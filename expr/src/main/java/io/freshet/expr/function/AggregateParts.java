@@ -1,15 +1,14 @@
 package io.freshet.expr.function;
 
-import java.math.MathContext;
-import io.freshet.expr.value.ArrayValues;
-import java.math.BigDecimal;
 import io.freshet.expr.Datum;
+import io.freshet.expr.value.ArrayValues;
 import io.freshet.expr.value.Errors;
-import java.util.stream.IntStream;
 import io.freshet.expr.value.JsonText;
-import java.math.MathContext;
 import io.freshet.expr.value.Numerics;
 import io.freshet.expr.value.ValueType;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.util.stream.IntStream;
 
 /** Functions without SQL names, for the aggregates and row values that are written in terms of others. */
 public final class AggregateParts {
@@ -31,11 +30,24 @@ public final class AggregateParts {
     private AggregateParts() {}
 
     static void define(Library library) {
-        library.strict(EXACT + "(float8) numeric", a -> Double.isFinite(a.real(0)) ? Numerics.of(new BigDecimal(a.real(0))) : Numerics.NAN);
+        library.strict(
+                EXACT + "(float8) numeric",
+                a -> Double.isFinite(a.real(0)) ? Numerics.of(new BigDecimal(a.real(0))) : Numerics.NAN);
         library.strict(RATIO + "(numeric, numeric) float8", AggregateParts::ratio);
-        library.takingNulls(ROW_BYTES + "(any...) bytea", a -> ArrayValues.of(IntStream.range(0, a.count()).mapToObj(a::get).toList()));
-        library.takingNulls(JSON_ROW + "(any...) json", a -> Datum.of("{" + StringFunctions.join(
-            IntStream.range(0, a.count() / 2).mapToObj(i -> JsonFunctions.toJson(a, 2 * i) + ":" + JsonFunctions.toJson(a, 2 * i + 1)).toList(), ",") + "}"));
+        library.takingNulls(
+                ROW_BYTES + "(any...) bytea",
+                a -> ArrayValues.of(
+                        IntStream.range(0, a.count()).mapToObj(a::get).toList()));
+        library.takingNulls(
+                JSON_ROW + "(any...) json",
+                a -> Datum.of("{"
+                        + StringFunctions.join(
+                                IntStream.range(0, a.count() / 2)
+                                        .mapToObj(i -> JsonFunctions.toJson(a, 2 * i) + ":"
+                                                + JsonFunctions.toJson(a, 2 * i + 1))
+                                        .toList(),
+                                ",")
+                        + "}"));
         library.strict(JSON_LIST + "(anyarray, bool) json", a -> jsonList(a, ", ", a.bool(1) ? "\n " : ""));
     }
 
@@ -60,7 +72,9 @@ public final class AggregateParts {
         if (!Numerics.isFinite(a.get(0)) || !Numerics.isFinite(a.get(1))) {
             return Datum.ofDouble(Double.NaN);
         }
-        double quotient = Numerics.decimal(a.get(0)).divide(Numerics.decimal(a.get(1)), MathContext.DECIMAL128).doubleValue();
+        double quotient = Numerics.decimal(a.get(0))
+                .divide(Numerics.decimal(a.get(1)), MathContext.DECIMAL128)
+                .doubleValue();
         return Datum.ofDouble(FloatFunctions.inRange(quotient, Math.signum(quotient), 1));
     }
 }

@@ -1,12 +1,11 @@
 package io.freshet.expr.function;
 
-import java.util.Comparator;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-
 import io.freshet.expr.Datum;
 import io.freshet.expr.value.ArrayValues;
 import io.freshet.expr.value.ValueType;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -33,10 +32,14 @@ final class ArrayFunctions {
                 a -> bound(a, a.elements(0).size()));
         library.strict("array_lower(anyarray, int4) int4", a -> bound(a, 1));
         library.strict("array_ndims(anyarray) int4", a -> a.bytes(0).length == 0 ? Datum.NULL : Datum.of(1));
-library.strict("array_dims(anyarray) text", a -> a.bytes(0).length == 0 ? Datum.NULL : Datum.of("[1:" + a.elements(0).size() + "]"));
-defineEdits(library);
+        library.strict(
+                "array_dims(anyarray) text",
+                a -> a.bytes(0).length == 0
+                        ? Datum.NULL
+                        : Datum.of("[1:" + a.elements(0).size() + "]"));
+        defineEdits(library);
         defineSearches(library);
-defineArrangements(library);
+        defineArrangements(library);
         for (String nullText : List.of("", ", text")) {
             library.takingNulls("array_to_string(anyarray, text" + nullText + ") text", ArrayFunctions::toText);
             library.takingNulls("string_to_array(text, text" + nullText + ") text[]", ArrayFunctions::fromText);
@@ -66,44 +69,57 @@ defineArrangements(library);
         library.strict("<@(anyarray, anyarray) bool", a -> Datum.of(keys(a, 0).allMatch(memberOf(a, 1))));
         library.strict("&&(anyarray, anyarray) bool", a -> Datum.of(keys(a, 0).anyMatch(memberOf(a, 1))));
         for (String start : List.of("", ", int4")) {
-    library.takingNulls("array_position(anyarray, anyelement" + start + ") int4", a -> positions(a).findFirst().orElse(Datum.NULL));
-}
-library.takingNulls("array_positions(anyarray, anyelement) int4[]", a -> a.isNull(0) ? Datum.NULL : ArrayValues.of(positions(a).toList()));
-}
-
-private static void defineArrangements(Library library) {
-    library.strict(Builtins.SLICE + "(anyarray, int4, int4) anyarray", a -> slice(a.elements(0), a.word(1) - 1, a.word(2)));
-    library.strict("trim_array(anyarray, int4) anyarray", a -> {
-        List<Datum> elements = a.elements(0);
-        if (a.word(1) < 0 || a.word(1) > elements.size()) {
-            throw new SqlException(SqlState.ARRAY_SUBSCRIPT_ERROR, "number of elements to trim must be between 0 and " + elements.size());
+            library.takingNulls(
+                    "array_position(anyarray, anyelement" + start + ") int4",
+                    a -> positions(a).findFirst().orElse(Datum.NULL));
         }
-        return slice(elements, 0, elements.size() - a.word(1));
-    });
-    library.strict("array_reverse(anyarray) anyarray", a -> ArrayValues.of(a.elements(0).reversed()));
-    library.strict("array_sort(anyarray#) anyarray", List.of("", ", bool", ", bool, bool"), ArrayFunctions::sort);
-}
-
-private static Datum slice(List<Datum> elements, long from, long to) {
-    int start = Math.clamp(from, 0, elements.size());
-    return ArrayValues.of(elements.subList(start, Math.clamp(to, start, elements.size())));
-}
-
-private static Datum sort(Arguments a) {
-    Comparator<Datum> ascending = ValueType.of(a.type(0).elementType())::compare;
-    Comparator<Datum> order = a.count() > 1 && a.bool(1) ? ascending.reversed() : ascending;
-    int nulls = a.count() > 1 && a.bool(a.count() - 1) ? -1 : 1;
-    return edit(a, elements -> elements.sorted((x, y) -> x.isNull() || y.isNull() ? nulls * Boolean.compare(x.isNull(), y.isNull()) : order.compare(x, y)));
-}
-
-private static Stream<Datum> positions(Arguments a) {
-    List<Datum> elements = a.isNull(0) ? List.of() : a.elements(0);
-    if (a.count() > 2 && a.isNull(2) && !elements.isEmpty() && (!a.isNull(1) || elements.contains(Datum.NULL))) {
-        throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "initial position must not be null");
+        library.takingNulls(
+                "array_positions(anyarray, anyelement) int4[]",
+                a -> a.isNull(0) ? Datum.NULL : ArrayValues.of(positions(a).toList()));
     }
-    int first = a.count() > 2 && !a.isNull(2) ? Math.max(a.integer(2), 1) : 1;
-    return IntStream.rangeClosed(first, elements.size()).filter(place -> matches(a, elements.get(place - 1))).mapToObj(place -> Datum.of(place));
-}
+
+    private static void defineArrangements(Library library) {
+        library.strict(
+                Builtins.SLICE + "(anyarray, int4, int4) anyarray",
+                a -> slice(a.elements(0), a.word(1) - 1, a.word(2)));
+        library.strict("trim_array(anyarray, int4) anyarray", a -> {
+            List<Datum> elements = a.elements(0);
+            if (a.word(1) < 0 || a.word(1) > elements.size()) {
+                throw new SqlException(
+                        SqlState.ARRAY_SUBSCRIPT_ERROR,
+                        "number of elements to trim must be between 0 and " + elements.size());
+            }
+            return slice(elements, 0, elements.size() - a.word(1));
+        });
+        library.strict(
+                "array_reverse(anyarray) anyarray",
+                a -> ArrayValues.of(a.elements(0).reversed()));
+        library.strict("array_sort(anyarray#) anyarray", List.of("", ", bool", ", bool, bool"), ArrayFunctions::sort);
+    }
+
+    private static Datum slice(List<Datum> elements, long from, long to) {
+        int start = Math.clamp(from, 0, elements.size());
+        return ArrayValues.of(elements.subList(start, Math.clamp(to, start, elements.size())));
+    }
+
+    private static Datum sort(Arguments a) {
+        Comparator<Datum> ascending = ValueType.of(a.type(0).elementType())::compare;
+        Comparator<Datum> order = a.count() > 1 && a.bool(1) ? ascending.reversed() : ascending;
+        Comparator<Datum> nullsLast = Comparator.comparing(Datum::isNull);
+Comparator<Datum> nulls = a.count() > 1 && a.bool(a.count() - 1) ? nullsLast.reversed() : nullsLast;
+return edit(a, elements -> elements.sorted(nulls.thenComparing((x, y) -> x.isNull() ? 0 : order.compare(x, y))));
+    }
+
+    private static Stream<Datum> positions(Arguments a) {
+        List<Datum> elements = a.isNull(0) ? List.of() : a.elements(0);
+        if (a.count() > 2 && a.isNull(2) && !elements.isEmpty() && (!a.isNull(1) || elements.contains(Datum.NULL))) {
+            throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "initial position must not be null");
+        }
+        int first = a.count() > 2 && !a.isNull(2) ? Math.max(a.integer(2), 1) : 1;
+        return IntStream.rangeClosed(first, elements.size())
+                .filter(place -> matches(a, elements.get(place - 1)))
+                .mapToObj(place -> Datum.of(place));
+    }
 
     private static Datum bound(Arguments a, int bound) {
         return a.word(1) == 1 && a.bytes(0).length > 0 ? Datum.of(bound) : Datum.NULL;

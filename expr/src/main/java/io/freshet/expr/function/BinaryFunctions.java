@@ -39,10 +39,10 @@ final class BinaryFunctions {
         library.strict("convert_from(bytea, name) text", BinaryFunctions::convert);
         library.strict("to_hex(int4) text", a -> Datum.of(Integer.toHexString(a.integer(0))));
         library.strict("to_hex(int8) text", a -> Datum.of(Long.toHexString(a.word(0))));
-library.strict("to_bin(int4) text", a -> Datum.of(Integer.toBinaryString(a.integer(0))));
-library.strict("to_bin(int8) text", a -> Datum.of(Long.toBinaryString(a.word(0))));
-library.strict("to_oct(int4) text", a -> Datum.of(Integer.toOctalString(a.integer(0))));
-library.strict("to_oct(int8) text", a -> Datum.of(Long.toOctalString(a.word(0))));
+        library.strict("to_bin(int4) text", a -> Datum.of(Integer.toBinaryString(a.integer(0))));
+        library.strict("to_bin(int8) text", a -> Datum.of(Long.toBinaryString(a.word(0))));
+        library.strict("to_oct(int4) text", a -> Datum.of(Integer.toOctalString(a.integer(0))));
+        library.strict("to_oct(int8) text", a -> Datum.of(Long.toOctalString(a.word(0))));
     }
 
     private static Datum substring(Arguments a) {

@@ -16,15 +16,15 @@ public final class Builtins {
     public static final String ALL = "$all";
 
     /** The call that {@code array[first:last]} becomes. */
-public static final String SLICE = "$slice";
+    public static final String SLICE = "$slice";
 
-/**
- * A timestamp plus a multiple (1 or -1) of the span that an interval stands for in comparisons. It never fails, and its
- * last argument is the result for opposite infinities.
- */
-public static final String DEADLINE = "$deadline";
+    /**
+     * A timestamp plus a multiple (1 or -1) of the span that an interval stands for in comparisons. It never fails, and its
+     * last argument is the result for opposite infinities.
+     */
+    public static final String DEADLINE = "$deadline";
 
-private static final Map<String, Map<Signature, Body>> OVERLOADS = load();
+    private static final Map<String, Map<Signature, Body>> OVERLOADS = load();
 
     private Builtins() {}
 
@@ -48,8 +48,8 @@ private static final Map<String, Map<Signature, Body>> OVERLOADS = load();
         JsonFunctions.define(library);
         RegexFunctions.define(library);
         FormatFunctions.define(library);
-SetFunctions.define(library);
-AggregateParts.define(library);
+        SetFunctions.define(library);
+        AggregateParts.define(library);
         return library.overloads;
     }
 

@@ -1,8 +1,7 @@
 package io.freshet.expr.function;
 
-import io.freshet.core.SqlState;
-
 import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
 import io.freshet.expr.Datum;
 import io.freshet.expr.TypeKind;
 import io.freshet.expr.value.Errors;
@@ -46,8 +45,12 @@ final class FormatFunctions {
         library.strict(
                 "to_char(interval, text) text",
                 a -> a.interval(0).isFinite() ? orNull(TimeFormatter.format(a.interval(0), template(a))) : Datum.NULL);
-        library.strict("to_number(text, text) numeric", a -> a.text(1).isEmpty() ? Datum.NULL : a.remembered(a.text(1), NumberTemplate::new).read(a.text(0)));
-library.strict("to_date(text, text) date", a -> Datum.of(new TimeScanner(a.text(0), template(a)).date()));
+        library.strict(
+                "to_number(text, text) numeric",
+                a -> a.text(1).isEmpty()
+                        ? Datum.NULL
+                        : a.remembered(a.text(1), NumberTemplate::new).read(a.text(0)));
+        library.strict("to_date(text, text) date", a -> Datum.of(new TimeScanner(a.text(0), template(a)).date()));
         library.strict(
                 "to_timestamp(text, text) timestamptz",
                 a -> Datum.of(new TimeScanner(a.text(0), template(a)).timestamp()));
@@ -107,19 +110,20 @@ library.strict("to_date(text, text) date", a -> Datum.of(new TimeScanner(a.text(
             case "s" -> a.isNull(index) ? "" : a.formatted(index);
             case "L" -> a.isNull(index) ? "NULL" : literal(a.formatted(index));
             case "I" -> identifier(a, index);
-case "*" -> throw SqlException.unsupported("%* in format()");
+            case "*" -> throw SqlException.unsupported("%* in format()");
             default -> throw Errors.invalidParameter("unrecognized format() type specifier \"" + style + "\"");
         };
     }
 
     private static String identifier(Arguments a, int index) {
-    if (a.isNull(index)) {
-        throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "null values cannot be formatted as an SQL identifier");
+        if (a.isNull(index)) {
+            throw new SqlException(
+                    SqlState.NULL_VALUE_NOT_ALLOWED, "null values cannot be formatted as an SQL identifier");
+        }
+        return Identifiers.quote(a.formatted(index));
     }
-    return Identifiers.quote(a.formatted(index));
-}
 
-private static String literal(String text) {
+    private static String literal(String text) {
         Errors.checkValueSize(2L * text.length());
         return (text.contains("\\") ? "E'" : "'") + text.replace("\\", "\\\\").replace("'", "''") + "'";
     }

@@ -1,13 +1,11 @@
 package io.freshet.expr.function;
 
-import io.freshet.expr.value.ArrayValues;
-import java.util.function.Function;
-
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.freshet.expr.Datum;
 import io.freshet.expr.TypeKind;
+import io.freshet.expr.value.ArrayValues;
 import io.freshet.expr.value.Ascii;
 import io.freshet.expr.value.Errors;
 import io.freshet.expr.value.Jsonb;
@@ -15,6 +13,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,38 +46,50 @@ final class JsonAccess {
                 if (!array.isArray()) {
                     throw Errors.invalidParameter("cannot get array length of a non-array");
                 }
-                return Datum.of(array.size()); });
-defineSets(library, type);
-} }
-
-/** The columns of the {@link SetFunctions} that take a container apart. */
-private static void defineSets(Library library, String type) {
-    String ofType = "(" + type + ") ";
-    library.strict("$" + type + "_array_elements" + ofType + type + "[]", a -> parts(a, "[", child -> Datum.of(child.json)));
-    library.strict("$" + type + "_array_elements_text" + ofType + "text[]", a -> parts(a, "[", child -> asText(child.json)));
-    library.strict("$" + type + "_each" + ofType + type + "[]", a -> parts(a, "{", child -> Datum.of(child.json)));
-    library.strict("$" + type + "_each_text" + ofType + "text[]", a -> parts(a, "{", child -> asText(child.json)));
-    library.strict("$" + type + "_object_keys" + ofType + "text[]", a -> parts(a, "{", child -> Datum.of(Jsonb.checkString(child.key))));
-}
-
-private static Datum parts(Arguments a, String opening, Function<Child, Datum> part) {
-    String json = Ascii.trim(a.text(0));
-    boolean array = opening.equals("[");
-    if (!json.startsWith(opening)) {
-        throw Errors.invalidParameter(array ? "cannot extract elements from a non-array" : "cannot extract fields from a non-object");
+                return Datum.of(array.size());
+            });
+            defineSets(library, type);
+        }
     }
-    return ArrayValues.of(children(json, array ? JsonToken.START_ARRAY : JsonToken.START_OBJECT, null).stream().map(part).toList());
-}
 
-private static Datum asText(@Nullable String part) {
-    if (part == null || part.equals("null")) {
-        return Datum.NULL;
+    /** The columns of the {@link SetFunctions} that take a container apart. */
+    private static void defineSets(Library library, String type) {
+        String ofType = "(" + type + ") ";
+        library.strict(
+                "$" + type + "_array_elements" + ofType + type + "[]",
+                a -> parts(a, "[", child -> Datum.of(child.json)));
+        library.strict(
+                "$" + type + "_array_elements_text" + ofType + "text[]",
+                a -> parts(a, "[", child -> asText(child.json)));
+        library.strict("$" + type + "_each" + ofType + type + "[]", a -> parts(a, "{", child -> Datum.of(child.json)));
+        library.strict("$" + type + "_each_text" + ofType + "text[]", a -> parts(a, "{", child -> asText(child.json)));
+        library.strict(
+                "$" + type + "_object_keys" + ofType + "text[]",
+                a -> parts(a, "{", child -> Datum.of(Jsonb.checkString(child.key))));
     }
-    return Datum.of(part.startsWith("\"") ? Jsonb.checkString(Jsonb.read(part).textValue()) : part);
-}
 
-/** @param key empty in an array */
-private record Child(String key, String json) {}
+    private static Datum parts(Arguments a, String opening, Function<Child, Datum> part) {
+        String json = Ascii.trim(a.text(0));
+        boolean array = opening.equals("[");
+        if (!json.startsWith(opening)) {
+            throw Errors.invalidParameter(
+                    array ? "cannot extract elements from a non-array" : "cannot extract fields from a non-object");
+        }
+        return ArrayValues.of(children(json, array ? JsonToken.START_ARRAY : JsonToken.START_OBJECT, null).stream()
+                .map(part)
+                .toList());
+    }
+
+    private static Datum asText(@Nullable String part) {
+        if (part == null || part.equals("null")) {
+            return Datum.NULL;
+        }
+        return Datum.of(
+                part.startsWith("\"") ? Jsonb.checkString(Jsonb.read(part).textValue()) : part);
+    }
+
+    /** @param key empty in an array */
+    private record Child(String key, String json) {}
 
     private interface Selector {
         @Nullable
@@ -131,8 +142,8 @@ private record Child(String key, String json) {}
     }
 
     /** The values directly in a container of this kind: all, or those that have this key. */
-private static List<Child> children(String json, JsonToken container, @Nullable String key) {
-List<Child> children = new ArrayList<>();
+    private static List<Child> children(String json, JsonToken container, @Nullable String key) {
+        List<Child> children = new ArrayList<>();
         try (JsonParser parser = Jsonb.parser(json)) {
             boolean isContainer = parser.nextToken() == container;
             while (isContainer && !parser.nextValue().isStructEnd()) {
@@ -140,7 +151,9 @@ List<Child> children = new ArrayList<>();
                 String name = Objects.requireNonNullElse(parser.currentName(), "");
                 parser.skipChildren().finishToken();
                 if (key == null || key.equals(name)) {
-children.add(new Child(name, json.substring(start, (int) parser.currentLocation().getCharOffset()))); }
+                    children.add(new Child(name, json.substring(start, (int)
+                            parser.currentLocation().getCharOffset())));
+                }
             }
         } catch (IOException e) {
             throw Errors.limitExceeded("cannot read JSON: " + e.getMessage());

@@ -1,16 +1,16 @@
 package io.freshet.expr.function;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
 import io.freshet.expr.Datum;
 import io.freshet.expr.value.Errors;
-import com.fasterxml.jackson.databind.JsonNode;
 import io.freshet.expr.value.JsonText;
 import io.freshet.expr.value.Jsonb;
 import java.util.List;
 import java.util.Map;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.freshet.core.SqlException;
-import io.freshet.core.SqlState;
 
 /** Changes {@code jsonb} at a path, and lays it out. */
 final class JsonEdits {
@@ -33,7 +33,10 @@ final class JsonEdits {
                 }
             });
         });
-        library.strict("jsonb_insert(jsonb, text[], jsonb#) jsonb", optionalFlag, a -> edit(a, true, (parent, step) -> insert(parent, step, a.json(2), a.count() > 3 && a.bool(3))));
+        library.strict(
+                "jsonb_insert(jsonb, text[], jsonb#) jsonb",
+                optionalFlag,
+                a -> edit(a, true, (parent, step) -> insert(parent, step, a.json(2), a.count() > 3 && a.bool(3))));
         library.strict("#-(jsonb, text[]) jsonb", a -> edit(a, false, JsonEdits::remove));
         library.strict("jsonb_pretty(jsonb) text", a -> {
             StringBuilder out = new StringBuilder();
@@ -48,7 +51,8 @@ final class JsonEdits {
         JsonNode node = document;
         for (int depth = 0; depth < path.size() && !node.isMissingNode(); depth++) {
             if (path.get(depth).isNull()) {
-                throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "path element at position " + (depth + 1) + " is null");
+                throw new SqlException(
+                        SqlState.NULL_VALUE_NOT_ALLOWED, "path element at position " + (depth + 1) + " is null");
             }
             if (depth == path.size() - 1) {
                 edit.apply(node, path.get(depth).text());
@@ -93,7 +97,8 @@ final class JsonEdits {
     private static int position(JsonNode array, String step) {
         Integer index = JsonAccess.index(step);
         if (index == null) {
-            throw new SqlException(SqlState.INVALID_TEXT_REPRESENTATION, "path element is not an integer: \"" + step + "\"");
+            throw new SqlException(
+                    SqlState.INVALID_TEXT_REPRESENTATION, "path element is not an integer: \"" + step + "\"");
         }
         return index < 0 ? array.size() + index : index;
     }
@@ -105,7 +110,9 @@ final class JsonEdits {
             return;
         }
         out.append(node.isArray() ? '[' : '{');
-        List<Map.Entry<String, JsonNode>> members = node.isArray() ? node.valueStream().map(element -> Map.entry("", element)).toList() : Jsonb.members(node);
+        List<Map.Entry<String, JsonNode>> members = node.isArray()
+                ? node.valueStream().map(element -> Map.entry("", element)).toList()
+                : Jsonb.members(node);
         String separator = "";
         for (Map.Entry<String, JsonNode> member : members) {
             out.append(separator).append(newline).append(INDENT);

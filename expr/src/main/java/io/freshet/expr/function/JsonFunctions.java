@@ -49,8 +49,11 @@ final class JsonFunctions {
         library.strict("-(jsonb, text[]) jsonb", a -> without(container(a), texts(a, 1)));
         library.strict("-(jsonb, int4) jsonb", JsonFunctions::withoutElement);
         library.strict("jsonb_strip_nulls(jsonb) jsonb", a -> Jsonb.toDatum(stripNulls(a.json(0))));
-        library.strict("array_to_json(anyarray#) json", List.of("", ", bool"), a -> AggregateParts.jsonList(a, a.count() > 1 && a.bool(1) ? ",\n " : ",", ""));
-JsonEdits.define(library);
+        library.strict(
+                "array_to_json(anyarray#) json",
+                List.of("", ", bool"),
+                a -> AggregateParts.jsonList(a, a.count() > 1 && a.bool(1) ? ",\n " : ",", ""));
+        JsonEdits.define(library);
     }
 
     static String toJson(Arguments a, int index) {
@@ -190,6 +193,4 @@ JsonEdits.define(library);
         }
         return node;
     }
-
-    
 }

@@ -1,21 +1,20 @@
 package io.freshet.expr.function;
 
-import io.freshet.expr.Datum;
-import io.freshet.expr.value.Errors;
-import java.util.regex.Matcher;
-import io.freshet.expr.value.Numerics;
-import io.freshet.expr.SqlType;
-import io.freshet.expr.value.ValueType;
-
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.expr.Datum;
+import io.freshet.expr.SqlType;
 import io.freshet.expr.value.Ascii;
+import io.freshet.expr.value.Errors;
+import io.freshet.expr.value.Numerics;
+import io.freshet.expr.value.ValueType;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -77,37 +76,42 @@ final class NumberTemplate {
     }
 
     /**
- * Reads a number that is written as the template says, but may leave out leading places and padding. PostgreSQL makes
- * something of any text by rules of its own, so other text is refused rather than read differently.
- */
-Datum read(String text) {
-    Matcher number = inputPattern().matcher(text);
-    if (!number.matches()) {
-        throw text.chars().anyMatch(Ascii::isDigit) ? SqlException.unsupported("to_number of text that doesn't fit its template") : Errors.invalidSyntax("numeric", text);
+     * Reads a number that is written as the template says, but may leave out leading places and padding. PostgreSQL makes
+     * something of any text by rules of its own, so other text is refused rather than read differently.
+     */
+    Datum read(String text) {
+        Matcher number = inputPattern().matcher(text);
+        if (!number.matches()) {
+            throw text.chars().anyMatch(Ascii::isDigit)
+                    ? SqlException.unsupported("to_number of text that doesn't fit its template")
+                    : Errors.invalidSyntax("numeric", text);
+        }
+        Datum value = ValueType.of(SqlType.NUMERIC).parse(text.replaceAll("[^0-9.]", ""));
+        return text.contains("-") ? Numerics.of(Numerics.decimal(value).negate()) : value;
     }
-    Datum value = ValueType.of(SqlType.NUMERIC).parse(text.replaceAll("[^0-9.]", ""));
-    return text.contains("-") ? Numerics.of(Numerics.decimal(value).negate()) : value;
-}
 
-private Pattern inputPattern() {
-    StringBuilder pattern = new StringBuilder();
-    boolean started = false;
-    for (Token token : tokens) {
-        pattern.append(token.isPlace() && !started ? " ?-?" : "").append(switch (token.symbol()) {
-            case "9", "0" -> "\\d?+";
-            case "." -> "(?:\\.|$)";
-            case ",", "G" -> ",?+";
-            case "S", "MI", "SG" -> "[-+]?+";
-            case "L" -> "[^0-9.,+-]"; case "FM" -> "";
-            case "" -> "(?:[^0-9.,+-]{" + token.text().length() + "}|$)";
-            default -> throw SqlException.unsupported(token.symbol() + " in a template for input");
-        });
-        started |= token.isPlace();
+    private Pattern inputPattern() {
+        StringBuilder pattern = new StringBuilder();
+        boolean started = false;
+        for (Token token : tokens) {
+            pattern.append(token.isPlace() && !started ? " ?-?" : "")
+                    .append(
+                            switch (token.symbol()) {
+                                case "9", "0" -> "\\d?+";
+                                case "." -> "(?:\\.|$)";
+                                case ",", "G" -> ",?+";
+                                case "S", "MI", "SG" -> "[-+]?+";
+                                case "L" -> "[^0-9.,+-]";
+                                case "FM" -> "";
+                                case "" -> "(?:[^0-9.,+-]{" + token.text().length() + "}|$)";
+                                default -> throw SqlException.unsupported(token.symbol() + " in a template for input");
+                            });
+            started |= token.isPlace();
+        }
+        return Pattern.compile(pattern.toString());
     }
-    return Pattern.compile(pattern.toString());
-}
 
-String format(BigDecimal value) {
+    String format(BigDecimal value) {
         BigDecimal rounded = value.setScale(fractionPlaces, RoundingMode.HALF_UP);
         return write(rounded.abs(), rounded.signum() < 0);
     }

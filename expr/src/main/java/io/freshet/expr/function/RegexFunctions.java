@@ -1,20 +1,19 @@
 package io.freshet.expr.function;
 
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
-import io.freshet.core.row.RowBuilder;
-import io.freshet.expr.SqlType;
-import java.util.stream.Stream;
-import io.freshet.expr.value.ValueType;
-
 import com.google.re2j.Matcher;
+import io.freshet.core.row.RowBuilder;
 import io.freshet.expr.Datum;
+import io.freshet.expr.SqlType;
 import io.freshet.expr.value.ArrayValues;
 import io.freshet.expr.value.Errors;
+import io.freshet.expr.value.ValueType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The regular expression operators and functions, and SIMILAR TO. */
 final class RegexFunctions {
@@ -35,11 +34,17 @@ final class RegexFunctions {
                 "regexp_like(text, text#) bool",
                 OPTIONAL_TEXT,
                 a -> Datum.of(single(a, 2).find()));
-        library.strict("regexp_match(text, text#) text[]", OPTIONAL_TEXT, a -> { Matcher match = single(a, 2); return match.find() ? groups(match) : Datum.NULL; });
-        library.strict("regexp_replace(text, text, text#) text", OPTIONAL_TEXT, a -> replace(a, a.textOr(3, ""), 1, a.textOr(3, "").contains("g") ? 0 : 1));
+        library.strict("regexp_match(text, text#) text[]", OPTIONAL_TEXT, a -> {
+            Matcher match = single(a, 2);
+            return match.find() ? groups(match) : Datum.NULL;
+        });
+        library.strict(
+                "regexp_replace(text, text, text#) text",
+                OPTIONAL_TEXT,
+                a -> replace(a, a.textOr(3, ""), 1, a.textOr(3, "").contains("g") ? 0 : 1));
         library.strict("regexp_split_to_array(text, text#) text[]", OPTIONAL_TEXT, RegexFunctions::split);
         library.strict("$regexp_matches(text, text#) text[]", OPTIONAL_TEXT, RegexFunctions::allGroups);
-defineFromPosition(library);
+        defineFromPosition(library);
         library.strict("substring(text, text) text", a -> {
             Matcher match = matcher(a, "");
             return match.find() ? group(match, Math.min(1, match.groupCount())) : Datum.NULL;
@@ -51,84 +56,93 @@ defineFromPosition(library);
     }
 
     /** These take a character to start at, and most take the number of the match that is wanted. */
-private static void defineFromPosition(Library library) {
-    library.strict("regexp_count(text, text#) int4", prefixes("int4", "text"), RegexFunctions::count);
-    library.strict("regexp_substr(text, text#) text", prefixes("int4", "int4", "text", "int4"), a -> {
-        int group = atLeast(a, 5, 0, 0);
-        Matcher match = nth(a, 4);
-        return match == null || !hasGroup(match, group) ? Datum.NULL : group(match, Math.min(group, match.groupCount()));
-    });
-    library.strict("regexp_instr(text, text#) int4", prefixes("int4", "int4", "int4", "text", "int4"), RegexFunctions::locate);
-    library.strict("regexp_replace(text, text, text, int4#) text", prefixes("int4", "text"), a -> {
-        String flags = a.textOr(5, "");
-        return replace(a, flags, atLeast(a, 3, 1, 1), atLeast(a, 4, 0, flags.contains("g") ? 0 : 1));
-    });
-}
-
-/** The ways to give some of these optional parameters. */
-private static List<String> prefixes(String... optional) {
-    return IntStream.rangeClosed(0, optional.length)
-        .mapToObj(count -> Stream.of(optional).limit(count).map(type -> ", " + type).collect(Collectors.joining())).toList();
-}
-
-private static int atLeast(Arguments a, int index, int least, int absent) {
-    int value = a.integerOr(index, absent);
-    if (value < least) {
-        throw Errors.invalidParameter("invalid value for parameter " + (index + 1) + ": " + value);
+    private static void defineFromPosition(Library library) {
+        library.strict("regexp_count(text, text#) int4", prefixes("int4", "text"), RegexFunctions::count);
+        library.strict("regexp_substr(text, text#) text", prefixes("int4", "int4", "text", "int4"), a -> {
+            int group = atLeast(a, 5, 0, 0);
+            Matcher match = nth(a, 4);
+            return match == null || !hasGroup(match, group)
+                    ? Datum.NULL
+                    : group(match, Math.min(group, match.groupCount()));
+        });
+        library.strict(
+                "regexp_instr(text, text#) int4",
+                prefixes("int4", "int4", "int4", "text", "int4"),
+                RegexFunctions::locate);
+        library.strict("regexp_replace(text, text, text, int4#) text", prefixes("int4", "text"), a -> {
+            String flags = a.textOr(5, "");
+            return replace(a, flags, atLeast(a, 3, 1, 1), atLeast(a, 4, 0, flags.contains("g") ? 0 : 1));
+        });
     }
-    return value;
-}
 
-/** Finds the first match from a character on, counted from 1. */
-private static boolean first(Matcher match, String text, int start) {
-    return start - 1 <= text.codePointCount(0, text.length()) && match.find(text.offsetByCodePoints(0, start - 1));
-}
-
-private static @Nullable Matcher nth(Arguments a, int flagsIndex) {
-    String text = a.text(0);
-    int start = atLeast(a, 2, 1, 1);
-    int number = atLeast(a, 3, 1, 1);
-    Matcher match = single(a, flagsIndex);
-    boolean found = first(match, text, start);
-    for (int passed = 1; found && passed < number; passed++) {
-        found = next(match, text);
+    /** The ways to give some of these optional parameters. */
+    private static List<String> prefixes(String... optional) {
+        return IntStream.rangeClosed(0, optional.length)
+                .mapToObj(count -> Stream.of(optional)
+                        .limit(count)
+                        .map(type -> ", " + type)
+                        .collect(Collectors.joining()))
+                .toList();
     }
-    return found ? match : null;
-}
 
-/** In a pattern without groups, the whole match counts as the first. */
-private static boolean hasGroup(Matcher match, int group) {
-    return group <= Math.max(1, match.groupCount());
-}
-
-private static Datum locate(Arguments a) {
-    int wantsEnd = atLeast(a, 4, 0, 0);
-    if (wantsEnd > 1) {
-        throw Errors.invalidParameter("invalid value for parameter \"endoption\": " + wantsEnd);
+    private static int atLeast(Arguments a, int index, int least, int absent) {
+        int value = a.integerOr(index, absent);
+        if (value < least) {
+            throw Errors.invalidParameter("invalid value for parameter " + (index + 1) + ": " + value);
+        }
+        return value;
     }
-    int wanted = atLeast(a, 6, 0, 0);
-    Matcher match = nth(a, 5);
-    if (match == null || !hasGroup(match, wanted)) {
-        return Datum.of(0);
-    }
-    int group = Math.min(wanted, match.groupCount());
-    int at = wantsEnd == 1 ? match.end(group) : match.start(group);
-    return Datum.of(at < 0 ? 0 : a.text(0).codePointCount(0, at) + 1L);
-}
 
-private static Matcher matcher(Arguments a, String flags) {
+    /** Finds the first match from a character on, counted from 1. */
+    private static boolean first(Matcher match, String text, int start) {
+        return start - 1 <= text.codePointCount(0, text.length()) && match.find(text.offsetByCodePoints(0, start - 1));
+    }
+
+    private static @Nullable Matcher nth(Arguments a, int flagsIndex) {
+        String text = a.text(0);
+        int start = atLeast(a, 2, 1, 1);
+        int number = atLeast(a, 3, 1, 1);
+        Matcher match = single(a, flagsIndex);
+        boolean found = first(match, text, start);
+        for (int passed = 1; found && passed < number; passed++) {
+            found = next(match, text);
+        }
+        return found ? match : null;
+    }
+
+    /** In a pattern without groups, the whole match counts as the first. */
+    private static boolean hasGroup(Matcher match, int group) {
+        return group <= Math.max(1, match.groupCount());
+    }
+
+    private static Datum locate(Arguments a) {
+        int wantsEnd = atLeast(a, 4, 0, 0);
+        if (wantsEnd > 1) {
+            throw Errors.invalidParameter("invalid value for parameter \"endoption\": " + wantsEnd);
+        }
+        int wanted = atLeast(a, 6, 0, 0);
+        Matcher match = nth(a, 5);
+        if (match == null || !hasGroup(match, wanted)) {
+            return Datum.of(0);
+        }
+        int group = Math.min(wanted, match.groupCount());
+        int at = wantsEnd == 1 ? match.end(group) : match.start(group);
+        return Datum.of(at < 0 ? 0 : a.text(0).codePointCount(0, at) + 1L);
+    }
+
+    private static Matcher matcher(Arguments a, String flags) {
         return a.remembered(new Regexes.Source(a.text(1), flags), Regexes::compile)
                 .matcher(a.text(0));
     }
 
     /** For a function among whose flags "global" makes no sense. */
-private static Matcher single(Arguments a, int flagsIndex) {
-    String flags = a.textOr(flagsIndex, "");
-    if (flags.contains("g")) {
-        throw Errors.invalidParameter("this function does not support the \"global\" option");
+    private static Matcher single(Arguments a, int flagsIndex) {
+        String flags = a.textOr(flagsIndex, "");
+        if (flags.contains("g")) {
+            throw Errors.invalidParameter("this function does not support the \"global\" option");
+        }
+        return matcher(a, flags);
     }
-    return matcher(a, flags);
-}
 
     /** Finds the next match, passing over the empty ones that RE2/J reports in the middle of a surrogate pair. */
     private static boolean next(Matcher match, String text) {
@@ -145,18 +159,18 @@ private static Matcher single(Arguments a, int flagsIndex) {
     }
 
     private static Datum allGroups(Arguments a) {
-    String text = a.text(0);
-    String flags = a.textOr(2, "");
-    Matcher match = matcher(a, flags);
-    ValueType arrays = ValueType.of(SqlType.TEXT.array());
-    RowBuilder matches = new RowBuilder();
-    for (boolean more = true; more && next(match, text); more = flags.contains("g")) {
-        Errors.checkValueSize(matches.addText(arrays.format(groups(match))).length());
+        String text = a.text(0);
+        String flags = a.textOr(2, "");
+        Matcher match = matcher(a, flags);
+        ValueType arrays = ValueType.of(SqlType.TEXT.array());
+        RowBuilder matches = new RowBuilder();
+        for (boolean more = true; more && next(match, text); more = flags.contains("g")) {
+            Errors.checkValueSize(matches.addText(arrays.format(groups(match))).length());
+        }
+        return Datum.of(matches.toBytes());
     }
-    return Datum.of(matches.toBytes());
-}
 
-private static Datum groups(Matcher match) {
+    private static Datum groups(Matcher match) {
         return ArrayValues.of(IntStream.rangeClosed(Math.min(1, match.groupCount()), match.groupCount())
                 .mapToObj(i -> group(match, i))
                 .toList());
@@ -165,24 +179,28 @@ private static Datum groups(Matcher match) {
     private static Datum count(Arguments a) {
         String text = a.text(0);
         int start = atLeast(a, 2, 1, 1);
-Matcher match = single(a, 3); int count = 0;
-for (boolean found = first(match, text, start); found; found = next(match, text)) {
+        Matcher match = single(a, 3);
+        int count = 0;
+        for (boolean found = first(match, text, start); found; found = next(match, text)) {
             count++;
         }
         return Datum.of(count);
     }
 
     /** @param number the match to replace, or 0 for all */
-private static Datum replace(Arguments a, String flags, int start, int number) {
-String text = a.text(0); String template = a.text(2); Matcher match = matcher(a, flags);
-StringBuilder out = new StringBuilder(); int copied = 0;
-int seen = 0;
-for (boolean found = first(match, text, start); found; found = seen != number && next(match, text)) {
-    if (++seen >= number) {
-        expand(template, match, out.append(text, copied, match.start()));
-        copied = match.end();
-    }
-}
+    private static Datum replace(Arguments a, String flags, int start, int number) {
+        String text = a.text(0);
+        String template = a.text(2);
+        Matcher match = matcher(a, flags);
+        StringBuilder out = new StringBuilder();
+        int copied = 0;
+        int seen = 0;
+        for (boolean found = first(match, text, start); found; found = seen != number && next(match, text)) {
+            if (++seen >= number) {
+                expand(template, match, out.append(text, copied, match.start()));
+                copied = match.end();
+            }
+        }
         return Datum.of(out.append(text, copied, text.length()).toString());
     }
 
@@ -203,7 +221,8 @@ for (boolean found = first(match, text, start); found; found = seen != number &&
     /** An empty match doesn't split at either end, nor straight after another match. */
     private static Datum split(Arguments a) {
         String text = a.text(0);
-        Matcher match = single(a, 2); List<Datum> parts = new ArrayList<>();
+        Matcher match = single(a, 2);
+        List<Datum> parts = new ArrayList<>();
         int start = 0;
         while (next(match, text)) {
             if (match.start() < text.length() && match.end() > start) {

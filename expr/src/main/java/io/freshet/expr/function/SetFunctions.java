@@ -1,16 +1,16 @@
 package io.freshet.expr.function;
 
-import java.math.BigDecimal;
+import io.freshet.core.row.RowBuilder;
 import io.freshet.expr.Datum;
 import io.freshet.expr.value.Errors;
-import java.util.stream.IntStream;
 import io.freshet.expr.value.Interval;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.freshet.expr.value.Numerics;
-import io.freshet.core.row.RowBuilder;
+import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The set-returning functions. Each is computed as one array for each of its columns, which a plan then expands into rows. */
 public final class SetFunctions {
@@ -35,12 +35,19 @@ public final class SetFunctions {
     public static List<Output> outputs(String name) {
         String array = "$" + name;
         return switch (name) {
-            case "unnest", "generate_series", "generate_subscripts", "json_object_keys", "jsonb_object_keys" -> List.of(new Output(null, array, false));
-            case "string_to_table", "regexp_split_to_table" -> List.of(new Output(null, name.replace("table", "array"), false));
+            case "unnest", "generate_series", "generate_subscripts", "json_object_keys", "jsonb_object_keys" ->
+                List.of(new Output(null, array, false));
+            case "string_to_table", "regexp_split_to_table" ->
+                List.of(new Output(null, name.replace("table", "array"), false));
             case "regexp_matches" -> List.of(new Output(null, array, true));
-            case "json_array_elements", "json_array_elements_text", "jsonb_array_elements", "jsonb_array_elements_text" -> List.of(new Output("value", array, false));
+            case "json_array_elements",
+                    "json_array_elements_text",
+                    "jsonb_array_elements",
+                    "jsonb_array_elements_text" -> List.of(new Output("value", array, false));
             case "json_each", "json_each_text", "jsonb_each", "jsonb_each_text" ->
-                List.of(new Output("key", array.replaceAll("each.*", "object_keys"), false), new Output("value", array, false));
+                List.of(
+                        new Output("key", array.replaceAll("each.*", "object_keys"), false),
+                        new Output("value", array, false));
             default -> List.of();
         };
     }
@@ -52,11 +59,17 @@ public final class SetFunctions {
             return a.count() > 2 && a.bool(2) ? integers(size, size, -1) : integers(1, size, 1);
         });
         for (String step : List.of("", ", #")) {
-            library.strict("$generate_series(#, #" + step + ") #[]", List.of("int4", "int8"), a -> integers(a.word(0), length(a), step(a)));
+            library.strict(
+                    "$generate_series(#, #" + step + ") #[]",
+                    List.of("int4", "int8"),
+                    a -> integers(a.word(0), length(a), step(a)));
             library.strict(("$generate_series(#, #" + step + ") #[]").replace("#", "numeric"), SetFunctions::numerics);
         }
-        library.strict("$generate_series(#, #, interval) #[]", TimeOperators.TIMESTAMPS, a -> timestamps(a, ZoneOffset.UTC));
-        library.strict("$generate_series(timestamptz, timestamptz, interval, text) timestamptz[]", a -> timestamps(a, TimeFunctions.zone(a, 3)));
+        library.strict(
+                "$generate_series(#, #, interval) #[]", TimeOperators.TIMESTAMPS, a -> timestamps(a, ZoneOffset.UTC));
+        library.strict(
+                "$generate_series(timestamptz, timestamptz, interval, text) timestamptz[]",
+                a -> timestamps(a, TimeFunctions.zone(a, 3)));
         library.strict(SERIES_BLOCKS.getFirst() + "(#, #, #) #[]", List.of("int4", "int8"), a -> blocks(a, 0));
         library.strict(SERIES_BLOCKS.getLast() + "(#, #, #) #[]", List.of("int4", "int8"), a -> blocks(a, BLOCK - 1));
     }
@@ -103,7 +116,9 @@ public final class SetFunctions {
         BigDecimal step = a.count() > 2 ? Numerics.decimal(a.get(2)) : BigDecimal.ONE;
         int direction = direction(step.signum());
         RowBuilder values = new RowBuilder();
-        for (BigDecimal value = Numerics.decimal(a.get(0)); value.compareTo(last) != direction; value = value.add(step)) {
+        for (BigDecimal value = Numerics.decimal(a.get(0));
+                value.compareTo(last) != direction;
+                value = value.add(step)) {
             Errors.checkValueSize(Numerics.of(value).addTo(values).length());
         }
         return Datum.of(values.toBytes());
@@ -116,7 +131,9 @@ public final class SetFunctions {
             throw Errors.invalidParameter("step size cannot be infinite");
         }
         RowBuilder values = new RowBuilder();
-        for (long value = a.word(0); Long.compare(value, a.word(1)) != direction; value = TimeFunctions.plusIn(zone, value, step)) {
+        for (long value = a.word(0);
+                Long.compare(value, a.word(1)) != direction;
+                value = TimeFunctions.plusIn(zone, value, step)) {
             Errors.checkValueSize(values.addWord(value).length());
         }
         return Datum.of(values.toBytes());

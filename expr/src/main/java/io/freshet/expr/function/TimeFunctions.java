@@ -64,10 +64,17 @@ final class TimeFunctions {
     }
 
     private static void defineZones(Library library) {
-for (String zone : List.of("", ", text")) {
-    library.strict("date_add(timestamptz, interval" + zone + ") timestamptz", a -> Datum.of(plusIn(a.count() > 2 ? zone(a, 2) : ZoneOffset.UTC, a.word(0), a.interval(1))));
-    library.strict("date_subtract(timestamptz, interval" + zone + ") timestamptz", a -> Datum.of(plusIn(a.count() > 2 ? zone(a, 2) : ZoneOffset.UTC, a.word(0), a.interval(1).negate())));
-}
+        for (String zone : List.of("", ", text")) {
+            library.strict(
+                    "date_add(timestamptz, interval" + zone + ") timestamptz",
+                    a -> Datum.of(plusIn(a.count() > 2 ? zone(a, 2) : ZoneOffset.UTC, a.word(0), a.interval(1))));
+            library.strict(
+                    "date_subtract(timestamptz, interval" + zone + ") timestamptz",
+                    a -> Datum.of(plusIn(
+                            a.count() > 2 ? zone(a, 2) : ZoneOffset.UTC,
+                            a.word(0),
+                            a.interval(1).negate())));
+        }
         library.strict(
                 "timezone(text, timestamptz) timestamp",
                 a -> Times.isFinite(a.word(1)) ? Datum.of(toLocal(a.word(1), zone(a, 0))) : a.get(1));
@@ -93,18 +100,18 @@ for (String zone : List.of("", ", text")) {
     }
 
     /** Adds the months and then the days on the zone's calendar, and then the time. */
-static long plusIn(ZoneId zone, long instant, Interval span) {
-    if (zone.equals(ZoneOffset.UTC) || !Times.isFinite(instant) || !span.isFinite()) {
-        return TimeOperators.plus(instant, span);
+    static long plusIn(ZoneId zone, long instant, Interval span) {
+        if (zone.equals(ZoneOffset.UTC) || !Times.isFinite(instant) || !span.isFinite()) {
+            return TimeOperators.plus(instant, span);
+        }
+        long result = instant;
+        for (Interval part : List.of(Interval.of(span.months(), 0, 0), Interval.of(0, span.days(), 0))) {
+            result = part.signum() == 0 ? result : toInstant(TimeOperators.plus(toLocal(result, zone), part), zone);
+        }
+        return Times.plusMicros(result, span.micros());
     }
-    long result = instant;
-    for (Interval part : List.of(Interval.of(span.months(), 0, 0), Interval.of(0, span.days(), 0))) {
-        result = part.signum() == 0 ? result : toInstant(TimeOperators.plus(toLocal(result, zone), part), zone);
-    }
-    return Times.plusMicros(result, span.micros());
-}
 
-static long toLocal(long instant, ZoneId zone) {
+    static long toLocal(long instant, ZoneId zone) {
         return Times.plusMicros(instant, TimeZones.offsetAtInstant(zone, instant));
     }
 

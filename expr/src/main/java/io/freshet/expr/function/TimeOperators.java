@@ -1,16 +1,15 @@
 package io.freshet.expr.function;
 
-import java.util.stream.IntStream;
-import io.freshet.expr.TypeKind;
-
 import static io.freshet.expr.value.Times.MICROS_PER_DAY;
 
 import io.freshet.expr.Datum;
+import io.freshet.expr.TypeKind;
 import io.freshet.expr.value.Errors;
 import io.freshet.expr.value.Interval;
 import io.freshet.expr.value.Times;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Arithmetic on dates, times, timestamps and intervals. In UTC, both kinds of timestamp behave alike. */
 final class TimeOperators {
@@ -31,12 +30,14 @@ final class TimeOperators {
                 a -> between(a.word(0), a.word(1)).toDatum());
         defineDates(library);
         defineTimes(library);
-for (String type : TIMESTAMPS) {
-    for (String ends : List.of("#, #, #, #", "#, interval, #, interval", "#, #, #, interval", "#, interval, #, #")) {
-        library.takingNulls(("overlaps(" + ends + ") bool").replace("#", type), a -> overlaps(period(a, 0), period(a, 2)));
-    }
-}
-library.strict(Builtins.DEADLINE + "(#, interval, int4, #) #", TIMESTAMPS, TimeOperators::deadline);
+        for (String type : TIMESTAMPS) {
+            for (String ends :
+                    List.of("#, #, #, #", "#, interval, #, interval", "#, #, #, interval", "#, interval, #, #")) {
+                library.takingNulls(
+                        ("overlaps(" + ends + ") bool").replace("#", type), a -> overlaps(period(a, 0), period(a, 2)));
+            }
+        }
+        library.strict(Builtins.DEADLINE + "(#, interval, int4, #) #", TIMESTAMPS, TimeOperators::deadline);
         library.strict(
                 "+(interval, interval) interval",
                 a -> a.interval(0).plus(a.interval(1)).toDatum());
@@ -84,43 +85,46 @@ library.strict(Builtins.DEADLINE + "(#, interval, int4, #) #", TIMESTAMPS, TimeO
     }
 
     /** The ends of a period that are known, in order. */
-private static long[] period(Arguments a, int first) {
-    boolean byLength = a.type(first + 1).kind() == TypeKind.INTERVAL;
-    return IntStream.of(first, first + 1)
-        .filter(end -> !a.isNull(end) && !(byLength && a.isNull(first)))
-        .mapToLong(end -> byLength && end > first ? plus(a.word(first), a.interval(end)) : a.word(end))
-        .sorted().toArray();
-}
+    private static long[] period(Arguments a, int first) {
+        boolean byLength = a.type(first + 1).kind() == TypeKind.INTERVAL;
+        return IntStream.of(first, first + 1)
+                .filter(end -> !a.isNull(end) && !(byLength && a.isNull(first)))
+                .mapToLong(end -> byLength && end > first ? plus(a.word(first), a.interval(end)) : a.word(end))
+                .sorted()
+                .toArray();
+    }
 
-private static Datum overlaps(long[] first, long[] second) {
-    if (first.length == 0 || second.length == 0) {
-        return Datum.NULL;
+    private static Datum overlaps(long[] first, long[] second) {
+        if (first.length == 0 || second.length == 0) {
+            return Datum.NULL;
+        }
+        if (first[0] > second[0]) {
+            return overlaps(second, first);
+        }
+        if (first[0] < second[0] && second[0] < first[first.length - 1]) {
+            return Datum.TRUE;
+        }
+        return first.length + second.length < 4 ? Datum.NULL : Datum.of(first[0] == second[0]);
     }
-    if (first[0] > second[0]) {
-        return overlaps(second, first);
-    }
-    if (first[0] < second[0] && second[0] < first[first.length - 1]) {
-        return Datum.TRUE;
-    }
-    return first.length + second.length < 4 ? Datum.NULL : Datum.of(first[0] == second[0]);
-}
 
-private static Datum deadline(Arguments a) {
-    long start = a.word(0);
-    Interval span = a.interval(1);
-    if (!span.isFinite()) {
-        long end = span.signum() * a.word(2) > 0 ? Times.INFINITY : Times.NEGATIVE_INFINITY;
-        return Times.isFinite(start) || start == end ? Datum.of(end) : a.get(3);
+    private static Datum deadline(Arguments a) {
+        long start = a.word(0);
+        Interval span = a.interval(1);
+        if (!span.isFinite()) {
+            long end = span.signum() * a.word(2) > 0 ? Times.INFINITY : Times.NEGATIVE_INFINITY;
+            return Times.isFinite(start) || start == end ? Datum.of(end) : a.get(3);
+        }
+        if (!Times.isFinite(start)) {
+            return a.get(0);
+        }
+        long days = Times.dayOf(start) + a.word(2) * span.spanDays();
+        long farthest = Long.MAX_VALUE / MICROS_PER_DAY - 2;
+        return Datum.of(Math.clamp(days, -farthest, farthest) * MICROS_PER_DAY
+                + Times.timeOf(start)
+                + a.word(2) * Times.timeOf(span.micros()));
     }
-    if (!Times.isFinite(start)) {
-        return a.get(0);
-    }
-    long days = Times.dayOf(start) + a.word(2) * span.spanDays();
-    long farthest = Long.MAX_VALUE / MICROS_PER_DAY - 2;
-    return Datum.of(Math.clamp(days, -farthest, farthest) * MICROS_PER_DAY + Times.timeOf(start) + a.word(2) * Times.timeOf(span.micros()));
-}
 
-private static long midnight(Arguments a, int index) {
+    private static long midnight(Arguments a, int index) {
         return Times.timestamp(a.word(index), 0);
     }
 

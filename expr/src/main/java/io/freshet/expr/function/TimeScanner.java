@@ -30,9 +30,9 @@ final class TimeScanner {
     private int month;
     private int day;
     private int dayOfYear;
-private boolean isoYear;
-private int isoWeek;
-private int isoDay;
+    private boolean isoYear;
+    private int isoWeek;
+    private int isoDay;
     private int hour;
     private int minute;
     private int second;
@@ -79,9 +79,11 @@ private int isoDay;
         }
         try {
             int fullYear = year < 0 ? year + 1 : year;
-            LocalDate date = isoYear ? isoDate(fullYear) : dayOfYear != 0
-                    ? LocalDate.ofYearDay(fullYear, dayOfYear)
-                    : LocalDate.of(fullYear, month == 0 ? 1 : month, day == 0 ? 1 : day);
+            LocalDate date = isoYear
+                    ? isoDate(fullYear)
+                    : dayOfYear != 0
+                            ? LocalDate.ofYearDay(fullYear, dayOfYear)
+                            : LocalDate.of(fullYear, month == 0 ? 1 : month, day == 0 ? 1 : day);
             return Times.checkedDate(Times.days(date));
         } catch (DateTimeException _) {
             throw outOfRange();
@@ -89,16 +91,19 @@ private int isoDay;
     }
 
     private LocalDate isoDate(int fullYear) {
-    if (month != 0 || day != 0 || dayOfYear != 0) {
-        throw new SqlException(SqlState.INVALID_DATETIME_FORMAT, "invalid combination of date conventions");
+        if (month != 0 || day != 0 || dayOfYear != 0) {
+            throw new SqlException(SqlState.INVALID_DATETIME_FORMAT, "invalid combination of date conventions");
+        }
+        if (isoWeek == 0) {
+            return LocalDate.of(fullYear, 1, 1);
+        }
+        return LocalDate.of(fullYear, 1, 4)
+                .with(DayOfWeek.MONDAY)
+                .plusWeeks(isoWeek - 1L)
+                .plusDays(Math.clamp(isoDay, 1, 7) - 1L);
     }
-    if (isoWeek == 0) {
-        return LocalDate.of(fullYear, 1, 1);
-    }
-    return LocalDate.of(fullYear, 1, 4).with(DayOfWeek.MONDAY).plusWeeks(isoWeek - 1L).plusDays(Math.clamp(isoDay, 1, 7) - 1L);
-}
 
-long timestamp() {
+    long timestamp() {
         long minutes = hour * 60L + minute - zoneSign * zoneMinutes;
         return Times.timestamp(date(), minutes * MICROS_PER_MINUTE + second * MICROS_PER_SECOND + micros);
     }
@@ -117,11 +122,14 @@ long timestamp() {
                 year = number(field, 2, delimited);
                 year += at - start >= 4 ? 0 : year < 70 ? 2000 : year < 100 ? 1900 : year < 520 ? 2000 : 1000;
             }
-            case "IYYY" -> { year = number(field, 4, delimited); isoYear = true; }
-case "IW" -> isoWeek = isoPart(field, 2, delimited);
-case "ID" -> isoDay = isoPart(field, 1, delimited);
+            case "IYYY" -> {
+                year = number(field, 4, delimited);
+                isoYear = true;
+            }
+            case "IW" -> isoWeek = isoPart(field, 2, delimited);
+            case "ID" -> isoDay = isoPart(field, 1, delimited);
 
-case "MM" -> month = number(field, 2, delimited);
+            case "MM" -> month = number(field, 2, delimited);
             case "MONTH", "MON" ->
                 month = 1 + name(field, Stream.of(Month.values()).map(Month::name), field.equals("MON"));
             case "DAY", "DY" -> name(field, Stream.of(DayOfWeek.values()).map(DayOfWeek::name), field.equals("DY"));
@@ -166,13 +174,13 @@ case "MM" -> month = number(field, 2, delimited);
     }
 
     private int isoPart(String field, int width, boolean delimited) {
-    if (!isoYear) {
-        throw SqlException.unsupported(field + " before IYYY in a template for input");
+        if (!isoYear) {
+            throw SqlException.unsupported(field + " before IYYY in a template for input");
+        }
+        return number(field, width, delimited);
     }
-    return number(field, width, delimited);
-}
 
-private long fraction(String field, int digits, boolean delimited) {
+    private long fraction(String field, int digits, boolean delimited) {
         int start = at;
         return number(field, digits, delimited) * Math.powExact(10L, Math.max(0, digits - (at - start)));
     }

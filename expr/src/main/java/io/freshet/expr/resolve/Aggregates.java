@@ -69,7 +69,6 @@ final class Aggregates {
         define("stddev_samp stddev", AggregateKind.STDDEV_SAMP, statistics);
         define("string_agg", AggregateKind.STRING_AGG, "(text, text) text", "(bytea, bytea) bytea");
         define("array_agg", AggregateKind.ARRAY_AGG, "(anyelement) anyarray");
-        
     }
 
     private Aggregates() {}

@@ -1,7 +1,5 @@
 package io.freshet.expr.resolve;
 
-import java.util.function.Predicate;
-
 import io.freshet.core.Check;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -14,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -40,9 +39,9 @@ final class Overloads {
     static Choice choose(String name, List<Signature> signatures, List<SqlType> arguments) {
         Overloads call = new Overloads(name, arguments);
         Predicate<Signature> fits = signature -> signature.takes(arguments.size()) && call.fits(signature, arguments);
-List<Signature> viable = signatures.stream().filter(fits).toList();
-if (viable.isEmpty()) {
-AbsentFunctions.check(name, signatures, arguments.size(), fits);
+        List<Signature> viable = signatures.stream().filter(fits).toList();
+        if (viable.isEmpty()) {
+            AbsentFunctions.check(name, signatures, arguments.size(), fits);
             throw new SqlException(SqlState.UNDEFINED_FUNCTION, call.describe("does not exist"));
         }
         List<Signature> best = call.narrow(viable);

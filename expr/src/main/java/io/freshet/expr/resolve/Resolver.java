@@ -1,7 +1,5 @@
 package io.freshet.expr.resolve;
 
-import io.freshet.expr.function.SetFunctions;
-
 import io.freshet.core.Check;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
@@ -16,6 +14,7 @@ import io.freshet.expr.aggregate.AggregateKind;
 import io.freshet.expr.aggregate.AggregateSignature;
 import io.freshet.expr.eval.Evaluator;
 import io.freshet.expr.function.Builtins;
+import io.freshet.expr.function.SetFunctions;
 import io.freshet.expr.value.ArrayValues;
 import io.freshet.expr.value.Ascii;
 import io.freshet.expr.value.Integers;
@@ -274,18 +273,18 @@ public final class Resolver {
     }
 
     /** The array of one column of a set-returning function. It is never folded, since a plan would then hold it whole. */
-public Expr setColumn(String name, SetFunctions.Output column, List<Expr> arguments) {
-    return call(name, column.array(), arguments);
-}
+    public Expr setColumn(String name, SetFunctions.Output column, List<Expr> arguments) {
+        return call(name, column.array(), arguments);
+    }
 
-private Expr call(String name, List<Expr> arguments) {
-    return Evaluator.foldNode(call(name, name, arguments));
-}
+    private Expr call(String name, List<Expr> arguments) {
+        return Evaluator.foldNode(call(name, name, arguments));
+    }
 
-private Expr call(String written, String name, List<Expr> arguments) {
-    Overloads.Choice choice = Overloads.choose(written, Builtins.signatures(name), types(arguments));
-    return new Expr.Call(name, coercion.arguments(arguments, choice.parameters()), choice.result());
-}
+    private Expr call(String written, String name, List<Expr> arguments) {
+        Overloads.Choice choice = Overloads.choose(written, Builtins.signatures(name), types(arguments));
+        return new Expr.Call(name, coercion.arguments(arguments, choice.parameters()), choice.result());
+    }
 
     private Expr compare(Comparison operator, Expr left, Expr right) {
         String symbol = operator.isStrict() ? operator.symbol() : "=";
@@ -335,12 +334,7 @@ private Expr call(String written, String name, List<Expr> arguments) {
             case "localtimestamp" -> SqlType.TIMESTAMP;
             case "current_date" -> SqlType.DATE;
             case "localtime" -> SqlType.TIME;
-            case "random",
-                    "gen_random_uuid",
-                    "uuidv4",
-                    "uuidv7",
-                    "clock_timestamp",
-                    "timeofday" ->
+            case "random", "gen_random_uuid", "uuidv4", "uuidv7", "clock_timestamp", "timeofday" ->
                 throw SqlException.unsupported(name + "(), which gives a different result each time,");
             default -> null;
         };

@@ -74,7 +74,7 @@ public sealed interface Expression {
 
     record Subscript(Expression array, Expression index) implements Expression {}
 
-record Slice(Expression array, Expression first, Expression last) implements Expression {}
+    record Slice(Expression array, Expression first, Expression last) implements Expression {}
 
     /** A call of a function, aggregate or window function. */
     record Call(Name function, List<Expression> arguments, CallOptions options) implements Expression {

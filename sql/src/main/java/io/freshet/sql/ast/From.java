@@ -10,7 +10,10 @@ public sealed interface From {
     record Derived(Query query, boolean lateral, @Nullable Alias alias) implements From {}
 
     record TableFunction(
-            Name name, List<Expression> arguments, boolean withOrdinality, @Nullable Alias alias) implements From {}
+            Name name,
+            List<Expression> arguments,
+            boolean withOrdinality,
+            @Nullable Alias alias) implements From {}
 
     record Joined(
             Side keeps,

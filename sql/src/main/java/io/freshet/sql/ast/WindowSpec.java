@@ -1,9 +1,8 @@
 package io.freshet.sql.ast;
 
-import io.freshet.plan.WindowCall;
-
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.plan.WindowCall;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -1,28 +1,28 @@
 package io.freshet.sql.bind;
 
-import io.freshet.plan.AggregateCall;
-import io.freshet.expr.aggregate.AggregateKind;
-import io.freshet.expr.aggregate.AggregateSignature;
-import io.freshet.expr.value.ArrayValues;
-import java.util.function.BiFunction;
-import java.util.BitSet;
-import io.freshet.expr.resolve.CastContext;
-import io.freshet.expr.Expr;
-import io.freshet.sql.ast.Expression;
-import io.freshet.expr.Exprs;
-import java.util.function.Function;
-import java.util.List;
-import io.freshet.sql.rel.Lists;
-import java.util.Locale;
-import io.freshet.sql.syntax.Parser;
-import io.freshet.sql.rel.Rel;
-import io.freshet.expr.resolve.Resolver;
-import java.util.Set;
-import io.freshet.sql.rel.Sort;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeKind;
+import io.freshet.expr.aggregate.AggregateKind;
+import io.freshet.expr.aggregate.AggregateSignature;
+import io.freshet.expr.resolve.CastContext;
+import io.freshet.expr.resolve.Resolver;
+import io.freshet.expr.value.ArrayValues;
+import io.freshet.plan.AggregateCall;
+import io.freshet.sql.ast.Expression;
+import io.freshet.sql.rel.Lists;
+import io.freshet.sql.rel.Rel;
+import io.freshet.sql.rel.Sort;
+import io.freshet.sql.syntax.Parser;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /** Binds calls of aggregates and of GROUPING, and files them with the query level that they belong to. */
 final class AggregateBinder {
@@ -59,7 +59,9 @@ final class AggregateBinder {
         List<Sort> order = Lists.map(call.options().order(), expressions::sort);
         return express(call, aggregate -> {
             if (aggregate.distinct() && !aggregate.arguments().containsAll(Lists.map(order, Sort::value))) {
-                throw new SqlException(SqlState.INVALID_COLUMN_REFERENCE, "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+                throw new SqlException(
+                        SqlState.INVALID_COLUMN_REFERENCE,
+                        "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
             }
             return register(aggregate, order);
         });
@@ -70,17 +72,21 @@ final class AggregateBinder {
         Expression.CallOptions options = call.options();
         String name = call.function().name();
         if (call.arguments().isEmpty() && !options.star() && name.equals("count")) {
-            throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "count(*) must be used to call a parameterless aggregate function");
+            throw new SqlException(
+                    SqlState.WRONG_OBJECT_TYPE, "count(*) must be used to call a parameterless aggregate function");
         }
         if (ORDERED_SETS.contains(name)) {
-            throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "WITHIN GROUP is required for ordered-set aggregate " + name);
+            throw new SqlException(
+                    SqlState.WRONG_OBJECT_TYPE, "WITHIN GROUP is required for ordered-set aggregate " + name);
         }
         List<Expr> given = new RowValues(context, scope, expressions).arguments(call);
         Expr filter = filter(options);
         BiFunction<String, List<Expr>, Expr> plain = (function, values) -> {
             AggregateSignature signature = resolver.aggregate(function, values);
-            List<Expr> arguments = options.distinct() ? Lists.map(signature.arguments(), context::comparable) : signature.arguments();
-            return resultOf.apply(new AggregateCall(signature.kind(), arguments, options.distinct(), filter, List.of(), signature.type()));
+            List<Expr> arguments =
+                    options.distinct() ? Lists.map(signature.arguments(), context::comparable) : signature.arguments();
+            return resultOf.apply(new AggregateCall(
+                    signature.kind(), arguments, options.distinct(), filter, List.of(), signature.type()));
         };
         if (!DerivedAggregates.has(name)) {
             return plain.apply(name, given);
@@ -103,21 +109,36 @@ final class AggregateBinder {
             throw SqlException.unsupported(name + "() WITHIN GROUP" + (options.over() == null ? "" : " with OVER"));
         }
         AggregateKind kind = AggregateKind.valueOf(name.toUpperCase(Locale.ROOT));
-        if (call.arguments().size() != (kind == AggregateKind.MODE ? 0 : 1) || options.order().size() != 1 || options.distinct()) {
-            throw new SqlException(SqlState.UNDEFINED_FUNCTION, "function " + name + " does not exist for these arguments");
+        if (call.arguments().size() != (kind == AggregateKind.MODE ? 0 : 1)
+                || options.order().size() != 1
+                || options.distinct()) {
+            throw new SqlException(
+                    SqlState.UNDEFINED_FUNCTION, "function " + name + " does not exist for these arguments");
         }
         Sort order = expressions.sort(options.order().getFirst()).map(value -> {
-            boolean asFloat = kind == AggregateKind.PERCENTILE_CONT && value.type().kind() != TypeKind.INTERVAL;
-            SqlType type = value.type().kind() == TypeKind.TIME && asFloat ? SqlType.INTERVAL : asFloat ? SqlType.FLOAT8 : value.type().withoutModifier();
+            boolean asFloat =
+                    kind == AggregateKind.PERCENTILE_CONT && value.type().kind() != TypeKind.INTERVAL;
+            SqlType type = value.type().kind() == TypeKind.TIME && asFloat
+                    ? SqlType.INTERVAL
+                    : asFloat ? SqlType.FLOAT8 : value.type().withoutModifier();
             return implicitly(name, value, type);
         });
         List<Expr> fractions = Lists.map(expressions.bindAll(call.arguments()), fraction -> fraction(name, fraction));
         SqlType type = order.value().type();
-        boolean several = fractions.stream().anyMatch(fraction -> fraction.type().isArray());
+        boolean several =
+                fractions.stream().anyMatch(fraction -> fraction.type().isArray());
         if (several && type.isArray()) {
             throw ArrayValues.multidimensional();
         }
-        return register(new AggregateCall(kind, Lists.concat(List.of(order.value()), fractions), false, filter(options), List.of(), several ? type.array() : type), List.of(order));
+        return register(
+                new AggregateCall(
+                        kind,
+                        Lists.concat(List.of(order.value()), fractions),
+                        false,
+                        filter(options),
+                        List.of(),
+                        several ? type.array() : type),
+                List.of(order));
     }
 
     private Expr fraction(String function, Expr fraction) {
@@ -129,7 +150,8 @@ final class AggregateBinder {
 
     private Expr implicitly(String function, Expr value, SqlType type) {
         if (!Resolver.canCast(value.type(), type, CastContext.IMPLICIT)) {
-            throw new SqlException(SqlState.UNDEFINED_FUNCTION, "function " + function + " does not exist for type " + value.type());
+            throw new SqlException(
+                    SqlState.UNDEFINED_FUNCTION, "function " + function + " does not exist for type " + value.type());
         }
         return resolver.cast(value, type, CastContext.IMPLICIT);
     }
@@ -139,7 +161,8 @@ final class AggregateBinder {
     }
 
     private Expr register(AggregateCall call, List<Sort> order) {
-        Level level = levelFor(Lists.append(Lists.concat(call.arguments(), Lists.map(order, Sort::value)), call.filter()));
+        Level level =
+                levelFor(Lists.append(Lists.concat(call.arguments(), Lists.map(order, Sort::value)), call.filter()));
         if (level.aggregates.size() > Parser.MAX_COLUMNS) {
             throw Parser.tooManyColumns("a query's aggregates");
         }
@@ -159,7 +182,8 @@ final class AggregateBinder {
         }
         scope.level().sets.refuse(used, "an aggregate");
         if (scope.level().windows.occurIn(used)) {
-            throw new SqlException(SqlState.GROUPING_ERROR, "aggregate function calls cannot contain window function calls");
+            throw new SqlException(
+                    SqlState.GROUPING_ERROR, "aggregate function calls cannot contain window function calls");
         }
         level.clause().checkAggregate();
         return level;

@@ -1,34 +1,23 @@
 package io.freshet.sql.bind;
 
-import io.freshet.expr.function.SetFunctions;
-
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
-import io.freshet.expr.aggregate.AggregateKind;
-import io.freshet.expr.aggregate.AggregateSignature;
+import io.freshet.expr.function.SetFunctions;
 import io.freshet.expr.resolve.CastContext;
 import io.freshet.expr.resolve.Resolver;
-import io.freshet.plan.AggregateCall;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.Expression.Call;
 import io.freshet.sql.ast.Expression.CallOptions;
 import io.freshet.sql.ast.Name;
 import io.freshet.sql.bound.SessionCall;
 import io.freshet.sql.bound.SystemObjects;
-import io.freshet.sql.rel.Conditions;
-import io.freshet.sql.rel.Lists;
-import io.freshet.sql.rel.Rel;
-import io.freshet.sql.rel.Sort;
-import io.freshet.sql.syntax.Parser;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 
 /** Binds calls of plain functions, set-returning ones and the session's, and hands on those of aggregates and window functions. */
 final class CallBinder {
@@ -58,32 +47,37 @@ final class CallBinder {
                     sessionArguments(function, call.arguments(), session.get().parameters());
             return context.sessionCall(
                     new SessionCall(schema, name, arguments, session.get().result()));
-        } else if (function.toString().equals("information_schema._pg_expandarray") && call.arguments().size() == 1) {
-    // Drivers read keys with it. Its record of value and position is an array of two.
-    Expr array = expressions.bind(call.arguments().getFirst());
-    Expr places = new TableFunctions(context, scope).array("generate_subscripts", List.of(array, Exprs.int4(1)));
-    return context.resolver.array(List.of(element(new TableFunctions(context, scope).array("unnest", List.of(array))), element(places)));
+        } else if (function.toString().equals("information_schema._pg_expandarray")
+                && call.arguments().size() == 1) {
+            // Drivers read keys with it. Its record of value and position is an array of two.
+            Expr array = expressions.bind(call.arguments().getFirst());
+            Expr places =
+                    new TableFunctions(context, scope).array("generate_subscripts", List.of(array, Exprs.int4(1)));
+            return context.resolver.array(List.of(
+                    element(new TableFunctions(context, scope).array("unnest", List.of(array))), element(places)));
         } else if (!schema.equals(Relations.SYSTEM_SCHEMA)) {
             throw new SqlException(SqlState.UNDEFINED_FUNCTION, "function " + function + " does not exist");
         } else if (call.options().over() != null) {
             return new WindowBinder(context, scope, expressions)
                     .bind(call, call.options().over());
-        } else if (AggregateBinder.isAggregate(name)) { return aggregates().bind(call);
+        } else if (AggregateBinder.isAggregate(name)) {
+            return aggregates().bind(call);
         } else if (WindowBinder.isWindowFunction(name)) {
             throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "window function " + name + " requires an OVER clause");
         } else if (!SetFunctions.outputs(name).isEmpty()) {
-    requirePlain(call);
-    Expr array = new TableFunctions(context, scope).array(name, expressions.bindAll(call.arguments()));
-    return new TableFunctions(context, scope).value(SetFunctions.outputs(name).getFirst(), element(array));
-}
-List<Expr> arguments = new RowValues(context, scope, expressions).arguments(call);
-if (name.equals("row_to_json") && arguments.size() == 1 && RowValues.isRow(arguments.getFirst())) {
-    requirePlain(call);
-    return arguments.getFirst();
-}
-if (name.equals("coalesce")) {
-    arguments.forEach(argument -> scope.level().sets.refuse(argument, "COALESCE"));
-}
+            requirePlain(call);
+            Expr array = new TableFunctions(context, scope).array(name, expressions.bindAll(call.arguments()));
+            return new TableFunctions(context, scope)
+                    .value(SetFunctions.outputs(name).getFirst(), element(array));
+        }
+        List<Expr> arguments = new RowValues(context, scope, expressions).arguments(call);
+        if (name.equals("row_to_json") && arguments.size() == 1 && RowValues.isRow(arguments.getFirst())) {
+            requirePlain(call);
+            return arguments.getFirst();
+        }
+        if (name.equals("coalesce")) {
+            arguments.forEach(argument -> scope.level().sets.refuse(argument, "COALESCE"));
+        }
         Optional<Expression> macro = context.environment.system().macro(name, arguments.size());
         if (macro.isPresent()) {
             requirePlain(call);
@@ -92,17 +86,20 @@ if (name.equals("coalesce")) {
         if (name.equals("nullif")) {
             arguments.forEach(argument -> context.repeated(argument, 2));
         }
-        Expr result = name.equals("grouping") ? aggregates().grouping(arguments) : context.resolver.function(name, arguments);
+        Expr result =
+                name.equals("grouping") ? aggregates().grouping(arguments) : context.resolver.function(name, arguments);
         requirePlain(call);
         return result;
     }
 
-    private AggregateBinder aggregates() { return new AggregateBinder(context, scope, expressions); }
+    private AggregateBinder aggregates() {
+        return new AggregateBinder(context, scope, expressions);
+    }
 
-private Expr element(Expr array) {
-    scope.level().clause().checkSetFunction();
-    return scope.level().sets.element(array, context.ids);
-}
+    private Expr element(Expr array) {
+        scope.level().clause().checkSetFunction();
+        return scope.level().sets.element(array, context.ids);
+    }
 
     /** The arguments of a function that the session evaluates before the query runs. */
     List<Expr> sessionArguments(Name function, List<Expression> written, List<SqlType> types) {

@@ -36,12 +36,12 @@ enum Clause {
     }
 
     void checkSetFunction() {
-    if (this != OUTPUT && this != GROUP_BY) {
-        throw SqlException.unsupported("a set-returning function in " + description);
+        if (this != OUTPUT && this != GROUP_BY) {
+            throw SqlException.unsupported("a set-returning function in " + description);
+        }
     }
-}
 
-void checkWindowFunction() {
+    void checkWindowFunction() {
         if (this != OUTPUT) {
             throw new SqlException(SqlState.WINDOWING_ERROR, "window functions are not allowed in " + description);
         }

@@ -27,7 +27,7 @@ final class ColumnNames {
         return switch (expression) {
             case Expression.Case _ -> "case";
             case Expression.Subscript subscript -> of(subscript.array());
-case Expression.Slice slice -> of(slice.array());
+            case Expression.Slice slice -> of(slice.array());
             case Expression.Cast(Expression _, TypeName type) when type.namesObjects() -> type.bareName();
             case Expression.Cast(Expression _, TypeName type) ->
                 SqlType.named(type.name(), type.modifiers()).kind().catalogName();
@@ -45,7 +45,7 @@ case Expression.Slice slice -> of(slice.array());
             case Expression.Subquery(Query query) -> subqueries.get(query);
             case Expression.Cast cast -> ownName(cast.operand());
             case Expression.Subscript subscript -> ownName(subscript.array());
-case Expression.Slice slice -> ownName(slice.array());
+            case Expression.Slice slice -> ownName(slice.array());
             case Expression.Case choice when choice.otherwise() != null -> ownName(choice.otherwise());
             default -> null;
         };

@@ -31,7 +31,7 @@ final class Context {
     final ColumnIds ids = new ColumnIds();
     final Subqueries subqueries = new Subqueries(ids);
     final ColumnNames names = new ColumnNames();
-final WholeRows rows = new WholeRows();
+    final WholeRows rows = new WholeRows();
 
     /** The tables of WITH RECURSIVE lists that are being bound, innermost first. */
     final Deque<CommonTable> openTables = new ArrayDeque<>();

@@ -1,23 +1,24 @@
 package io.freshet.sql.bind;
 
-import io.freshet.expr.function.AggregateParts;
-import java.util.function.BiFunction;
-import io.freshet.expr.resolve.CastContext;
-import io.freshet.sql.rel.Conditions;
-import io.freshet.expr.Expr;
-import io.freshet.expr.Exprs;
-import java.util.List;
-import io.freshet.sql.rel.Lists;
-import java.util.regex.Pattern;
-import io.freshet.expr.resolve.Resolver;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.function.AggregateParts;
+import io.freshet.expr.resolve.CastContext;
+import io.freshet.expr.resolve.Resolver;
+import io.freshet.sql.rel.Conditions;
+import io.freshet.sql.rel.Lists;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.regex.Pattern;
 
 /** The aggregates that are expressions over others: those that make JSON, and the statistics of two variables. */
 final class DerivedAggregates {
     private static final Pattern JSON = Pattern.compile("jsonb?_(object_)?agg");
-    private static final Pattern STATISTICS = Pattern.compile("corr|covar_(pop|samp)|regr_(count|avg[xy]|s(xx|xy|yy)|slope|intercept|r2)");
+    private static final Pattern STATISTICS =
+            Pattern.compile("corr|covar_(pop|samp)|regr_(count|avg[xy]|s(xx|xy|yy)|slope|intercept|r2)");
 
     private final Resolver resolver;
     private final BiFunction<String, List<Expr>, Expr> aggregate;
@@ -34,9 +35,12 @@ final class DerivedAggregates {
 
     Expr of(String name, List<Expr> arguments, boolean distinct) {
         boolean list = name.matches("jsonb?_agg");
-        boolean numbers = arguments.stream().allMatch(value -> Resolver.canCast(value.type(), SqlType.FLOAT8, CastContext.IMPLICIT));
+        boolean numbers = arguments.stream()
+                .allMatch(value -> Resolver.canCast(value.type(), SqlType.FLOAT8, CastContext.IMPLICIT));
         if (arguments.size() != (list ? 1 : 2) || (!numbers && !name.startsWith("json"))) {
-            throw new SqlException(SqlState.UNDEFINED_FUNCTION, "function " + name + " does not exist for " + Lists.map(arguments, Expr::type));
+            throw new SqlException(
+                    SqlState.UNDEFINED_FUNCTION,
+                    "function " + name + " does not exist for " + Lists.map(arguments, Expr::type));
         }
         if (list) {
             return jsonList(name.startsWith("jsonb"), resolver.settle(arguments.getFirst()), distinct);
@@ -44,7 +48,9 @@ final class DerivedAggregates {
         if (distinct) {
             throw SqlException.unsupported("DISTINCT in " + name + "()");
         }
-        return name.startsWith("json") ? jsonObject(name.startsWith("jsonb"), arguments) : statistic(name, exact(arguments.getFirst()), exact(arguments.getLast()));
+        return name.startsWith("json")
+                ? jsonObject(name.startsWith("jsonb"), arguments)
+                : statistic(name, exact(arguments.getFirst()), exact(arguments.getLast()));
     }
 
     private Expr jsonList(boolean binary, Expr value, boolean distinct) {
@@ -54,21 +60,31 @@ final class DerivedAggregates {
             throw SqlException.unsupported("DISTINCT over arrays or rows in json_agg()");
         }
         Expr array = aggregate.apply("array_agg", List.of(element));
-        return binary ? call("to_jsonb", array) : call(AggregateParts.JSON_LIST, array, nested ? Exprs.TRUE : Exprs.FALSE);
+        return binary
+                ? call("to_jsonb", array)
+                : call(AggregateParts.JSON_LIST, array, nested ? Exprs.TRUE : Exprs.FALSE);
     }
 
     /** Each pair is made an object of its own, whose braces are then dropped. */
     private Expr jsonObject(boolean binary, List<Expr> pair) {
-        Expr object = resolver.cast(resolver.function(binary ? "jsonb_build_object" : "json_build_object", pair), SqlType.TEXT, CastContext.EXPLICIT);
+        Expr object = resolver.cast(
+                resolver.function(binary ? "jsonb_build_object" : "json_build_object", pair),
+                SqlType.TEXT,
+                CastContext.EXPLICIT);
         Expr member = call("left", call("right", object, Exprs.int4(-1)), Exprs.int4(-1));
         Expr members = aggregate.apply("string_agg", List.of(member, Exprs.text(", ")));
-        return resolver.cast(call("||", call("||", Exprs.text("{ "), members), Exprs.text(" }")), binary ? SqlType.JSONB : SqlType.JSON, CastContext.EXPLICIT);
+        return resolver.cast(
+                call("||", call("||", Exprs.text("{ "), members), Exprs.text(" }")),
+                binary ? SqlType.JSONB : SqlType.JSON,
+                CastContext.EXPLICIT);
     }
 
     /** From exact sums, so that nothing is lost when large terms cancel. */
     private Expr statistic(String name, Expr givenY, Expr givenX) {
-        Expr x = Conditions.choose(Conditions.isNotNull(givenY), givenX, Exprs.nullOf(SqlType.NUMERIC), SqlType.NUMERIC);
-        Expr y = Conditions.choose(Conditions.isNotNull(givenX), givenY, Exprs.nullOf(SqlType.NUMERIC), SqlType.NUMERIC);
+        Expr x =
+                Conditions.choose(Conditions.isNotNull(givenY), givenX, Exprs.nullOf(SqlType.NUMERIC), SqlType.NUMERIC);
+        Expr y =
+                Conditions.choose(Conditions.isNotNull(givenX), givenY, Exprs.nullOf(SqlType.NUMERIC), SqlType.NUMERIC);
         Expr n = aggregate.apply("count", List.of(x));
         return switch (name) {
             case "regr_count" -> n;
@@ -80,7 +96,10 @@ final class DerivedAggregates {
             case "covar_pop" -> ratio(spread(n, x, y), times(n, n));
             case "covar_samp" -> ratio(spread(n, x, y), times(n, call("-", n, Exprs.int8(1))));
             case "regr_slope" -> ratio(spread(n, x, y), spread(n, x, x));
-            case "regr_intercept" -> ratio(call("-", times(sum(y), spread(n, x, x)), times(sum(x), spread(n, x, y))), times(n, spread(n, x, x)));
+            case "regr_intercept" ->
+                ratio(
+                        call("-", times(sum(y), spread(n, x, x)), times(sum(x), spread(n, x, y))),
+                        times(n, spread(n, x, x)));
             case "regr_r2" -> call("coalesce", determination(n, x, y), ratio(spread(n, x, x), spread(n, x, x)));
             default -> call("*", call("sqrt", determination(n, x, y)), call("sign", spread(n, x, y)));
         };
@@ -95,13 +114,23 @@ final class DerivedAggregates {
         return call("-", times(n, sum(times(first, second))), times(sum(first), sum(second)));
     }
 
-    private Expr exact(Expr value) { return call(AggregateParts.EXACT, value); }
+    private Expr exact(Expr value) {
+        return call(AggregateParts.EXACT, value);
+    }
 
-    private Expr sum(Expr value) { return aggregate.apply("sum", List.of(value)); }
+    private Expr sum(Expr value) {
+        return aggregate.apply("sum", List.of(value));
+    }
 
-    private Expr times(Expr first, Expr second) { return call("*", resolver.cast(first, SqlType.NUMERIC, CastContext.IMPLICIT), second); }
+    private Expr times(Expr first, Expr second) {
+        return call("*", resolver.cast(first, SqlType.NUMERIC, CastContext.IMPLICIT), second);
+    }
 
-    private Expr ratio(Expr dividend, Expr divisor) { return call(AggregateParts.RATIO, dividend, divisor); }
+    private Expr ratio(Expr dividend, Expr divisor) {
+        return call(AggregateParts.RATIO, dividend, divisor);
+    }
 
-    private Expr call(String name, Expr... arguments) { return resolver.function(name, List.of(arguments)); }
+    private Expr call(String name, Expr... arguments) {
+        return resolver.function(name, List.of(arguments));
+    }
 }

@@ -1,12 +1,11 @@
 package io.freshet.sql.bind;
 
-import io.freshet.expr.function.Builtins;
-
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.function.Builtins;
 import io.freshet.expr.resolve.CastContext;
 import io.freshet.expr.resolve.Resolver;
 import io.freshet.sql.ast.Expression;
@@ -82,8 +81,10 @@ final class ExpressionBinder {
             case Expression.Array(List<Expression> elements) -> resolver.array(bindAll(elements));
             case Expression.Subscript(Expression array, Expression index) ->
                 resolver.subscript(bind(array), bind(index));
-            case Expression.Slice slice -> resolver.function(Builtins.SLICE, List.of(bind(slice.array()), index(slice.first()), index(slice.last())));
-case Expression.Call call -> new CallBinder(context, scope, this).bind(call);
+            case Expression.Slice slice ->
+                resolver.function(
+                        Builtins.SLICE, List.of(bind(slice.array()), index(slice.first()), index(slice.last())));
+            case Expression.Call call -> new CallBinder(context, scope, this).bind(call);
             case Expression.Star _ -> throw SqlException.unsupported("a whole-row reference");
             case Expression.Row _ -> throw SqlException.unsupported("a row as a value");
             case Expression.Default _ ->
@@ -92,15 +93,17 @@ case Expression.Call call -> new CallBinder(context, scope, this).bind(call);
     }
 
     private Expr column(List<String> qualifier, String name) {
-    Namespace.Range whole = qualifier.isEmpty() ? scope.wholeRow(name) : null;
-    return whole == null ? scope.column(qualifier, name) : context.rows.scalar(whole).orElseThrow(() -> SqlException.unsupported("a whole-row reference"));
-}
+        Namespace.Range whole = qualifier.isEmpty() ? scope.wholeRow(name) : null;
+        return whole == null
+                ? scope.column(qualifier, name)
+                : context.rows.scalar(whole).orElseThrow(() -> SqlException.unsupported("a whole-row reference"));
+    }
 
-private Expr index(Expression index) {
-    return resolver.assign(bind(index), SqlType.INT4, "array subscript");
-}
+    private Expr index(Expression index) {
+        return resolver.assign(bind(index), SqlType.INT4, "array subscript");
+    }
 
-List<Expr> bindAll(List<Expression> expressions) {
+    List<Expr> bindAll(List<Expression> expressions) {
         return Lists.map(expressions, this::bind);
     }
 
@@ -243,7 +246,8 @@ List<Expr> bindAll(List<Expression> expressions) {
     }
 
     private Expr lazily(Expression part, Supplier<Expr> reached) {
-        return context.subqueries.guarded(scope.level().sets.refuse(bind(part), "CASE"), () -> context.repeated(reached.get(), 1));
+        return context.subqueries.guarded(
+                scope.level().sets.refuse(bind(part), "CASE"), () -> context.repeated(reached.get(), 1));
     }
 
     /** A cast of {@code ARRAY[...]} applies to each element, which is how an empty array gets its type. */

@@ -58,7 +58,10 @@ final class FrameBinder {
         }
         return new Framed(
                 new Window(partition, order),
-                new Frame(edge(frame.unit(), frame.start(), order), edge(frame.unit(), frame.end(), order), frame.exclusion()));
+                new Frame(
+                        edge(frame.unit(), frame.start(), order),
+                        edge(frame.unit(), frame.end(), order),
+                        frame.exclusion()));
     }
 
     private Edge edge(Unit unit, WindowSpec.Bound bound, List<Sort> order) {

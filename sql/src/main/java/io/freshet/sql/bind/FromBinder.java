@@ -57,7 +57,7 @@ final class FromBinder {
 
     private Input own(Input input, From.@Nullable Alias alias) {
         scope.level().addInputs(input.rel());
-context.rows.noteItem(input.rel());
+        context.rows.noteItem(input.rel());
         return new Input(input.rel(), input.names().as(alias));
     }
 
@@ -86,7 +86,7 @@ context.rows.noteItem(input.rel());
             case From.Natural _ -> using(commonNames(left, right), join.keeps(), left.names(), right.names());
         };
         Rel rel = join(join.keeps(), left.rel(), right.rel(), matching.condition);
-context.rows.noteJoin(join.keeps(), left.rel(), right.rel());
+        context.rows.noteJoin(join.keeps(), left.rel(), right.rel());
         return new Input(rel, new Namespace(both.ranges(), matching.fields).as(join.alias()));
     }
 

@@ -1,10 +1,8 @@
 package io.freshet.sql.bind;
 
-import io.freshet.core.SqlException;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Expr.Column;
 import io.freshet.plan.AggregateCall;
-import io.freshet.sql.ast.Expression;
 import io.freshet.sql.rel.Rel;
 import io.freshet.sql.rel.Sort;
 import java.util.ArrayList;
@@ -15,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One query level while its expressions are bound. Its aggregates and window functions are collected here, and stand in
@@ -34,12 +31,11 @@ final class Level {
     private final Map<List<Object>, Expr> subqueries = new HashMap<>();
 
     final Windows windows = new Windows();
-final SetCalls sets = new SetCalls();
+    final SetCalls sets = new SetCalls();
 
     private final BitSet inputs = new BitSet();
     private final List<Column> inputColumns = new ArrayList<>();
     private Clause clause;
-    
 
     Level(Clause clause) {
         this.clause = clause;
@@ -69,8 +65,6 @@ final SetCalls sets = new SetCalls();
         }
         return known;
     }
-
-    
 
     void addInputs(Rel rel) {
         inputs.or(rel.columnSet());

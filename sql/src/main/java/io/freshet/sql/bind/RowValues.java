@@ -1,20 +1,21 @@
 package io.freshet.sql.bind;
 
-import io.freshet.expr.function.AggregateParts;
 import io.freshet.expr.Expr;
-import io.freshet.sql.ast.Expression;
 import io.freshet.expr.Exprs;
-import java.util.function.Function;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.freshet.sql.rel.Lists;
-import java.util.regex.Pattern;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.function.AggregateParts;
+import io.freshet.sql.ast.Expression;
+import io.freshet.sql.rel.Lists;
+import java.util.List;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Binds the arguments of the functions that take rows, which have no type of their own here: those that make JSON, and {@code count}. */
 final class RowValues {
-    private static final Pattern MAKES_JSON = Pattern.compile("row_to_json|to_jsonb?|jsonb?_(build_(array|object)|(object_)?agg)");
+    private static final Pattern MAKES_JSON =
+            Pattern.compile("row_to_json|to_jsonb?|jsonb?_(build_(array|object)|(object_)?agg)");
 
     private final Context context;
     private final Scope scope;
@@ -32,31 +33,41 @@ final class RowValues {
         if (!counted && !MAKES_JSON.matcher(call.function().name()).matches()) {
             return expressions.bindAll(call.arguments());
         }
-        return Lists.map(call.arguments(), argument -> counted ? bind(argument, this::bytes) : bind(argument, this::json));
+        return Lists.map(
+                call.arguments(), argument -> counted ? bind(argument, this::bytes) : bind(argument, this::json));
     }
 
     /** Whether a bound argument was a row. */
     static boolean isRow(Expr value) {
-        return value instanceof Expr.Case choice ? isRow(choice.branches().getFirst().result()) : value instanceof Expr.Call call && call.name().equals(AggregateParts.JSON_ROW);
+        return value instanceof Expr.Case choice
+                ? isRow(choice.branches().getFirst().result())
+                : value instanceof Expr.Call call && call.name().equals(AggregateParts.JSON_ROW);
     }
 
     private Expr bind(Expression argument, Function<List<Field>, Expr> form) {
         if (argument instanceof Expression.Row(List<Expression> fields) && !fields.isEmpty()) {
-            return form.apply(IntStream.range(0, fields.size()).mapToObj(i -> new Field("f" + (i + 1), context.resolver.settle(bind(fields.get(i), form)))).toList());
+            return form.apply(IntStream.range(0, fields.size())
+                    .mapToObj(i -> new Field("f" + (i + 1), context.resolver.settle(bind(fields.get(i), form))))
+                    .toList());
         }
         Namespace.Range range = switch (argument) {
             case Expression.Star(List<String> qualifier) when !qualifier.isEmpty() -> scope.range(qualifier);
-            case Expression.ColumnName(List<String> qualifier, String name) when qualifier.isEmpty() -> scope.wholeRow(name);
+            case Expression.ColumnName(List<String> qualifier, String name)
+            when qualifier.isEmpty() -> scope.wholeRow(name);
             default -> null;
         };
         if (range == null || range.fields().isEmpty()) {
             return expressions.bind(argument);
         }
-        return context.rows.scalar(range).orElseGet(() -> context.rows.unlessPadded(range.fields(), form.apply(range.fields())));
+        return context.rows
+                .scalar(range)
+                .orElseGet(() -> context.rows.unlessPadded(range.fields(), form.apply(range.fields())));
     }
 
     private Expr json(List<Field> fields) {
-        List<Expr> arguments = fields.stream().flatMap(field -> Stream.of(Exprs.text(field.name()), field.value())).toList();
+        List<Expr> arguments = fields.stream()
+                .flatMap(field -> Stream.of(Exprs.text(field.name()), field.value()))
+                .toList();
         return new Expr.Call(AggregateParts.JSON_ROW, arguments, SqlType.JSON);
     }
 

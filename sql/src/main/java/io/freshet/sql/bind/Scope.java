@@ -43,17 +43,17 @@ record Scope(@Nullable Scope parent, Level level, Namespace names, Map<String, C
         if (field != null) {
             return field.value();
         }
-        
+
         String written = qualifier.isEmpty() ? "\"" + name + "\"" : qualifier.getLast() + "." + name;
         throw new SqlException(SqlState.UNDEFINED_COLUMN, "column " + written + " does not exist");
     }
 
     /** The FROM item that a bare name stands for, if no column has that name. */
-Namespace.@Nullable Range wholeRow(String name) {
-    return bareColumn(name) == null ? findRange(List.of(name)) : null;
-}
+    Namespace.@Nullable Range wholeRow(String name) {
+        return bareColumn(name) == null ? findRange(List.of(name)) : null;
+    }
 
-private @Nullable Field bareColumn(String name) {
+    private @Nullable Field bareColumn(String name) {
         Field field = Namespace.find(names.fields(), name);
         return field != null || parent == null ? field : parent.bareColumn(name);
     }

@@ -5,7 +5,6 @@ import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Expr.Column;
 import io.freshet.expr.Exprs;
-import io.freshet.plan.JoinKind;
 import io.freshet.plan.SortKey;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.OrderItem;
@@ -70,19 +69,20 @@ final class SelectBinder {
         having = regroup.apply(having);
         Windows.Computation windows = level.windows.rewrite(regroup);
 
-        List<Expr> results = Lists.concat(Lists.concat(Field.values(fields), distinctOn), Lists.map(order, Sort::value));
-Map<Expr, Column> sets = level.sets.take(context.subqueries.needs(results, Rel.UNIT), context);
-List<Expr> arrays = Lists.map(List.copyOf(sets.keySet()), regroup);
-if (!sets.isEmpty() && !distinctOn.isEmpty()) {
-    throw SqlException.unsupported("a set-returning function beside DISTINCT ON");
-}
+        List<Expr> results =
+                Lists.concat(Lists.concat(Field.values(fields), distinctOn), Lists.map(order, Sort::value));
+        Map<Expr, Column> sets = level.sets.take(context.subqueries.needs(results, Rel.UNIT), context);
+        List<Expr> arrays = Lists.map(List.copyOf(sets.keySet()), regroup);
+        if (!sets.isEmpty() && !distinctOn.isEmpty()) {
+            throw SqlException.unsupported("a set-returning function beside DISTINCT ON");
+        }
         if (grouping != null) {
             // PostgreSQL doesn't look at the rows if no group can pass, so nothing in them can fail.
             boolean never = Conditions.forFilter(having, Rel.UNIT).equals(Exprs.FALSE);
             rel = context.subqueries.filter(grouping.over(never ? rel.filter(Exprs.FALSE) : rel), having);
         }
         rel = windows.over(rel, Lists.concat(results, arrays), context);
-rel = context.subqueries.attach(SetCalls.expand(rel, arrays, List.copyOf(sets.values()), context), results);
+        rel = context.subqueries.attach(SetCalls.expand(rel, arrays, List.copyOf(sets.values()), context), results);
         return select.distinct() ? distinct(fields, order) : firstOfEach(distinctOn, fields, order);
     }
 
@@ -105,10 +105,12 @@ rel = context.subqueries.attach(SetCalls.expand(rel, arrays, List.copyOf(sets.va
             Clause.GROUP_BY.checkWindowFunction();
         }
         // A set-returning function that is grouped by multiplies the rows before they are grouped.
-Map<Expr, Column> calls = level.sets.take(used, context);
-rel = SetCalls.expand(rel, List.copyOf(calls.keySet()), List.copyOf(calls.values()), context);
-if (!calls.isEmpty()) { level.addInputs(rel.keep(List.copyOf(calls.values()))); }
-return new Grouping(context, scope, sets, groupBy.distinct());
+        Map<Expr, Column> calls = level.sets.take(used, context);
+        rel = SetCalls.expand(rel, List.copyOf(calls.keySet()), List.copyOf(calls.values()), context);
+        if (!calls.isEmpty()) {
+            level.addInputs(rel.keep(List.copyOf(calls.values())));
+        }
+        return new Grouping(context, scope, sets, groupBy.distinct());
     }
 
     private Selection distinct(List<Field> fields, List<Sort> order) {

@@ -1,21 +1,21 @@
 package io.freshet.sql.bind;
 
-import java.util.BitSet;
-import java.util.stream.Collectors;
-import io.freshet.expr.Expr.Column;
-import io.freshet.sql.rel.ColumnIds;
+import io.freshet.core.SqlException;
 import io.freshet.expr.Expr;
+import io.freshet.expr.Expr.Column;
 import io.freshet.expr.Exprs;
+import io.freshet.expr.SqlType;
+import io.freshet.sql.rel.ColumnIds;
+import io.freshet.sql.rel.Lists;
+import io.freshet.sql.rel.Rel;
+import java.util.BitSet;
 import java.util.HashSet;
-import java.util.stream.IntStream;
 import java.util.LinkedHashMap;
 import java.util.List;
-import io.freshet.sql.rel.Lists;
 import java.util.Map;
-import io.freshet.sql.rel.Rel;
 import java.util.Set;
-import io.freshet.core.SqlException;
-import io.freshet.expr.SqlType;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The set-returning functions of a select list. Each stands for a column of its array's elements, until the rows are expanded. */
 final class SetCalls {
@@ -58,12 +58,16 @@ final class SetCalls {
             return input;
         }
         BitSet pending = ColumnIds.usedBy(columns);
-        Map<Boolean, List<Integer>> waits = IntStream.range(0, arrays.size()).boxed()
-            .collect(Collectors.partitioningBy(i -> context.subqueries.needs(List.of(arrays.get(i)), input).intersects(pending)));
+        Map<Boolean, List<Integer>> waits = IntStream.range(0, arrays.size())
+                .boxed()
+                .collect(Collectors.partitioningBy(i ->
+                        context.subqueries.needs(List.of(arrays.get(i)), input).intersects(pending)));
         List<Integer> ready = waits.getOrDefault(false, List.of());
         List<Integer> later = waits.getOrDefault(true, List.of());
         List<Expr> first = Lists.map(ready, arrays::get);
-        Rel rows = context.subqueries.attach(input, first).expand(first, Lists.append(Lists.map(ready, columns::get), context.ids.fresh(SqlType.INT8)));
+        Rel rows = context.subqueries
+                .attach(input, first)
+                .expand(first, Lists.append(Lists.map(ready, columns::get), context.ids.fresh(SqlType.INT8)));
         return expand(rows, Lists.map(later, arrays::get), Lists.map(later, columns::get), context);
     }
 }

@@ -1,24 +1,14 @@
 package io.freshet.sql.bind;
 
-import java.util.stream.IntStream;
-import io.freshet.expr.function.SetFunctions;
-
 import io.freshet.core.SqlException;
-import io.freshet.core.SqlState;
-import io.freshet.expr.Comparison;
-import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Expr.Column;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
-import io.freshet.expr.TypeKind;
-import io.freshet.expr.eval.Bindings;
-import io.freshet.expr.eval.Evaluator;
+import io.freshet.expr.function.SetFunctions;
 import io.freshet.expr.resolve.CastContext;
 import io.freshet.expr.resolve.Resolver;
-import io.freshet.expr.value.ValueType;
 import io.freshet.plan.ColumnDef;
-import io.freshet.plan.JoinKind;
 import io.freshet.plan.Plan;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.From;
@@ -26,13 +16,10 @@ import io.freshet.sql.ast.Name;
 import io.freshet.sql.bound.SystemObjects;
 import io.freshet.sql.rel.Lists;
 import io.freshet.sql.rel.Rel;
-import java.math.BigInteger;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 
 /** Binds the functions that stand in FROM: the session's own, the set-returning ones, and any other as one row. */
 final class TableFunctions {
@@ -63,66 +50,79 @@ final class TableFunctions {
             Plan scan = new Plan.SystemScan(schema, name.name(), arguments, ColumnDef.types(columns));
             return new Relations(context).input(null, name.name(), scan, columns);
         }
-        List<SetFunctions.Output> outputs = schema.equals(Relations.SYSTEM_SCHEMA) ? SetFunctions.outputs(name.name()) : List.of();
-Rel rel = outputs.isEmpty() ? oneRow(call) : rows(call, outputs, expressions.bindAll(call.arguments()));
-int width = rel.columns().size() - 1;
-// A function's one column takes the name of the table's alias.
-String usual = call.alias() == null || width > 1 ? name.name() : call.alias().name();
-List<String> names = IntStream.range(0, width).mapToObj(i -> i < outputs.size() ? Objects.requireNonNullElse(outputs.get(i).name(), usual) : usual).toList();
-Rel shown = call.withOrdinality() ? rel : rel.keep(rel.columns().subList(0, width));
-if (shown.columns().size() == 1) {
-    context.rows.noteScalar(shown.columns().getFirst());
-}
-List<Field> fields = Field.zip(Lists.append(names, "ordinality"), shown.columns());
-return new Input(shown, Namespace.of(new Namespace.Range(null, name.name(), fields, List.of())));
-}
-
-/** The array of a set-returning function that has one column. */
-Expr array(String name, List<Expr> arguments) {
-    List<SetFunctions.Output> outputs = SetFunctions.outputs(name);
-    if (outputs.size() > 1) {
-        throw SqlException.unsupported(name + "(), which gives rows, outside FROM");
+        List<SetFunctions.Output> outputs =
+                schema.equals(Relations.SYSTEM_SCHEMA) ? SetFunctions.outputs(name.name()) : List.of();
+        Rel rel = outputs.isEmpty() ? oneRow(call) : rows(call, outputs, expressions.bindAll(call.arguments()));
+        int width = rel.columns().size() - 1;
+        // A function's one column takes the name of the table's alias.
+        String usual =
+                call.alias() == null || width > 1 ? name.name() : call.alias().name();
+        List<String> names = IntStream.range(0, width)
+                .mapToObj(i -> i < outputs.size()
+                        ? Objects.requireNonNullElse(outputs.get(i).name(), usual)
+                        : usual)
+                .toList();
+        Rel shown = call.withOrdinality() ? rel : rel.keep(rel.columns().subList(0, width));
+        if (shown.columns().size() == 1) {
+            context.rows.noteScalar(shown.columns().getFirst());
+        }
+        List<Field> fields = Field.zip(Lists.append(names, "ordinality"), shown.columns());
+        return new Input(shown, Namespace.of(new Namespace.Range(null, name.name(), fields, List.of())));
     }
-    return resolver.setColumn(name, outputs.getFirst(), arguments);
-}
 
-/** A function's value, from an element of its array. */
-Expr value(SetFunctions.Output output, Expr element) {
-    return output.holdsArrays() ? resolver.cast(element, SqlType.TEXT.array(), CastContext.EXPLICIT) : element;
-}
-
-/** Like {@link #rows}, for a function that gives one value. */
-private Rel oneRow(From.TableFunction call) {
-    Expr value = resolver.settle(expressions.bind(new Expression.Call(call.name(), call.arguments(), Expression.CallOptions.NONE)));
-    return new QueryBinder(context).rows(List.of(List.of(value, Exprs.int8(1))), List.of(value.type(), SqlType.INT8));
-}
-
-/** The function's columns, and then each row's number. */
-private Rel rows(From.TableFunction call, List<SetFunctions.Output> outputs, List<Expr> arguments) {
-    String name = call.name().name();
-    List<Expr> arrays = name.equals("unnest") && arguments.size() > 1
-        ? Lists.map(arguments, argument -> array(name, List.of(argument)))
-        : Lists.map(outputs, output -> resolver.setColumn(name, output, arguments));
-    Rel input = context.subqueries.attach(Rel.UNIT, arrays);
-    if (name.equals("generate_series") && !call.withOrdinality() && arrays.getFirst().type().elementType().kind().isInteger() && Exprs.columns(arrays.getFirst()).isEmpty()) {
-        return inBlocks(arrays.getFirst().children());
+    /** The array of a set-returning function that has one column. */
+    Expr array(String name, List<Expr> arguments) {
+        List<SetFunctions.Output> outputs = SetFunctions.outputs(name);
+        if (outputs.size() > 1) {
+            throw SqlException.unsupported(name + "(), which gives rows, outside FROM");
+        }
+        return resolver.setColumn(name, outputs.getFirst(), arguments);
     }
-    List<Column> columns = elements(arrays);
-    List<Expr> values = Lists.map(columns, column -> column.equals(columns.getFirst()) ? value(outputs.getFirst(), column) : column);
-    return input.expand(arrays, columns).project(values, context.ids.freshFor(values));
-}
 
-/** A series of integers, which may be too long for one array. */
-private Rel inBlocks(List<Expr> given) {
-    List<Expr> arguments = given.size() == 3 ? given : Lists.append(given, Exprs.int4(1));
-    List<Expr> ends = Lists.map(SetFunctions.SERIES_BLOCKS, part -> resolver.function(part, arguments));
-    List<Column> block = elements(ends);
-    List<Expr> series = List.of(array("generate_series", List.of(block.get(0), block.get(1), arguments.getLast())));
-    List<Column> columns = elements(series);
-    return Rel.UNIT.expand(ends, block).expand(series, columns).keep(columns);
-}
+    /** A function's value, from an element of its array. */
+    Expr value(SetFunctions.Output output, Expr element) {
+        return output.holdsArrays() ? resolver.cast(element, SqlType.TEXT.array(), CastContext.EXPLICIT) : element;
+    }
 
-private List<Column> elements(List<Expr> arrays) {
-    return context.ids.fresh(Lists.append(Lists.map(arrays, array -> array.type().elementType()), SqlType.INT8));
-}
+    /** Like {@link #rows}, for a function that gives one value. */
+    private Rel oneRow(From.TableFunction call) {
+        Expr value = resolver.settle(
+                expressions.bind(new Expression.Call(call.name(), call.arguments(), Expression.CallOptions.NONE)));
+        return new QueryBinder(context)
+                .rows(List.of(List.of(value, Exprs.int8(1))), List.of(value.type(), SqlType.INT8));
+    }
+
+    /** The function's columns, and then each row's number. */
+    private Rel rows(From.TableFunction call, List<SetFunctions.Output> outputs, List<Expr> arguments) {
+        String name = call.name().name();
+        List<Expr> arrays = name.equals("unnest") && arguments.size() > 1
+                ? Lists.map(arguments, argument -> array(name, List.of(argument)))
+                : Lists.map(outputs, output -> resolver.setColumn(name, output, arguments));
+        Rel input = context.subqueries.attach(Rel.UNIT, arrays);
+        if (name.equals("generate_series")
+                && !call.withOrdinality()
+                && arrays.getFirst().type().elementType().kind().isInteger()
+                && Exprs.columns(arrays.getFirst()).isEmpty()) {
+            return inBlocks(arrays.getFirst().children());
+        }
+        List<Column> columns = elements(arrays);
+        List<Expr> values = Lists.map(
+                columns, column -> column.equals(columns.getFirst()) ? value(outputs.getFirst(), column) : column);
+        return input.expand(arrays, columns).project(values, context.ids.freshFor(values));
+    }
+
+    /** A series of integers, which may be too long for one array. */
+    private Rel inBlocks(List<Expr> given) {
+        List<Expr> arguments = given.size() == 3 ? given : Lists.append(given, Exprs.int4(1));
+        List<Expr> ends = Lists.map(SetFunctions.SERIES_BLOCKS, part -> resolver.function(part, arguments));
+        List<Column> block = elements(ends);
+        List<Expr> series = List.of(array("generate_series", List.of(block.get(0), block.get(1), arguments.getLast())));
+        List<Column> columns = elements(series);
+        return Rel.UNIT.expand(ends, block).expand(series, columns).keep(columns);
+    }
+
+    private List<Column> elements(List<Expr> arrays) {
+        return context.ids.fresh(
+                Lists.append(Lists.map(arrays, array -> array.type().elementType()), SqlType.INT8));
+    }
 }

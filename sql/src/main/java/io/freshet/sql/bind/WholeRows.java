@@ -1,25 +1,25 @@
 package io.freshet.sql.bind;
 
-import java.util.BitSet;
-import io.freshet.expr.Expr.Column;
-import io.freshet.sql.rel.ColumnIds;
-import io.freshet.sql.rel.Conditions;
+import io.freshet.core.SqlException;
 import io.freshet.expr.Expr;
+import io.freshet.expr.Expr.Column;
 import io.freshet.expr.Exprs;
 import io.freshet.sql.ast.From;
+import io.freshet.sql.rel.ColumnIds;
+import io.freshet.sql.rel.Conditions;
+import io.freshet.sql.rel.Rel;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import io.freshet.sql.rel.Rel;
 import java.util.Set;
-import io.freshet.core.SqlException;
 
 /** What one statement needs to know of its FROM items to use their rows as values. */
 final class WholeRows {
     /** Each FROM item's columns, and those of them that are never NULL in it. */
-private final Map<List<Column>, List<Column>> required = new HashMap<>();
+    private final Map<List<Column>, List<Column>> required = new HashMap<>();
 
     /** The columns that an outer join may fill with NULLs. */
     private final BitSet padded = new BitSet();
@@ -28,19 +28,31 @@ private final Map<List<Column>, List<Column>> required = new HashMap<>();
     private final Set<Expr> scalars = new HashSet<>();
 
     void noteItem(Rel item) {
-        required.put(item.columns(), item.columns().stream().filter(column -> !item.mayBeNull(column)).toList());
+        required.put(
+                item.columns(),
+                item.columns().stream()
+                        .filter(column -> !item.mayBeNull(column))
+                        .toList());
     }
 
     void noteJoin(From.Side keeps, Rel left, Rel right) {
-        if (keeps == From.Side.LEFT || keeps == From.Side.BOTH) { padded.or(right.columnSet()); }
-        if (keeps == From.Side.RIGHT || keeps == From.Side.BOTH) { padded.or(left.columnSet()); }
+        if (keeps == From.Side.LEFT || keeps == From.Side.BOTH) {
+            padded.or(right.columnSet());
+        }
+        if (keeps == From.Side.RIGHT || keeps == From.Side.BOTH) {
+            padded.or(left.columnSet());
+        }
     }
 
-    void noteScalar(Expr column) { scalars.add(column); }
+    void noteScalar(Expr column) {
+        scalars.add(column);
+    }
 
     /** The value that a function's name stands for, if it gives one column. */
     Optional<Expr> scalar(Namespace.Range range) {
-        return Field.values(range.fields()).stream().filter(value -> range.fields().size() == 1 && scalars.contains(value)).findFirst();
+        return Field.values(range.fields()).stream()
+                .filter(value -> range.fields().size() == 1 && scalars.contains(value))
+                .findFirst();
     }
 
     /** A value made of an item's fields, but NULL where an outer join found no row. */
@@ -49,10 +61,17 @@ private final Map<List<Column>, List<Column>> required = new HashMap<>();
         if (!ColumnIds.usedBy(values).intersects(padded)) {
             return value;
         }
-        Expr witness = required.getOrDefault(values.stream().filter(Column.class::isInstance).map(Column.class::cast).toList(), List.of()).stream().findFirst()
-            .orElseThrow(() -> SqlException.unsupported("a whole-row reference, across an outer join, to a row without a NOT NULL column"));
+        Expr witness = required
+                .getOrDefault(
+                        values.stream()
+                                .filter(Column.class::isInstance)
+                                .map(Column.class::cast)
+                                .toList(),
+                        List.of())
+                .stream()
+                .findFirst()
+                .orElseThrow(() -> SqlException.unsupported(
+                        "a whole-row reference, across an outer join, to a row without a NOT NULL column"));
         return Conditions.choose(Conditions.isNotNull(witness), value, Exprs.nullOf(value.type()), value.type());
     }
-
-    
 }

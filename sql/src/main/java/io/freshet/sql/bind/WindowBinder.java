@@ -68,8 +68,12 @@ final class WindowBinder {
             FrameBinder.Framed framed = new FrameBinder(context, expressions)
                     .bind(over, scope.level().windows.named());
             if (AggregateBinder.isAggregate(call.function().name())) {
-    return new AggregateBinder(context, scope, expressions).express(call, aggregate -> add(framed.window(), new WindowCall.Aggregated(aggregate, framed.frame())));
-}
+                return new AggregateBinder(context, scope, expressions)
+                        .express(
+                                call,
+                                aggregate ->
+                                        add(framed.window(), new WindowCall.Aggregated(aggregate, framed.frame())));
+            }
             return function(call, framed.window(), framed.frame());
         });
     }

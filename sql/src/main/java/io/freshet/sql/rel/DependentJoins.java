@@ -42,31 +42,37 @@ final class DependentJoins {
     }
 
     Rel join(JoinKind kind, Rel inner, Expr condition) {
-if (kind == JoinKind.INNER && inner.dependsOn(outer.columnSet()) && readsNoTable(inner)) {
-    return applyToOuter(inner).filter(condition);
-}
+        if (kind == JoinKind.INNER && inner.dependsOn(outer.columnSet()) && readsNoTable(inner)) {
+            return applyToOuter(inner).filter(condition);
+        }
         Unnested unnested = unnest(inner);
         return outer.join(kind, unnested.rel(), Exprs.and(Lists.append(unnested.conditions(), condition)));
     }
 
     private static boolean readsNoTable(Rel rel) {
-    return switch (rel.step()) {
-        case Step.Project _, Step.Filter _, Step.Expand _ -> readsNoTable(rel.step().inputs().getFirst());
-        default -> rel.equals(Rel.UNIT);
-    };
-}
+        return switch (rel.step()) {
+            case Step.Project _, Step.Filter _, Step.Expand _ ->
+                readsNoTable(rel.step().inputs().getFirst());
+            default -> rel.equals(Rel.UNIT);
+        };
+    }
 
-/** Computes a relation that reads no table from each outer row, which takes no join and no state. */
-private Rel applyToOuter(Rel rel) {
-    return switch (rel.step()) {
-        case Step.Project(Rel input, List<Expr> values) -> applyToOuter(input).project(Lists.<Expr>concat(outer.columns(), values), Lists.concat(outer.columns(), rel.columns()));
-        case Step.Filter(Rel input, Expr predicate) -> applyToOuter(input).filter(predicate);
-        case Step.Expand(Rel input, List<Expr> arrays) -> applyToOuter(input).expand(arrays, rel.addedColumns());
-        default -> outer;
-    };
-}
+    /** Computes a relation that reads no table from each outer row, which takes no join and no state. */
+    private Rel applyToOuter(Rel rel) {
+        return switch (rel.step()) {
+            case Step.Project(Rel input, List<Expr> values) ->
+                applyToOuter(input)
+                        .project(
+                                Lists.<Expr>concat(outer.columns(), values),
+                                Lists.concat(outer.columns(), rel.columns()));
+            case Step.Filter(Rel input, Expr predicate) -> applyToOuter(input).filter(predicate);
+            case Step.Expand(Rel input, List<Expr> arrays) ->
+                applyToOuter(input).expand(arrays, rel.addedColumns());
+            default -> outer;
+        };
+    }
 
-/** A semi or anti join with the rows for which the condition holds. */
+    /** A semi or anti join with the rows for which the condition holds. */
     Rel test(JoinKind kind, Rel rows, Expr condition) {
         Unnested unnested = unnest(rows);
         Rel inner = unnested.rel();

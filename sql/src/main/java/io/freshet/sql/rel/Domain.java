@@ -61,7 +61,7 @@ final class Domain {
             case Step.Project(Rel input, List<Expr> outputs) ->
                 push(input).project(Lists.concat(outputs, columns), Lists.concat(rel.columns(), columns));
             case Step.Join join -> join(join);
-case Step.Expand(Rel input, List<Expr> arrays) -> push(input).expand(arrays, rel.addedColumns());
+            case Step.Expand(Rel input, List<Expr> arrays) -> push(input).expand(arrays, rel.addedColumns());
             case Step.Aggregate aggregate when aggregate.keys().isEmpty() -> total(rel, aggregate);
             case Step.Aggregate _, Step.TopK _, Step.Window _ ->
                 Partitioning.within(columns, rel, push(rel.step().inputs().getFirst()));

@@ -47,8 +47,11 @@ final class Lifter {
                         .map(left -> new Unnested(
                                 left.rel().join(join.kind(), join.right(), join.condition()), left.conditions()));
             case Step.Aggregate aggregate when !aggregate.keys().isEmpty() -> grouped(rel, aggregate.input());
-            case Step.Expand(Rel input, List<Expr> arrays) -> lift(input).map(lifted -> new Unnested(lifted.rel().expand(arrays, rel.addedColumns()), lifted.conditions()));
-case Step.TopK top -> grouped(rel, top.input());
+            case Step.Expand(Rel input, List<Expr> arrays) ->
+                lift(input)
+                        .map(lifted ->
+                                new Unnested(lifted.rel().expand(arrays, rel.addedColumns()), lifted.conditions()));
+            case Step.TopK top -> grouped(rel, top.input());
             case Step.Window window -> grouped(rel, window.input());
             default -> Optional.empty();
         };

@@ -53,8 +53,9 @@ final class Lowering {
                         places(window.partition()),
                         order(window.order()),
                         Lists.map(window.calls(), call -> call.mapExpressions(this::place)));
-            case Step.Expand(Rel input, List<Expr> arrays) -> new Plan.Expand(lower(input), Lists.map(arrays, this::placeArray));
-case Step.Recursive r -> new Plan.Recursive(lower(r.base()), lower(r.step()), r.distinct());
+            case Step.Expand(Rel input, List<Expr> arrays) ->
+                new Plan.Expand(lower(input), Lists.map(arrays, this::placeArray));
+            case Step.Recursive r -> new Plan.Recursive(lower(r.base()), lower(r.step()), r.distinct());
         };
     }
 
@@ -88,11 +89,11 @@ case Step.Recursive r -> new Plan.Recursive(lower(r.base()), lower(r.step()), r.
     }
 
     /** A constant series stays a call, which is far smaller than its value. */
-private Expr placeArray(Expr array) {
-    return array instanceof Expr.Call ? array.mapChildren(this::place) : place(array);
-}
+    private Expr placeArray(Expr array) {
+        return array instanceof Expr.Call ? array.mapChildren(this::place) : place(array);
+    }
 
-private int placeOf(int id) {
+    private int placeOf(int id) {
         return Check.notNull(places.get(id), "an operator's input column");
     }
 }

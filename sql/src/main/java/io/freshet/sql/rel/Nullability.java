@@ -41,7 +41,7 @@ final class Nullability {
                         .anyMatch(branch -> branch.mayBeNull(branch.columns().get(place)));
             case Step.TopK top -> !column.equals(top.number()) && top.input().mayBeNull(column);
             case Step.Expand expand -> expand.input().mayBeNull(column);
-case Step.Window window -> window.input().mayBeNull(column);
+            case Step.Window window -> window.input().mayBeNull(column);
         };
     }
 }

@@ -15,7 +15,8 @@ final class Partitioning {
                 input.aggregate(Lists.<Expr>concat(keys, a.keys()), a.calls(), Lists.concat(keys, rel.columns()));
             case Step.TopK t ->
                 input.topK(Lists.concat(keys, t.partition()), t.order(), t.offset(), t.limit(), t.number());
-            case Step.Window w -> input.window(Lists.concat(keys, w.partition()), w.order(), w.calls(), rel.addedColumns());
+            case Step.Window w ->
+                input.window(Lists.concat(keys, w.partition()), w.order(), w.calls(), rel.addedColumns());
             default -> throw new IllegalArgumentException("not an operator over groups: " + rel.step());
         };
     }

@@ -1,8 +1,5 @@
 package io.freshet.sql.rel;
 
-import java.util.BitSet;
-import io.freshet.plan.WindowCall;
-
 import io.freshet.expr.Comparison;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
@@ -10,7 +7,9 @@ import io.freshet.expr.Expr.Column;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.plan.JoinKind;
+import io.freshet.plan.WindowCall;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class RankLimits {
     private final ColumnIds ids;
 
-    RankLimits(ColumnIds ids) { this.ids = ids; }
+    RankLimits(ColumnIds ids) {
+        this.ids = ids;
+    }
 
     /** The rows of the input that meet all the conjuncts. */
     Rel filter(Rel input, List<Expr> conjuncts) {
@@ -73,12 +74,16 @@ final class RankLimits {
             case Step.TopK top
             when column.equals(top.number()) && top.offset() == 0 ->
                 top.input().topK(top.partition(), top.order(), 0, Math.min(top.limit(), most), column);
-            case Step.Window window when rel.addedColumns().contains(column) && window.calls().stream().allMatch(WindowCall.Rank.class::isInstance) -> {
-    WindowCall.Rank rank = (WindowCall.Rank) window.calls().get(rel.addedColumns().indexOf(column));
-    yield leaders(window, rank.ranking(), most).window(window.partition(), window.order(), window.calls(), rel.addedColumns())
-        .filter(new Expr.Compare(Comparison.LESS_OR_EQUAL, column, Exprs.int8(most)));
-}
-case Step.Filter(Rel input, Expr predicate) -> {
+            case Step.Window window
+            when rel.addedColumns().contains(column)
+                    && window.calls().stream().allMatch(WindowCall.Rank.class::isInstance) -> {
+                WindowCall.Rank rank =
+                        (WindowCall.Rank) window.calls().get(rel.addedColumns().indexOf(column));
+                yield leaders(window, rank.ranking(), most)
+                        .window(window.partition(), window.order(), window.calls(), rel.addedColumns())
+                        .filter(new Expr.Compare(Comparison.LESS_OR_EQUAL, column, Exprs.int8(most)));
+            }
+            case Step.Filter(Rel input, Expr predicate) -> {
                 Rel limited = limit(input, column, most);
                 yield limited == null ? null : limited.filter(predicate);
             }
@@ -101,18 +106,22 @@ case Step.Filter(Rel input, Expr predicate) -> {
     }
 
     /** The window's rows that sort the same as one of its first {@code most} rows or, for dense ranks, distinct values. */
-private Rel leaders(Step.Window window, WindowCall.Ranking ranking, long most) {
-    Rel rows = window.input();
-    BitSet used = ColumnIds.usedBy(window.partition());
-    window.order().forEach(key -> used.set(key.column()));
-    Rel keys = rows.keep(used);
-    Rel first = (ranking == WindowCall.Ranking.DENSE_RANK ? keys.distinct() : keys).topK(window.partition(), window.order(), 0, most, null);
-    List<Column> copies = ids.freshFor(keys.columns());
-    return rows.join(JoinKind.SEMI, first.project(keys.columns(), copies), Exprs.and(Conditions.same(keys.columns(), copies)));
-}
+    private Rel leaders(Step.Window window, WindowCall.Ranking ranking, long most) {
+        Rel rows = window.input();
+        BitSet used = ColumnIds.usedBy(window.partition());
+        window.order().forEach(key -> used.set(key.column()));
+        Rel keys = rows.keep(used);
+        Rel first = (ranking == WindowCall.Ranking.DENSE_RANK ? keys.distinct() : keys)
+                .topK(window.partition(), window.order(), 0, most, null);
+        List<Column> copies = ids.freshFor(keys.columns());
+        return rows.join(
+                JoinKind.SEMI,
+                first.project(keys.columns(), copies),
+                Exprs.and(Conditions.same(keys.columns(), copies)));
+    }
 
-/** The right side of an inner or left join, limited by what the join's condition says about it. */
-Rel restrict(Rel side, Expr condition) {
+    /** The right side of an inner or left join, limited by what the join's condition says about it. */
+    Rel restrict(Rel side, Expr condition) {
         Rel rel = side;
         for (Expr conjunct : Exprs.conjuncts(condition)) {
             Rel before = rel;

@@ -168,16 +168,16 @@ public final class Rel {
     }
 
     /** Each row with each place of the arrays: their elements and then the place, under the given columns. */
-public Rel expand(List<Expr> arrays, List<Column> as) {
-    return of(new Step.Expand(this, arrays), Lists.concat(columns, as));
-}
+    public Rel expand(List<Expr> arrays, List<Column> as) {
+        return of(new Step.Expand(this, arrays), Lists.concat(columns, as));
+    }
 
-/** The columns that an operator adds after those of its one input. */
-List<Column> addedColumns() {
-    return columns.subList(step.inputs().getFirst().columns.size(), columns.size());
-}
+    /** The columns that an operator adds after those of its one input. */
+    List<Column> addedColumns() {
+        return columns.subList(step.inputs().getFirst().columns.size(), columns.size());
+    }
 
-/** The plan of a tree that has no free column. */
+    /** The plan of a tree that has no free column. */
     public Plan toPlan() {
         Check.that(free.isEmpty(), "columns %s are still free", free);
         return Lowering.lower(this);

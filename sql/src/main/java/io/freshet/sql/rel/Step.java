@@ -39,7 +39,7 @@ sealed interface Step {
 
     record Expand(Rel input, List<Expr> arrays) implements Step {}
 
-record Recursive(Rel base, Rel step, boolean distinct) implements Step {}
+    record Recursive(Rel base, Rel step, boolean distinct) implements Step {}
 
     default List<Rel> inputs() {
         return switch (this) {
@@ -51,7 +51,7 @@ record Recursive(Rel base, Rel step, boolean distinct) implements Step {}
             case Union union -> union.branches;
             case TopK top -> List.of(top.input);
             case Window window -> List.of(window.input);
-case Expand expand -> List.of(expand.input);
+            case Expand expand -> List.of(expand.input);
             case Recursive recursive -> List.of(recursive.base, recursive.step);
         };
     }
@@ -68,7 +68,7 @@ case Expand expand -> List.of(expand.input);
             case Filter filter -> found.add(filter.predicate);
             case Project project -> found.addAll(project.values);
             case Join join -> found.add(join.condition);
-case Expand expand -> found.addAll(expand.arrays);
+            case Expand expand -> found.addAll(expand.arrays);
             case Aggregate aggregate -> {
                 found.addAll(aggregate.keys);
                 aggregate.calls.forEach(call -> call.mapExpressions(collect));

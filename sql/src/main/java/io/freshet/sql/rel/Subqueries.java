@@ -1,7 +1,5 @@
 package io.freshet.sql.rel;
 
-import java.util.IdentityHashMap;
-
 import io.freshet.core.Check;
 import io.freshet.core.SqlException;
 import io.freshet.expr.Expr;
@@ -11,6 +9,7 @@ import io.freshet.plan.JoinKind;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -27,8 +26,8 @@ public final class Subqueries {
     private final Map<Subquery, Column> columns = new HashMap<>();
     private final BitSet placeholders = new BitSet();
 
-/** Remembered, since IN uses its left side several times, and that may be such a subquery again. */
-private final IdentityHashMap<Subquery, BitSet> needs = new IdentityHashMap<>();
+    /** Remembered, since IN uses its left side several times, and that may be such a subquery again. */
+    private final IdentityHashMap<Subquery, BitSet> needs = new IdentityHashMap<>();
 
     public Subqueries(ColumnIds ids) {
         this.ids = ids;
@@ -77,15 +76,15 @@ private final IdentityHashMap<Subquery, BitSet> needs = new IdentityHashMap<>();
     }
 
     private BitSet needs(Subquery subquery) {
-BitSet known = needs.get(subquery);
-if (known == null) {
-    known = findNeeds(subquery);
-    needs.put(subquery, known);
-}
-return known;
-}
+        BitSet known = needs.get(subquery);
+        if (known == null) {
+            known = findNeeds(subquery);
+            needs.put(subquery, known);
+        }
+        return known;
+    }
 
-private BitSet findNeeds(Subquery subquery) {
+    private BitSet findNeeds(Subquery subquery) {
         BitSet needed = needs(List.of(subquery.value(), subquery.guard()), subquery.rows());
         needed.andNot(subquery.rows().columnSet());
         needed.or(subquery.rows().free());

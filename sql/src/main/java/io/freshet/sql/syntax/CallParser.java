@@ -1,11 +1,7 @@
 package io.freshet.sql.syntax;
 
-import java.util.Collections;
-import java.util.Map;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import java.util.TreeMap;
-
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.Expression.Call;
 import io.freshet.sql.ast.Expression.CallOptions;
@@ -15,14 +11,18 @@ import io.freshet.sql.ast.TypeName;
 import io.freshet.sql.ast.WindowSpec;
 import io.freshet.sql.syntax.Token.Kind;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /** Calls, from their opening parenthesis: plain ones, those with keywords among their arguments, and aggregates. */
 final class CallParser {
-    private static final List<String> INTERVAL_FIELDS = List.of("years", "months", "weeks", "days", "hours", "mins", "secs");
+    private static final List<String> INTERVAL_FIELDS =
+            List.of("years", "months", "weeks", "days", "hours", "mins", "secs");
 
-private final Tokens in;
+    private final Tokens in;
     private final ExpressionParser expressions;
     private final QueryParser queries;
 
@@ -41,7 +41,7 @@ private final Tokens in;
             case "overlay" -> special(name, this::overlay);
             case "trim" -> in.parenthesized(() -> trim());
             case "make_interval" -> special(name, this::intervalFields);
-default -> general(name);
+            default -> general(name);
         };
     }
 
@@ -91,30 +91,31 @@ default -> general(name);
     }
 
     /** The one function that is usually called with named arguments. */
-private List<Expression> intervalFields() {
-    List<Expression> arguments = new ArrayList<>();
-    Map<Integer, Expression> named = new TreeMap<>();
-    for (boolean more = !in.sees(")"); more; more = in.accept(",")) {
-        if (in.peek(1).is("=>")) {
-            int place = INTERVAL_FIELDS.indexOf(in.label());
-            in.expect("=>");
-            if (place < arguments.size() || named.put(place, expressions.expression()) != null) {
-                throw new SqlException(SqlState.UNDEFINED_FUNCTION, "function make_interval does not take these named arguments");
+    private List<Expression> intervalFields() {
+        List<Expression> arguments = new ArrayList<>();
+        Map<Integer, Expression> named = new TreeMap<>();
+        for (boolean more = !in.sees(")"); more; more = in.accept(",")) {
+            if (in.peek(1).is("=>")) {
+                int place = INTERVAL_FIELDS.indexOf(in.label());
+                in.expect("=>");
+                if (place < arguments.size() || named.put(place, expressions.expression()) != null) {
+                    throw new SqlException(
+                            SqlState.UNDEFINED_FUNCTION, "function make_interval does not take these named arguments");
+                }
+            } else if (named.isEmpty()) {
+                arguments.add(expressions.expression());
+            } else {
+                throw in.syntaxError();
             }
-        } else if (named.isEmpty()) {
-            arguments.add(expressions.expression());
-        } else {
-            throw in.syntaxError();
         }
+        named.forEach((place, value) -> {
+            arguments.addAll(Collections.nCopies(place - arguments.size(), new Expression.Numeral("0")));
+            arguments.add(value);
+        });
+        return arguments;
     }
-    named.forEach((place, value) -> {
-        arguments.addAll(Collections.nCopies(place - arguments.size(), new Expression.Numeral("0")));
-        arguments.add(value);
-    });
-    return arguments;
-}
 
-private Expression trim() {
+    private Expression trim() {
         String function = in.sees("leading") ? "ltrim" : in.sees("trailing") ? "rtrim" : "btrim";
         in.acceptAny("leading", "trailing", "both");
         List<Expression> arguments = in.sees("from") ? new ArrayList<>() : expressions.list();

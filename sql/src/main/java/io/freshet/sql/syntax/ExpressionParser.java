@@ -211,13 +211,14 @@ final class ExpressionParser {
     private Expression subscript(Expression array) {
         in.expect("[");
         Expression index = in.sees(":") ? new Numeral("1") : expression();
-Expression part = in.accept(":")
-    ? new Expression.Slice(array, index, in.sees("]") ? new Numeral(String.valueOf(Integer.MAX_VALUE)) : expression())
-    : new Expression.Subscript(array, index);
-in.expect("]");
-if (part instanceof Expression.Slice && in.sees("[")) {
-    throw SqlException.unsupported("a slice of more than one dimension");
-}
-return part;
+        Expression part = in.accept(":")
+                ? new Expression.Slice(
+                        array, index, in.sees("]") ? new Numeral(String.valueOf(Integer.MAX_VALUE)) : expression())
+                : new Expression.Subscript(array, index);
+        in.expect("]");
+        if (part instanceof Expression.Slice && in.sees("[")) {
+            throw SqlException.unsupported("a slice of more than one dimension");
+        }
+        return part;
     }
 }

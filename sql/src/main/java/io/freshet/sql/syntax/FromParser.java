@@ -118,14 +118,17 @@ final class FromParser {
     }
 
     private From.@Nullable Alias functionAlias() {
-    int open = in.sees("as") ? 2 : 1;
-    if (in.peek(open).is("(") && in.peek(open + 1).isName() && in.peek(open + 2).kind() == Token.Kind.WORD && (open == 2 || in.peek().isName())) {
-        throw SqlException.unsupported("a column definition list");
+        int open = in.sees("as") ? 2 : 1;
+        if (in.peek(open).is("(")
+                && in.peek(open + 1).isName()
+                && in.peek(open + 2).kind() == Token.Kind.WORD
+                && (open == 2 || in.peek().isName())) {
+            throw SqlException.unsupported("a column definition list");
+        }
+        return alias();
     }
-    return alias();
-}
 
-private From.@Nullable Alias alias() {
+    private From.@Nullable Alias alias() {
         return in.accept("as") || in.peek().isName() ? new From.Alias(in.name(), in.optionalNames()) : null;
     }
 }

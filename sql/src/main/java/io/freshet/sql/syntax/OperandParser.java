@@ -1,7 +1,5 @@
 package io.freshet.sql.syntax;
 
-import java.util.stream.Stream;
-
 import io.freshet.core.SqlException;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.Expression.Call;
@@ -9,6 +7,7 @@ import io.freshet.sql.ast.TypeName;
 import io.freshet.sql.syntax.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Expressions that no operator splits: literals, names, CASE, calls, and anything in parentheses. */
 final class OperandParser {
@@ -102,9 +101,10 @@ final class OperandParser {
         List<Expression> fields = expressions.list();
         in.expect(")");
         if (fields.size() == 2 && in.accept("overlaps")) {
-    List<Expression> other = in.parenthesized(expressions::list);
-    return Call.of("overlaps", Stream.concat(fields.stream(), other.stream()).toList());
-}
+            List<Expression> other = in.parenthesized(expressions::list);
+            return Call.of(
+                    "overlaps", Stream.concat(fields.stream(), other.stream()).toList());
+        }
         if (fields.size() == 1 && (in.sees(".", "x") || in.sees(".", "n"))) {
             // The only record there is comes from _pg_expandarray, and is an array of these two fields.
             in.next();

@@ -1,9 +1,8 @@
 package io.freshet.sql.syntax;
 
-import io.freshet.plan.WindowCall;
-
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.plan.WindowCall;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.OrderItem;
 import io.freshet.sql.ast.WindowSpec;
@@ -73,15 +72,20 @@ final class WindowParser {
                 || start.edge().compareTo(end.edge()) > 0) {
             throw new SqlException(SqlState.WINDOWING_ERROR, "frame cannot end before it starts");
         }
-        return new Frame(unit, start, end, exclusion); }
+        return new Frame(unit, start, end, exclusion);
+    }
 
-private WindowCall.Exclusion exclusion() {
-    if (in.accept("exclude", "current", "row")) { return WindowCall.Exclusion.CURRENT_ROW; }
-    else if (in.accept("exclude", "group")) { return WindowCall.Exclusion.GROUP; }
-    else if (in.accept("exclude", "ties")) { return WindowCall.Exclusion.TIES; }
-    in.accept("exclude", "no", "others");
-    return WindowCall.Exclusion.NO_OTHERS;
-}
+    private WindowCall.Exclusion exclusion() {
+        if (in.accept("exclude", "current", "row")) {
+            return WindowCall.Exclusion.CURRENT_ROW;
+        } else if (in.accept("exclude", "group")) {
+            return WindowCall.Exclusion.GROUP;
+        } else if (in.accept("exclude", "ties")) {
+            return WindowCall.Exclusion.TIES;
+        }
+        in.accept("exclude", "no", "others");
+        return WindowCall.Exclusion.NO_OTHERS;
+    }
 
     private Bound bound() {
         if (in.accept("unbounded", "preceding")) {

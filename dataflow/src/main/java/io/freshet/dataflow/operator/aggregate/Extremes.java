@@ -1,13 +1,12 @@
 package io.freshet.dataflow.operator.aggregate;
 
-import io.freshet.expr.aggregate.AggregateKind;
-
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.Vector;
 import io.freshet.dataflow.graph.Fold;
 import io.freshet.dataflow.operator.TreeKeys;
 import io.freshet.dataflow.state.SortedBag;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.aggregate.AggregateKind;
 import io.freshet.expr.value.ValueOrder;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 
@@ -17,7 +16,6 @@ final class Extremes implements Accumulator {
     private final SortedBag bag;
     private final SortedBag.Cursor cursor;
     private final ByteArrayList key = new ByteArrayList();
-    
 
     Extremes(SqlType type, SortedBag bag) {
         this.values = new GroupedValues(ValueOrder.of(type));
@@ -28,7 +26,7 @@ final class Extremes implements Accumulator {
     @Override
     public void add(int[] groups, Vector[] inputs, long[] diffs, int size) {
         for (int row = 0; row < size; row++) {
-if (values.write(groups[row], inputs[0], row, key)) {
+            if (values.write(groups[row], inputs[0], row, key)) {
                 bag.add(key, diffs[row]);
             }
         }

@@ -1,7 +1,5 @@
 package io.freshet.dataflow.operator.aggregate;
 
-import io.freshet.expr.value.ValueOrder;
-
 import io.freshet.core.row.RowBuilder;
 import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.graph.Fold;
@@ -9,6 +7,7 @@ import io.freshet.dataflow.operator.Columns;
 import io.freshet.dataflow.state.KeyedTable;
 import io.freshet.dataflow.state.StateStore;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.value.ValueOrder;
 import io.freshet.plan.SortKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +27,8 @@ public final class Groups {
         EXTREMES(0),
         SPREAD(Spread.WORDS),
         LIST(0),
-PERCENTILES(Percentiles.WORDS),
-MODE(0);
+        PERCENTILES(Percentiles.WORDS),
+        MODE(0);
 
         private final int words;
 
@@ -39,8 +38,10 @@ MODE(0);
     }
 
     private record Need(Method method, List<Integer> columns, List<SortKey> order) {
-ValueOrder valueOrder(SqlType type) { return ValueOrder.of(type, order.getFirst().descending(), false); }
-}
+        ValueOrder valueOrder(SqlType type) {
+            return ValueOrder.of(type, order.getFirst().descending(), false);
+        }
+    }
 
     private final KeyedTable table;
     private final Fold[] folds;
@@ -111,13 +112,14 @@ ValueOrder valueOrder(SqlType type) { return ValueOrder.of(type, order.getFirst(
     private static Need need(Fold fold, List<SqlType> types) {
         Method method = switch (fold.kind()) {
             case COUNT -> Method.COUNT;
-            case COUNT_TOTAL -> Method.TOTAL; case SUM, AVG -> Method.SUM;
+            case COUNT_TOTAL -> Method.TOTAL;
+            case SUM, AVG -> Method.SUM;
             case MIN, MAX ->
                 types.get(fold.columns().getFirst()).kind().isPlainWord() ? Method.WORD_EXTREMES : Method.EXTREMES;
             case VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP -> Method.SPREAD;
             case STRING_AGG, ARRAY_AGG -> Method.LIST;
-case PERCENTILE_DISC, PERCENTILE_CONT -> Method.PERCENTILES;
-case MODE -> Method.MODE;
+            case PERCENTILE_DISC, PERCENTILE_CONT -> Method.PERCENTILES;
+            case MODE -> Method.MODE;
         };
         return new Need(method, fold.columns(), fold.order());
     }
@@ -133,8 +135,8 @@ case MODE -> Method.MODE;
             case EXTREMES -> new Extremes(type, store.sortedBag());
             case SPREAD -> new Spread(table, slot, type, store);
             case LIST -> new Listing(need.order, types, store.sortedBag());
-case PERCENTILES -> new Percentiles(table, slot, need.valueOrder(type), store.rankedBag());
-case MODE -> new Mode(need.valueOrder(type), store);
+            case PERCENTILES -> new Percentiles(table, slot, need.valueOrder(type), store.rankedBag());
+            case MODE -> new Mode(need.valueOrder(type), store);
         };
     }
 }

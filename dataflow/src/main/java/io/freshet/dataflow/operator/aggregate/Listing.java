@@ -1,7 +1,5 @@
 package io.freshet.dataflow.operator.aggregate;
 
-import io.freshet.expr.aggregate.AggregateKind;
-
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBuilder;
@@ -11,6 +9,7 @@ import io.freshet.dataflow.graph.Fold;
 import io.freshet.dataflow.operator.TreeKeys;
 import io.freshet.dataflow.state.SortedBag;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.aggregate.AggregateKind;
 import io.freshet.expr.value.ValueOrder;
 import io.freshet.plan.SortKey;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;

@@ -1,13 +1,13 @@
 package io.freshet.dataflow.operator.aggregate;
 
-import it.unimi.dsi.fastutil.bytes.ByteArrayList;
-import io.freshet.dataflow.graph.Fold;
 import io.freshet.core.row.RowBuilder;
+import io.freshet.core.row.Vector;
+import io.freshet.dataflow.graph.Fold;
+import io.freshet.dataflow.operator.TreeKeys;
 import io.freshet.dataflow.state.SortedBag;
 import io.freshet.dataflow.state.StateStore;
-import io.freshet.dataflow.operator.TreeKeys;
 import io.freshet.expr.value.ValueOrder;
-import io.freshet.core.row.Vector;
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 
 /** {@code mode}: each group's distinct values, kept in order of falling frequency. */
 final class Mode implements Accumulator {

@@ -1,19 +1,19 @@
 package io.freshet.dataflow.operator.aggregate;
 
-import io.freshet.expr.aggregate.AggregateKind;
-import it.unimi.dsi.fastutil.bytes.ByteArrayList;
-import io.freshet.expr.Datum;
+import io.freshet.core.SqlException;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.core.row.Vector;
 import io.freshet.dataflow.graph.Fold;
-import io.freshet.expr.value.Interval;
+import io.freshet.dataflow.operator.TreeKeys;
 import io.freshet.dataflow.state.KeyedTable;
 import io.freshet.dataflow.state.RankedBag;
-import io.freshet.core.row.RowBuilder;
-import io.freshet.core.SqlException;
+import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
-import io.freshet.dataflow.operator.TreeKeys;
 import io.freshet.expr.TypeKind;
+import io.freshet.expr.aggregate.AggregateKind;
+import io.freshet.expr.value.Interval;
 import io.freshet.expr.value.ValueOrder;
-import io.freshet.core.row.Vector;
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 
 /** Any percentiles of one column, from a bag of all groups' values in which the n-th is found in O(log n). */
 final class Percentiles implements Accumulator {
@@ -51,7 +51,8 @@ final class Percentiles implements Accumulator {
         }
         long first = bag.countBefore(TreeKeys.start(key, group));
         if (fold.kind() == AggregateKind.PERCENTILE_DISC) {
-            valueAt(first + Math.clamp((long) Math.ceil(fold.fraction() * (double) count), 1, count) - 1).addTo(out);
+            valueAt(first + Math.clamp((long) Math.ceil(fold.fraction() * (double) count), 1, count) - 1)
+                    .addTo(out);
             return;
         }
         double place = fold.fraction() * (double) (count - 1);

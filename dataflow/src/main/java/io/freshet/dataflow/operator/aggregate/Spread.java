@@ -9,7 +9,6 @@ import io.freshet.dataflow.state.KeyedTable;
 import io.freshet.dataflow.state.StateStore;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
-import io.freshet.expr.aggregate.AggregateKind;
 import io.freshet.expr.aggregate.ExactSum;
 import io.freshet.expr.aggregate.Variance;
 

@@ -1,7 +1,5 @@
 package io.freshet.dataflow.operator.aggregate;
 
-import io.freshet.expr.aggregate.AggregateKind;
-
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBuilder;
@@ -14,6 +12,7 @@ import io.freshet.dataflow.state.StateStore;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeKind;
+import io.freshet.expr.aggregate.AggregateKind;
 import io.freshet.expr.aggregate.ExactSum;
 import io.freshet.expr.value.Numerics;
 import java.math.BigInteger;

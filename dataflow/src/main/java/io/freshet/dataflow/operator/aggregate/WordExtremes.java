@@ -1,7 +1,5 @@
 package io.freshet.dataflow.operator.aggregate;
 
-import io.freshet.expr.aggregate.AggregateKind;
-
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowFormat;
 import io.freshet.core.row.Vector;
@@ -9,6 +7,7 @@ import io.freshet.dataflow.graph.Fold;
 import io.freshet.dataflow.operator.TreeKeys;
 import io.freshet.dataflow.state.KeyedTable;
 import io.freshet.dataflow.state.SortedBag;
+import io.freshet.expr.aggregate.AggregateKind;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 
 /**

@@ -1,23 +1,23 @@
 package io.freshet.dataflow.operator.band;
 
-import io.freshet.dataflow.graph.Band;
-import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import io.freshet.core.row.Vector;
 import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.batch.ChunkWriter;
-import io.freshet.dataflow.operator.Columns;
-import io.freshet.dataflow.state.Counts;
-import java.util.stream.IntStream;
-import io.freshet.dataflow.graph.JoinKey;
 import io.freshet.dataflow.batch.Layout;
-import java.util.List;
-import io.freshet.dataflow.graph.Node;
-import io.freshet.dataflow.operator.Operator;
 import io.freshet.dataflow.batch.PackedRows;
 import io.freshet.dataflow.batch.Sieve;
+import io.freshet.dataflow.graph.Band;
+import io.freshet.dataflow.graph.JoinKey;
+import io.freshet.dataflow.graph.Node;
+import io.freshet.dataflow.operator.Columns;
+import io.freshet.dataflow.operator.Operator;
 import io.freshet.dataflow.operator.TreeKeys;
-import io.freshet.expr.value.ValueOrder;
-import io.freshet.core.row.Vector;
 import io.freshet.dataflow.operator.Workspace;
+import io.freshet.dataflow.state.Counts;
+import io.freshet.expr.value.ValueOrder;
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** d(P ⋈ I) = dP ⋈ I + P ⋈ dI, where a point of P matches the intervals of I that have its key and contain it. */
 public final class BandJoinOperator extends Operator {
@@ -37,12 +37,14 @@ public final class BandJoinOperator extends Operator {
     public BandJoinOperator(Node join, List<JoinKey> keys, Band band, Columns columns, Workspace workspace) {
         this.band = band;
         this.keys = keys;
-        this.order = ValueOrder.of(join.inputs().get(band.pointSide()).types().get(band.point()).withoutModifier());
+        this.order = ValueOrder.of(
+                join.inputs().get(band.pointSide()).types().get(band.point()).withoutModifier());
         this.pointSide = new Side(join, band.pointSide(), columns);
         this.intervalSide = new Side(join, 1 - band.pointSide(), columns);
         this.points = new Points(workspace.store());
         this.intervals = new Intervals(workspace.store());
-        int[] places = IntStream.concat(IntStream.of(pointSide.places), IntStream.of(intervalSide.places)).toArray();
+        int[] places = IntStream.concat(IntStream.of(pointSide.places), IntStream.of(intervalSide.places))
+                .toArray();
         this.output = workspace.writer(new Layout(columns.width(), places), this::emit);
     }
 
@@ -59,18 +61,27 @@ public final class BandJoinOperator extends Operator {
     private void pointChanged(Vector values, int row, byte[] data, int offset, int length, long diff) {
         if (sortKey(values, row, Points.ANYWHERE, low)) {
             points.add(group, low, data, offset, length, diff);
-            intervals.containing(group, low, (entry, count) -> output.addRow(Counts.multiply(diff, count))
-                .addEncoded(data, offset, length)
-                .addEncoded(entry.elements(), TreeKeys.rowOffset(entry), TreeKeys.rowLength(entry)));
+            intervals.containing(
+                    group,
+                    low,
+                    (entry, count) -> output.addRow(Counts.multiply(diff, count))
+                            .addEncoded(data, offset, length)
+                            .addEncoded(entry.elements(), TreeKeys.rowOffset(entry), TreeKeys.rowLength(entry)));
         }
     }
 
     private void intervalChanged(Chunk chunk, int row, byte[] data, int offset, int length, long diff) {
-        if (bound(chunk, band.low(), row, Points.LEAST, low) && bound(chunk, band.high(), row, Points.GREATEST, high)  && TreeKeys.compareStarts(low, 0, high) <= 0) {
+        if (bound(chunk, band.low(), row, Points.LEAST, low)
+                && bound(chunk, band.high(), row, Points.GREATEST, high)
+                && TreeKeys.compareStarts(low, 0, high) <= 0) {
             intervals.add(group, low, high, data, offset, length, diff);
-            points.between(group, low, high, (entry, count) -> output.addRow(Counts.multiply(diff, count))
-                .addEncoded(entry.elements(), TreeKeys.rowOffset(entry), TreeKeys.rowLength(entry))
-                .addEncoded(data, offset, length));
+            points.between(
+                    group,
+                    low,
+                    high,
+                    (entry, count) -> output.addRow(Counts.multiply(diff, count))
+                            .addEncoded(entry.elements(), TreeKeys.rowOffset(entry), TreeKeys.rowLength(entry))
+                            .addEncoded(data, offset, length));
         }
     }
 
@@ -103,12 +114,21 @@ public final class BandJoinOperator extends Operator {
 
         Side(Node join, int side, Columns columns) {
             int first = side == 0 ? 0 : join.input().width();
-            int[] live = columns.live().get(first, first + join.inputs().get(side).width()).stream().toArray();
+            int[] live = columns
+                    .live()
+                    .get(first, first + join.inputs().get(side).width())
+                    .stream()
+                    .toArray();
             this.hasPoints = side == band.pointSide();
-            this.keyColumns = keys.stream().mapToInt(key -> side == 0 ? key.left() : key.right()).toArray();
+            this.keyColumns = keys.stream()
+                    .mapToInt(key -> side == 0 ? key.left() : key.right())
+                    .toArray();
             this.places = IntStream.of(live).map(column -> first + column).toArray();
             this.sieve = new Sieve(columns.read().get(side).stream().toArray());
-            this.packed = new PackedRows(IntStream.concat(IntStream.of(keyColumns), IntStream.of(live)).toArray(), keyColumns.length);
+            this.packed = new PackedRows(
+                    IntStream.concat(IntStream.of(keyColumns), IntStream.of(live))
+                            .toArray(),
+                    keyColumns.length);
         }
 
         @Override

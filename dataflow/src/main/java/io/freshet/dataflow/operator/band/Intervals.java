@@ -1,11 +1,10 @@
 package io.freshet.dataflow.operator.band;
 
-import java.util.Arrays;
-import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import io.freshet.dataflow.operator.TreeKeys;
 import io.freshet.dataflow.state.SortedBag;
 import io.freshet.dataflow.state.StateStore;
-import io.freshet.dataflow.operator.TreeKeys;
-
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import java.util.Arrays;
 import java.util.function.ObjLongConsumer;
 
 /**
@@ -33,7 +32,8 @@ final class Intervals {
         this.cursor = bag.cursor();
     }
 
-    void add(ByteArrayList group, ByteArrayList low, ByteArrayList high, byte[] row, int offset, int length, long diff) {
+    void add(
+            ByteArrayList group, ByteArrayList low, ByteArrayList high, byte[] row, int offset, int length, long diff) {
         int level = sharedBits(low, high);
         TreeKeys.appendRow(start(group, level, BY_LOW, low), row, offset, length);
         bag.add(sought, diff);
@@ -52,14 +52,18 @@ final class Intervals {
             boolean upper = level == bits || (point.getByte(level / Byte.SIZE) << (level % Byte.SIZE) & 0x80) != 0;
             start(group, level, upper ? BY_HIGH : BY_LOW, point);
             int nodeBits = Byte.SIZE * (sought.size() - point.size()) + level;
-            for (boolean more = read(cursor.seek(sought)); more && sharedBits(entry, sought) >= nodeBits; more = read(cursor.next())) {
+            for (boolean more = read(cursor.seek(sought));
+                    more && sharedBits(entry, sought) >= nodeBits;
+                    more = read(cursor.next())) {
                 match.accept(entry, cursor.count());
             }
         }
     }
 
     private void all(ByteArrayList group, ObjLongConsumer<ByteArrayList> match) {
-        for (boolean more = read(cursor.seek(group)); more && TreeKeys.compareStarts(entry, 0, group) == 0; more = read(cursor.next())) {
+        for (boolean more = read(cursor.seek(group));
+                more && TreeKeys.compareStarts(entry, 0, group) == 0;
+                more = read(cursor.next())) {
             if (entry.getByte(group.size() + Integer.BYTES) == BY_HIGH) {
                 match.accept(entry, cursor.count());
             }

@@ -1,11 +1,10 @@
 package io.freshet.dataflow.operator.band;
 
-import java.util.function.ObjLongConsumer;
-import it.unimi.dsi.fastutil.bytes.ByteArrayList;
-import java.util.function.ObjLongConsumer;
+import io.freshet.dataflow.operator.TreeKeys;
 import io.freshet.dataflow.state.SortedBag;
 import io.freshet.dataflow.state.StateStore;
-import io.freshet.dataflow.operator.TreeKeys;
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import java.util.function.ObjLongConsumer;
 
 /** Rows in order of their join key and a value. */
 final class Points {
@@ -43,7 +42,8 @@ final class Points {
         }
     }
 
-    private void scan(ByteArrayList group, ByteArrayList low, ByteArrayList high, ObjLongConsumer<ByteArrayList> match) {
+    private void scan(
+            ByteArrayList group, ByteArrayList low, ByteArrayList high, ObjLongConsumer<ByteArrayList> match) {
         for (boolean more = cursor.seek(start(group, low)); more; more = cursor.next()) {
             cursor.copyKey(key);
             if (TreeKeys.compareStarts(key, 0, group) != 0 || TreeKeys.compareStarts(key, group.size(), high) > 0) {

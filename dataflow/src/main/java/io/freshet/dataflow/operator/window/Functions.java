@@ -77,28 +77,32 @@ final class Functions {
         long start = pick.frame().start() instanceof Edge.Unbounded ? -prefix.rows : segment.start(pick.frame(), at);
         long end = segment.end(pick.frame(), at);
         boolean last = pick.place() == WindowCall.Pick.LAST;
-long picked = last ? lastIncluded(pick.frame(), segment, at, end) : nthIncluded(pick, segment, at, start);
-if (picked < start || picked >= end || (last && picked < 0)) {
-    row.addNull();
-} else if (picked < 0) {
+        long picked = last ? lastIncluded(pick.frame(), segment, at, end) : nthIncluded(pick, segment, at, start);
+        if (picked < start || picked >= end || (last && picked < 0)) {
+            row.addNull();
+        } else if (picked < 0) {
             prefix.pick.apply(pick).addTo(row);
         } else {
             row.add(segment.rows().vector(pick.column()), (int) picked);
         }
     }
 
-private static long lastIncluded(WindowCall.Frame frame, Segment segment, int at, long end) {
-    long picked = end - 1;
-    while (segment.excludes(frame, at, picked)) { picked--; }
-    return picked;
-}
-
-private static long nthIncluded(WindowFunction.Pick pick, Segment segment, int at, long start) {
-    long picked = start + pick.place() - 1;
-    int end = segment.excludedEnd(pick.frame(), at);
-    for (long other = Math.max(start, segment.excludedStart(pick.frame(), at)); other < end && other <= picked; other++) {
-        picked += segment.excludes(pick.frame(), at, other) ? 1 : 0;
+    private static long lastIncluded(WindowCall.Frame frame, Segment segment, int at, long end) {
+        long picked = end - 1;
+        while (segment.excludes(frame, at, picked)) {
+            picked--;
+        }
+        return picked;
     }
-    return picked;
-}
+
+    private static long nthIncluded(WindowFunction.Pick pick, Segment segment, int at, long start) {
+        long picked = start + pick.place() - 1;
+        int end = segment.excludedEnd(pick.frame(), at);
+        for (long other = Math.max(start, segment.excludedStart(pick.frame(), at));
+                other < end && other <= picked;
+                other++) {
+            picked += segment.excludes(pick.frame(), at, other) ? 1 : 0;
+        }
+        return picked;
+    }
 }

@@ -1,7 +1,5 @@
 package io.freshet.dataflow.operator.window;
 
-import io.freshet.plan.WindowCall;
-
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBatch;
@@ -9,6 +7,7 @@ import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.Vector;
 import io.freshet.dataflow.batch.Chunk;
 import io.freshet.expr.Expr;
+import io.freshet.plan.WindowCall;
 import io.freshet.plan.WindowCall.Edge;
 import io.freshet.plan.WindowCall.Frame;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -89,27 +88,29 @@ final class Segment {
     }
 
     /** The first of the rows that a frame may exclude. */
-int excludedStart(Frame frame, int row) {
-    return switch (frame.exclusion()) {
-        case NO_OTHERS, CURRENT_ROW -> row;
-        case GROUP, TIES -> firstPeer(row);
-    };
-}
+    int excludedStart(Frame frame, int row) {
+        return switch (frame.exclusion()) {
+            case NO_OTHERS, CURRENT_ROW -> row;
+            case GROUP, TIES -> firstPeer(row);
+        };
+    }
 
-/** The row after those that a frame may exclude. For TIES, the current row among them stays. */
-int excludedEnd(Frame frame, int row) {
-    return switch (frame.exclusion()) {
-        case NO_OTHERS -> row;
-        case CURRENT_ROW -> row + 1;
-        case GROUP, TIES -> peerStarts.getInt(peerGroups[row] + 1);
-    };
-}
+    /** The row after those that a frame may exclude. For TIES, the current row among them stays. */
+    int excludedEnd(Frame frame, int row) {
+        return switch (frame.exclusion()) {
+            case NO_OTHERS -> row;
+            case CURRENT_ROW -> row + 1;
+            case GROUP, TIES -> peerStarts.getInt(peerGroups[row] + 1);
+        };
+    }
 
-boolean excludes(Frame frame, int row, long other) {
-    return other >= excludedStart(frame, row) && other < excludedEnd(frame, row) && (other != row || frame.exclusion() != WindowCall.Exclusion.TIES);
-}
+    boolean excludes(Frame frame, int row, long other) {
+        return other >= excludedStart(frame, row)
+                && other < excludedEnd(frame, row)
+                && (other != row || frame.exclusion() != WindowCall.Exclusion.TIES);
+    }
 
-/**
+    /**
      * Whether no row looks at both the core and a cut. Then every row that the change can affect is here, with all that it
      * looks at.
      */

@@ -1,7 +1,5 @@
 package io.freshet.dataflow.operator.window;
 
-import io.freshet.plan.WindowCall;
-
 import io.freshet.core.Hashing;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.dataflow.batch.Chunk;
@@ -10,6 +8,7 @@ import io.freshet.dataflow.graph.WindowFunction;
 import io.freshet.dataflow.operator.aggregate.Groups;
 import io.freshet.dataflow.state.StateStore;
 import io.freshet.expr.SqlType;
+import io.freshet.plan.WindowCall;
 import io.freshet.plan.WindowCall.Edge;
 import io.freshet.plan.WindowCall.Frame;
 import java.util.Arrays;
@@ -50,20 +49,20 @@ final class SlidingFold {
         int first = segment.start(frame, row);
         moveTo(segment, first, Math.max(first, segment.end(frame, row)));
         addExcluded(segment, row, -1);
-groups.appendResults(group, out);
-addExcluded(segment, row, 1);
-}
-
-private void addExcluded(Segment segment, int row, long diff) {
-    int from = Math.max(start, segment.excludedStart(frame, row));
-    int to = Math.min(end, segment.excludedEnd(frame, row));
-    if (frame.exclusion() == WindowCall.Exclusion.TIES) {
-        add(segment, from, Math.min(to, row), diff);
-        add(segment, Math.max(from, row + 1), to, diff);
-    } else {
-        add(segment, from, to, diff);
+        groups.appendResults(group, out);
+        addExcluded(segment, row, 1);
     }
-}
+
+    private void addExcluded(Segment segment, int row, long diff) {
+        int from = Math.max(start, segment.excludedStart(frame, row));
+        int to = Math.min(end, segment.excludedEnd(frame, row));
+        if (frame.exclusion() == WindowCall.Exclusion.TIES) {
+            add(segment, from, Math.min(to, row), diff);
+            add(segment, Math.max(from, row + 1), to, diff);
+        } else {
+            add(segment, from, to, diff);
+        }
+    }
 
     /** Lets go of all the segment's rows, ready for another version of it. */
     void leave(Segment segment) {
@@ -80,17 +79,18 @@ private void addExcluded(Segment segment, int row, long diff) {
 
     private void moveTo(Segment segment, int newStart, int newEnd) {
         add(segment, end, newEnd, 1);
-add(segment, newEnd, end, -1);
-add(segment, newStart, start, 1);
-add(segment, start, newStart, -1);
+        add(segment, newEnd, end, -1);
+        add(segment, newStart, start, 1);
+        add(segment, start, newStart, -1);
         start = newStart;
         end = newEnd;
     }
 
     /** Adds or retracts the rows from one place up to another, if there are any. */
-private void add(Segment segment, int from, int to, long diff) {
-for (int first = from; first < to; first += Chunk.ROWS) {
-int[] rows = IntStream.range(first, Math.min(to, first + Chunk.ROWS)).toArray();
+    private void add(Segment segment, int from, int to, long diff) {
+        for (int first = from; first < to; first += Chunk.ROWS) {
+            int[] rows =
+                    IntStream.range(first, Math.min(to, first + Chunk.ROWS)).toArray();
             long[] diffs = new long[rows.length];
             Arrays.fill(diffs, diff);
             int[] groupOfRow = new int[rows.length];
