@@ -13,9 +13,11 @@ import java.util.stream.Stream;
 
 /** Runs programs as a user does. */
 public final class Program {
+    /** The repository. */
+    public static final Path ROOT = Path.of(System.getProperty("freshet.root"));
+
     /** The launcher at the root of the repository. It builds first, if it must. */
-    public static final String FRESHET =
-            Path.of(System.getProperty("freshet.root"), "freshet").toString();
+    public static final String FRESHET = ROOT.resolve("freshet").toString();
 
     private static final int LIMIT_MINUTES = 10;
 

@@ -4,7 +4,10 @@ import io.freshet.store.protocol.Command;
 import io.freshet.store.protocol.FencingToken;
 import io.freshet.store.protocol.Result;
 import io.freshet.store.protocol.ViewDelta;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Locale;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,22 +16,34 @@ import org.slf4j.LoggerFactory;
 final class Audit {
     private static final Logger LOG = LoggerFactory.getLogger(Audit.class);
 
+    private enum Refusal {
+        STALE_TOKEN,
+        NEGATIVE_COUNT,
+        OFF_SCHEDULE,
+        OUT_OF_ORDER
+    }
+
     private final MeterRegistry metrics;
     private @Nullable FencingToken lastFenced;
 
     Audit(MeterRegistry metrics) {
         this.metrics = metrics;
+        // A counter that first appears at 1 shows no increase, so an alert would miss its first event.
+        Stream.of(Refusal.values()).forEach(this::refusals);
     }
 
     void noteAcquire(Result result) {
-        metrics.counter("freshet.store.lease.requests", "granted", String.valueOf(result instanceof Result.Granted))
+        Counter.builder("freshet.store.lease.requests")
+                .description("Requests for a lease")
+                .tag("granted", String.valueOf(result instanceof Result.Granted))
+                .register(metrics)
                 .increment();
     }
 
     void note(String worker, Command.Apply piece, Result result) {
         switch (result) {
             case Result.Fenced _ -> {
-                count("stale_token");
+                refusals(Refusal.STALE_TOKEN).increment();
                 // A holder has many pieces in flight, and one line tells the story.
                 if (!piece.token().equals(lastFenced)) {
                     lastFenced = piece.token();
@@ -41,7 +56,7 @@ final class Audit {
                 }
             }
             case Result.NegativeCount(String view) -> {
-                count("negative_count");
+                refusals(Refusal.NEGATIVE_COUNT).increment();
                 LOG.error(
                         "Refused a delta from {}: it removes a row that view {} lacks at {}. The view will be"
                                 + " recomputed; please report this as a bug",
@@ -50,15 +65,18 @@ final class Audit {
                         piece.to().frontier());
             }
             case Result.OffSchedule(String view) -> {
-                count("off_schedule");
+                refusals(Refusal.OFF_SCHEDULE).increment();
                 LOG.error("Refused a step from {}: view {} can't go to {}", worker, view, piece.to());
             }
-            case Result.OutOfOrder _ -> count("out_of_order");
+            case Result.OutOfOrder _ -> refusals(Refusal.OUT_OF_ORDER).increment();
             case Result.Applied _, Result.AlreadyApplied _, Result.Granted _, Result.Contested _ -> {}
         }
     }
 
-    private void count(String reason) {
-        metrics.counter("freshet.store.refused.deltas", "reason", reason).increment();
+    private Counter refusals(Refusal reason) {
+        return Counter.builder("freshet.store.refused.deltas")
+                .description("Deltas that a view store refused")
+                .tag("reason", reason.name().toLowerCase(Locale.ROOT))
+                .register(metrics);
     }
 }

@@ -1,0 +1,91 @@
+# Each gateway reports the whole cluster, and one that is cut off reports it as silent. So these rules go by the gateway
+# with the best news. Give each cluster a job of its own, with a name that starts with "freshet".
+groups:
+  - name: freshet
+    rules:
+      - alert: FreshetGatewayDown
+        expr: up{job=~"freshet.*"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Gateway {{ $labels.instance }} can't be scraped"
+          description: "Check that it runs, and that the user and password in Prometheus's configuration are right."
+
+      - alert: FreshetControllerUnreachable
+        expr: max by (job) (freshet_controller_reachable) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No gateway reaches the controller, so every view stands still"
+          description: "Two of its three voters must be up. Run freshet status, and start those that are down."
+
+      - alert: FreshetViewsBehind
+        expr: count by (job) (min by (job, view) (freshet_view_lag_seconds) > 2)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} views are over 2 s behind"
+          description: "Their rows are right, but old. The console, or freshet.views, says what they wait for."
+
+      - alert: FreshetViewsNotAnswering
+        expr: count by (job) (max by (job, view) (freshet_view_stalled) unless on (job, view) freshet_view_lag_seconds)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} views have had no frontier for 10 minutes, so reads of them wait"
+          description: "They are filling, or their store doesn't answer. The console says which."
+
+      - alert: FreshetSourceUnreachable
+        expr: max by (job, source) (freshet_source_reachable) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Source {{ $labels.source }} has no primary that the cluster hears"
+          description: "Views over it stand still. Check its nodes, and the network between them and the controller."
+
+      - alert: FreshetReplicaBehind
+        expr: min by (job, source, node) (freshet_replica_lag_seconds) > 10
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Replica {{ $labels.node }} is {{ $value | humanizeDuration }} behind"
+          description: "Views stall if the other replicas of {{ $labels.source }} fall behind too. Check its CPU and disk."
+
+      - alert: FreshetNodeNotReady
+        expr: max by (job, node) (freshet_node_ready) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} is down, or has not caught up"
+          description: "Its group may not survive another failure. Read its log, then start or replace it."
+
+      - alert: FreshetNoLeader
+        expr: max by (job, group) (freshet_node_leader) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The replicated group {{ $labels.group }} has no leader"
+          description: "Run freshet status: it says which voters are down, and whom the others wait for."
+
+      - alert: FreshetNoStandby
+        expr: count by (job) (max by (job, group) (freshet_group_has_standby) == 0)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} groups of views have no standby"
+          description: "Losing a worker would stall them until they are rebuilt. Start or add workers."
+
+      - alert: FreshetHeapNearlyFull
+        expr: max by (job, node) (min_over_time(freshet_node_heap_bytes[5m]) / freshet_node_heap_max_bytes) > 0.85
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} keeps {{ $value | humanizePercentage }} of its heap in use"
+          description: "Give it more memory or, if it is a worker, add workers."
+
+      - alert: FreshetBadDelta
+        expr: max by (job, node) (increase(freshet_store_refused_deltas_total{reason=~"negative_count|off_schedule"}[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} refused a delta that didn't fit its view"
+          description: "No client saw it, and the view is recomputed. It is a bug: report it with that node's log."

@@ -1,0 +1,16 @@
+# Every gateway serves the whole cluster's metrics. Name two, so that one may fail.
+global:
+  scrape_interval: 15s
+  evaluation_interval: 15s
+
+rule_files:
+  - alerts.yml
+
+scrape_configs:
+  - job_name: freshet
+    # With TLS, add "scheme: https", and the authority's certificate as tls_config.ca_file.
+    basic_auth:
+      username: prometheus
+      password_file: freshet.password
+    static_configs:
+      - targets: ["gateway1.example.com:6544", "gateway2.example.com:6544"]

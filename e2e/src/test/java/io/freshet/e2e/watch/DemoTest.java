@@ -1,0 +1,114 @@
+package io.freshet.e2e.watch;
+
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.microsoft.playwright.Locator;
+import com.microsoft.playwright.Page;
+import io.freshet.bench.Demo;
+import io.freshet.cli.cluster.Layout;
+import io.freshet.cli.cluster.Machine;
+import io.freshet.cli.cluster.Ports;
+import io.freshet.e2e.Program;
+import io.freshet.e2e.TestCluster;
+import io.freshet.testkit.PostgresPrograms;
+import io.freshet.testkit.Tool;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code freshet demo} as a newcomer meets it. Its load also gives every metric a value. */
+class DemoTest {
+    private static final String PASSWORD = "the-demos-password";
+    private static final String OWN_PAGE = "X-Freshet-Console";
+
+    @TempDir
+    static Path scratch;
+
+    private static Background demo;
+    private static Site site;
+
+    @BeforeAll
+    static void start() throws IOException {
+        Layout layout = Layout.suiting(Machine.current(), null, 2, null).withGateways(Demo.WIDEST.gatewayCount());
+        int port = Ports.anywhereFree(layout).port();
+        site = new Site(port + 1, "freshet", PASSWORD);
+        demo = new Background(
+                scratch,
+                List.of(
+                        Program.FRESHET,
+                        "demo",
+                        "--scale=0.005",
+                        "--rate=400",
+                        "--workers=2",
+                        "--port=" + port,
+                        "--set=password=" + PASSWORD,
+                        "--dir=" + scratch.resolve("cluster")));
+        demo.awaitOutput(site.consoleUrl());
+    }
+
+    @AfterAll
+    static void stop() {
+        demo.close();
+    }
+
+    @Test
+    void aPartitionStallsSomeViewsWhichSayWhyAndStayRight() {
+        try (Chromium browser = new Chromium()) {
+            Page page = browser.open(site.consoleUrl() + "#view=late_by_carrier_r01");
+            Locator waiting = page.locator(".panel.bad h3");
+            assertThat(page.locator(".panel:has-text('Orders') .bar")).hasCount(4);
+            assertThat(page.locator("#hot-keys")).containsText("carrier_id");
+
+            page.click("button:has-text('Cut off carriers')");
+            assertThat(page.locator("#detail-facts .notice")).containsText("It waits for source carriers");
+            assertThat(waiting).hasText(new String[] {"Late shipments, by carrier", "Idle trucks, by depot"});
+            assertThat(page.locator("#sources strong.bad")).hasText("carriers");
+            assertThat(page.locator("#nodes .line").first()).containsText("silent");
+            page.click("#views th:has-text('Lag') button");
+            assertThat(page.locator("#views .line").first()).containsText("source carriers");
+
+            assertThat(page.locator("#drills")).containsText("the partition heals");
+            assertThat(page.locator("#verdict")).hasText("All views are fresh");
+            assertThat(page.locator("#figures")).containsText("0 phantom rows");
+            assertThat(demo.output()).doesNotContain("wrong answer");
+            assertThat(browser.complaints).isEmpty();
+        }
+    }
+
+    @Test
+    void onlyAnAdministratorOnTheConsolesOwnPageSetsOffAFault() {
+        String url = "postgresql://freshet:" + PASSWORD + "@127.0.0.1:" + (site.port() - 1) + "/freshet";
+        Program.run(List.of(PostgresPrograms.find("psql").toString(), url, "-c", "CREATE USER ana PASSWORD 'secret'"))
+                .succeeded();
+        Site ana = site.as("ana", "secret");
+        TestCluster.await("the demo offers its drills", () -> site.state().has("exhibit"));
+        String drill = "/console/drills/zombie";
+
+        assertThat(ana.state().has("exhibit")).isFalse();
+        assertThat(ana.send("POST", drill, OWN_PAGE, "1").statusCode()).isEqualTo(403);
+        assertThat(site.send("POST", drill).statusCode()).isEqualTo(403);
+        assertThat(site.send("POST", drill, OWN_PAGE, "1", "Sec-Fetch-Site", "same-site")
+                        .statusCode())
+                .isEqualTo(403);
+        assertThat(site.send("GET", drill, OWN_PAGE, "1").statusCode()).isEqualTo(405);
+        assertThat(site.send("OPTIONS", drill).headers().firstValue("Access-Control-Allow-Origin"))
+                .isEmpty();
+        assertThat(demo.output()).doesNotContain("zombie");
+    }
+
+    @Test
+    void everyMetricThatIsNamedAnywhereIsServed() throws IOException {
+        TestCluster.await("a key is hot", () -> site.get("/metrics").contains("freshet_hot_key"));
+        Path scrape = Files.writeString(scratch.resolve("scrape"), site.get("/metrics"));
+        Program.run(List.of("sh", "-c", "\"$0\" check metrics <\"$1\"", Tool.PROMTOOL.path(), scrape.toString()))
+                .succeeded();
+
+        assertThat(Metrics.in(Files.readString(scrape))).containsAll(Metrics.named());
+    }
+}
