@@ -120,7 +120,11 @@ final class RangeTask implements Refresh.Ending {
 
     @Override
     public void failed(String reason) {
-        LOG.warn("Range {} of run {} stops, because {}", range.index(), run.id(), reason);
+        LOG.warn(
+                "Range {} of run {} stops, because {}. The controller will rebuild it.",
+                range.index(),
+                run.id(),
+                reason);
         end(Phase.FAILED, "a rebuild, because " + reason);
     }
 
@@ -130,7 +134,7 @@ final class RangeTask implements Refresh.Ending {
             closeRefresh();
             return;
         }
-        LOG.error("Range {} of run {} can't be computed", range.index(), run.id(), cause);
+        LOG.error("Range {} of run {} can't be computed. Please report this as a bug.", range.index(), run.id(), cause);
         end(
                 Phase.BROKEN,
                 "a change to the view or its data, because "

@@ -198,7 +198,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
         if (leadership != null && engine != null) {
             leadership.barriers.pulse();
             if (ledger.backlogBytes() > MOST_UNWRITTEN_BYTES) {
-                LOG.warn("Giving up the lead, because this disk cannot keep up with the other members'");
+                LOG.warn("Giving up the lead, because this disk cannot keep up with the other members'. Check it.");
                 engine.resign();
             }
         }

@@ -45,7 +45,8 @@ record Recovery(StateMachine<?> machine, Applier<?> applier, CheckpointLog check
 
     private void rewind(LogPosition position, Runnable done) {
         if (ledger.keptAfter() > position.index()) {
-            LOG.warn("The checkpoint is damaged or missing. Its contents will be fetched from another member.");
+            LOG.warn("The checkpoint is damaged or missing. Its contents will be fetched from another member."
+                    + " Check the disk.");
         }
         applier.restoredTo(position);
         ledger.rewind(position, () -> replay(done));
@@ -55,7 +56,7 @@ record Recovery(StateMachine<?> machine, Applier<?> applier, CheckpointLog check
         ledger.read(ledger.last().index(), PAGE_BYTES, page -> {
             if (page == null) {
                 LOG.warn(
-                        "The log is damaged after entry {}. The rest will be fetched from another member.",
+                        "The log is damaged after entry {}. The rest will be fetched from another member. Check the disk.",
                         ledger.last().index());
                 ledger.dropUnreadable();
                 done.run();

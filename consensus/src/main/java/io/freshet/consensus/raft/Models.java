@@ -90,7 +90,9 @@ final class Models {
                 new RaftMessage.Canvass(term, new LogPosition(m.getLastLogTerm(), m.getLastLogIndex()), false);
             case PreVoteResponse m -> new RaftMessage.Vote(term, m.isGranted(), true);
             case VoteResponse m -> new RaftMessage.Vote(term, m.isGranted(), false);
-            default -> throw new IllegalStateException("MicroRaft sent an unexpected " + message);
+            default ->
+                throw new IllegalStateException(
+                        "MicroRaft sent an unexpected " + message.getClass().getName());
         };
     }
 

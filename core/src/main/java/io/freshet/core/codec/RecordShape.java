@@ -90,7 +90,7 @@ final class RecordShape implements Shape {
         } catch (Error e) {
             throw e;
         } catch (Throwable e) {
-            throw new CodecException("not a valid " + type.getSimpleName() + ": " + e.getMessage(), e);
+            throw new CodecException("not a valid " + type.getSimpleName(), e);
         }
     }
 }

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -58,7 +59,7 @@ class DemoTest {
     }
 
     @Test
-    void aPartitionStallsSomeViewsWhichSayWhyAndStayRight() {
+    void aPartitionStallsSomeViewsWhichSayWhyAndStayRight() throws IOException {
         try (Chromium browser = new Chromium()) {
             Page page = browser.open(site.consoleUrl() + "#view=late_by_carrier_r01");
             Locator waiting = page.locator(".panel.bad h3");
@@ -79,6 +80,9 @@ class DemoTest {
             assertThat(demo.output()).doesNotContain("wrong answer");
             assertThat(browser.complaints).isEmpty();
         }
+        assertThat(logs())
+                .contains("Views over 2 s behind", "No word from carriers-", "All views are fresh again")
+                .doesNotContain(PASSWORD, "Carrier 1");
     }
 
     @Test
@@ -110,5 +114,16 @@ class DemoTest {
                 .succeeded();
 
         assertThat(Metrics.in(Files.readString(scrape))).containsAll(Metrics.named());
+    }
+
+    private static String logs() throws IOException {
+        StringBuilder all = new StringBuilder();
+        try (Stream<Path> files = Files.find(
+                scratch.resolve("cluster"), 2, (file, _) -> file.toString().endsWith(".log"))) {
+            for (Path file : files.toList()) {
+                all.append(Files.readString(file));
+            }
+        }
+        return all.toString();
     }
 }

@@ -106,8 +106,9 @@ final class ArrayFunctions {
         Comparator<Datum> ascending = ValueType.of(a.type(0).elementType())::compare;
         Comparator<Datum> order = a.count() > 1 && a.bool(1) ? ascending.reversed() : ascending;
         Comparator<Datum> nullsLast = Comparator.comparing(Datum::isNull);
-Comparator<Datum> nulls = a.count() > 1 && a.bool(a.count() - 1) ? nullsLast.reversed() : nullsLast;
-return edit(a, elements -> elements.sorted(nulls.thenComparing((x, y) -> x.isNull() ? 0 : order.compare(x, y))));
+        Comparator<Datum> nulls = a.count() > 1 && a.bool(a.count() - 1) ? nullsLast.reversed() : nullsLast;
+        return edit(
+                a, elements -> elements.sorted(nulls.thenComparing((x, y) -> x.isNull() ? 0 : order.compare(x, y))));
     }
 
     private static Stream<Datum> positions(Arguments a) {

@@ -76,6 +76,6 @@ public final class Builtins {
                 return overload.getValue();
             }
         }
-        throw new IllegalStateException("no overload matches " + call);
+        throw new IllegalStateException("no overload of " + call.name() + " matches");
     }
 }

@@ -90,7 +90,9 @@ public final class Futures {
             try {
                 action.run();
             } catch (RuntimeException e) {
-                LOG.error("A step of a client's request failed", e);
+                LOG.error(
+                        "A step of a client's request failed. Other clients are not affected. Please report this as a bug.",
+                        e);
             }
             return Done.DONE;
         });
@@ -122,7 +124,9 @@ public final class Futures {
             case SqlException e -> e.error();
             case StackOverflowError _ -> new SqlError(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
             case Throwable bug -> {
-                LOG.error("A client's request failed unexpectedly", bug);
+                LOG.error(
+                        "A client's request failed unexpectedly. Other clients are not affected. Please report this as a bug.",
+                        bug);
                 yield new SqlError(SqlState.INTERNAL_ERROR, "internal error: the gateway's log has the details");
             }
         };

@@ -31,6 +31,7 @@ public final class Monitor {
     private final Env env;
     private final RollReader roll;
     private final HeadHistory heads = new HeadHistory();
+    private final Diary diary = new Diary();
     private final LagHistory lags = new LagHistory();
     private volatile List<RunLoad> load = List.of();
     private CompletableFuture<?> askingLoad = Futures.done();
@@ -77,8 +78,12 @@ public final class Monitor {
         CompletableFuture<Sample> promised = next;
         next = new CompletableFuture<>();
         Futures.forward(
-                ViewState.fetch(cluster, new Job(env), catalog.views())
-                        .thenApply(views -> latest = assemble(catalog, views)),
+                ViewState.fetch(cluster, new Job(env), catalog.views()).thenApply(views -> {
+                    Sample sample = assemble(catalog, views);
+                    latest = sample;
+                    diary.note(sample);
+                    return sample;
+                }),
                 promised);
     }
 

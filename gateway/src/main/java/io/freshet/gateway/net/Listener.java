@@ -118,7 +118,9 @@ public final class Listener {
             if (failure instanceof IOException || failure.getCause() instanceof IOException) {
                 LOG.debug("A client's connection broke: {}", failure.toString());
             } else {
-                LOG.error("Closing a client's connection after an unexpected failure", failure);
+                LOG.error(
+                        "Closing a client's connection after an unexpected failure. Please report this as a bug.",
+                        failure);
             }
             var _ = context.close();
         }

@@ -113,7 +113,9 @@ public final class CompiledQuery {
             case Plan.Values values ->
                 new Input.Values(
                         values.rows().stream().map(CompiledQuery::compile).toList(), width, filter);
-            default -> throw new IllegalArgumentException("not a leaf: " + leaf.scan);
+            default ->
+                throw new IllegalArgumentException(
+                        "not a leaf: " + leaf.scan.getClass().getSimpleName());
         };
     }
 

@@ -68,7 +68,10 @@ final class Caller extends SimpleChannelInboundHandler<ByteBuf> {
 
     private void fail(ChannelHandlerContext context, String reason, boolean routine) {
         if (!routine && host.mayWarn()) {
-            LOG.warn("Cannot open a link to {}: {}", link.peer(), reason);
+            LOG.warn(
+                    "Cannot open a link to {}: {}. Compare the two nodes' cluster files and versions.",
+                    link.peer(),
+                    reason);
         }
         context.close();
     }

@@ -240,7 +240,10 @@ final class NettyLink<O, I> implements Link<O> {
                     throw error;
                 });
             } else if (!(cause instanceof IOException)) {
-                LOG.warn("Closing the link to {}, which sent something unreadable", peer, cause);
+                LOG.warn(
+                        "Closing the link to {}, which sent something unreadable. Check that both run the same version.",
+                        peer,
+                        cause);
             }
             // Frames that were read along with a bad one must not be delivered after the gap.
             deliver(NettyLink.this::closedByPeer);

@@ -136,7 +136,10 @@ public final class NodeProcess implements AutoCloseable {
             if (failure instanceof DiskException) {
                 LOG.error("Stopping: {}. Mend or free the disk, and start the node again.", failure.getMessage());
             } else {
-                LOG.error("Stopping after an unexpected failure", failure);
+                LOG.error(
+                        "Stopping after an unexpected failure. Nothing acknowledged is lost. Start the node again and, unless"
+                                + " a setting is named below, report this as a bug.",
+                        failure);
             }
         } finally {
             Runtime.getRuntime().halt(FAILED);

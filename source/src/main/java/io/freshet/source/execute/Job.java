@@ -84,7 +84,9 @@ public final class Job {
             error = answeredBefore && !isOwnError ? CONFLICT : e.error();
         } catch (RuntimeException | StackOverflowError e) {
             // Only the workspace was written. Stopping would let one statement, sent again, stop every voter in turn.
-            LOG.error("A statement failed unexpectedly, and its transaction was rolled back", e);
+            LOG.error(
+                    "A statement failed unexpectedly, and its transaction was rolled back. Please report this as a bug.",
+                    e);
             error = new SqlError(SqlState.INTERNAL_ERROR, "the source could not run the statement: " + e);
         }
         return true;

@@ -103,7 +103,7 @@ final class Checkpoints {
             }
             files.read(checkpoint, first, pieces -> {
                 if (pieces == null) {
-                    LOG.warn("The checkpoint is damaged; starting without it");
+                    LOG.warn("The checkpoint is damaged, so its contents will be fetched again. Check the disk.");
                     startEmpty(done);
                     return;
                 }

@@ -114,7 +114,7 @@ public final class Replica {
     /** Entries that were received but not replayed can't be read back, so they are fetched again. */
     void onLogDamaged() {
         LOG.warn(
-                "The log after entry {} is damaged; fetching it again",
+                "The log after entry {} is damaged, and will be fetched again. Check the disk.",
                 database.point().sequence());
         log.truncateAfter(database.point());
         forgetReadsInProgress();

@@ -166,7 +166,7 @@ final class ReplicaLog {
             }
             if (segments.lastKey() > received().sequence()) {
                 LOG.warn(
-                        "The log after entry {} is damaged; fetching it again",
+                        "The log after entry {} is damaged, and will be fetched again. Check the disk.",
                         received().sequence());
                 segments.truncateAfter(received().sequence());
             }

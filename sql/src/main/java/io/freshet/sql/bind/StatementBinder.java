@@ -33,7 +33,7 @@ public final class StatementBinder {
 
     public static Prepared bind(Parsed parsed, Environment environment, List<SqlType> declared) {
         if (!(parsed.statement() instanceof Statement.Unbound statement)) {
-            throw new IllegalArgumentException("a command needs no binding: " + parsed.text());
+            throw new IllegalArgumentException("a command needs no binding");
         }
         Context context = new Context(environment, declared, parsed.parameters());
         return context.prepared(new StatementBinder(context).bind(statement));

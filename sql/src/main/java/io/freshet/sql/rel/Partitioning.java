@@ -17,7 +17,9 @@ final class Partitioning {
                 input.topK(Lists.concat(keys, t.partition()), t.order(), t.offset(), t.limit(), t.number());
             case Step.Window w ->
                 input.window(Lists.concat(keys, w.partition()), w.order(), w.calls(), rel.addedColumns());
-            default -> throw new IllegalArgumentException("not an operator over groups: " + rel.step());
+            default ->
+                throw new IllegalArgumentException(
+                        "not an operator over groups: " + rel.step().getClass().getSimpleName());
         };
     }
 }

@@ -66,7 +66,11 @@ final class Audit {
             }
             case Result.OffSchedule(String view) -> {
                 refusals(Refusal.OFF_SCHEDULE).increment();
-                LOG.error("Refused a step from {}: view {} can't go to {}", worker, view, piece.to());
+                LOG.error(
+                        "Refused a step from {}: view {} can't go to {}. Please report this as a bug.",
+                        worker,
+                        view,
+                        piece.to());
             }
             case Result.OutOfOrder _ -> refusals(Refusal.OUT_OF_ORDER).increment();
             case Result.Applied _, Result.AlreadyApplied _, Result.Granted _, Result.Contested _ -> {}

@@ -40,7 +40,11 @@ final class LeaseExpiry {
             } else if (now - seen.sinceNanos < TERM.toNanos()) {
                 current.put(lease.token(), seen);
             } else {
-                LOG.warn("The lease of run {} ({}) has expired", lease.holder().run(), lease.token());
+                LOG.warn(
+                        "The lease of run {} ({}) has expired unused, and another run may take it. If none does, check the"
+                                + " workers.",
+                        lease.holder().run(),
+                        lease.token());
                 propose.accept(new Command.Expire(lease.token(), seen.uses));
             }
         }
