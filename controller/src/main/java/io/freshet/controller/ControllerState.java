@@ -13,6 +13,8 @@ import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.runtime.config.Membership;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** What the controller's voters agree on: the catalog, the log of moments, the placement and the membership. */
@@ -26,6 +28,9 @@ final class ControllerState {
         record ChangeCatalog(List<CatalogChange> changes) implements Command {}
 
         record Place(Placement.Change change) implements Command {}
+
+        /** Gives closing drafts their names, from the next moment in this log on. */
+        record SwitchViews(List<Long> drafts) implements Command {}
 
         /** Does nothing unless the epoch is later than the logged one. */
         record SetMembership(Membership membership) implements Command {}
@@ -91,11 +96,25 @@ final class ControllerState {
                 onMembership.accept(membership);
                 yield new Effect.MembershipSet();
             }
+            case Command.SwitchViews(List<Long> drafts) -> changeCatalog(List.of(switchHere(drafts)));
             case Command.Place place -> {
                 placement = placement.apply(place.change());
                 yield new Effect.Placed();
             }
         };
+    }
+
+    private CatalogChange switchHere(List<Long> drafts) {
+        Map<Long, Frontier> frontiers = new TreeMap<>();
+        for (long id : drafts) {
+            catalog.view(id)
+                    .flatMap(draft -> catalog.viewOfRelation(draft.relation()))
+                    .ifPresent(old -> {
+                        Moment last = moments.latest(old.sources());
+                        frontiers.put(id, last == null ? Frontier.EMPTY : last.frontier());
+                    });
+        }
+        return new CatalogChange.SwitchViews(moments.lastSeq(), frontiers);
     }
 
     private Effect changeCatalog(List<CatalogChange> changes) {

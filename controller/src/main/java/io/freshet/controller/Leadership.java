@@ -61,6 +61,7 @@ final class Leadership {
     private final Watchers watchers;
     private final StoreAdmin stores;
     private final Admissions admissions;
+    private final Switchovers switchovers;
     private final ShardMoves moves;
     private final Env env;
     private final Timer ticker;
@@ -91,6 +92,7 @@ final class Leadership {
         admissions = new Admissions(
                 env, state, (members, then) -> propose(new Command.SetMembership(members), _ -> then.run()));
         moves = new ShardMoves(env, stores);
+        switchovers = new Switchovers(env, state, (command, then) -> propose(command, _ -> then.run()));
         ticker = env.every(TICK, () -> {
             admissions.removeDrained(this::hasWork);
             workers.tick(TICK);
@@ -98,7 +100,7 @@ final class Leadership {
             reconcile();
         });
         // The last leader may have created views and been lost before it had a moment for them.
-        awaitBirth(List.copyOf(state.catalog().views()), () -> {});
+        awaitBirth(state.catalog().runningViews(), () -> {});
     }
 
     Watchers watchers() {
@@ -146,7 +148,8 @@ final class Leadership {
             case ControllerCalls.TakeMoment _ ->
                 finder.takeFresh(moment -> {
                     schedules.markAwaited(moment);
-                    reply.accept(new ControllerCalls.FreshMoment(moment));
+                    reply.accept(new ControllerCalls.FreshMoment(
+                            moment, state.catalog().version()));
                 });
         }
     }
@@ -157,6 +160,7 @@ final class Leadership {
         sizes.close();
         watchers.close();
         stores.close();
+        switchovers.close();
         probes.values().forEach(SourceProbe::close);
     }
 
@@ -168,6 +172,8 @@ final class Leadership {
                     .<ViewDef>mapMulti((change, views) -> {
                         if (change instanceof CatalogChange.CreateView(ViewDef view)) {
                             views.accept(view);
+                        } else if (change instanceof CatalogChange.ReplaceView) {
+                            state.catalog().replacements().drafts().forEach(views);
                         }
                     })
                     .toList();
@@ -199,7 +205,8 @@ final class Leadership {
             declaredVersion = state.catalog().version();
             stores.declare(
                     declaredVersion,
-                    state.catalog().views().stream().map(ViewRef::of).toList());
+                    state.catalog().runningViews().stream().map(ViewRef::of).toList(),
+                    state.catalog().replacements().closed());
         }
         if (!workers.allCalled()) {
             return;
@@ -208,6 +215,7 @@ final class Leadership {
         succession.tick(groups, TICK);
         dispatcher.dispatch(groups, state.catalog(), state.moments().lastSeq());
         watchers.describe(groups);
+        switchovers.advance(groups);
         admissions.remap(moves.next(state.moments().lastSeq(), state.catalog(), groups));
         finder.observeLoad(groups.stream().mapToLong(Group::stepMicros).max().orElse(0));
         if (placing) {

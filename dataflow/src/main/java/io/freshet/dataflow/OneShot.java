@@ -1,49 +1,66 @@
 package io.freshet.dataflow;
 
+import io.freshet.core.Check;
 import io.freshet.core.KeyRange;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowReader;
 import io.freshet.dataflow.batch.Layout;
 import io.freshet.dataflow.graph.Graph;
-import io.freshet.dataflow.graph.Node;
 import io.freshet.dataflow.graph.Op;
 import io.freshet.dataflow.lower.Lowering;
 import io.freshet.dataflow.optimize.Hints;
 import io.freshet.dataflow.optimize.Optimizer;
 import io.freshet.dataflow.optimize.Program;
 import io.freshet.plan.Plan;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** Answers one query from whole inputs, on the caller's thread. */
+/** Answers one query, on whichever thread calls it. Its inputs are fed in any order and in any pieces. */
 public final class OneShot {
-    private OneShot() {}
+    private final RunningRange range;
+    private final Map<Plan, Program.Step> sources = new LinkedHashMap<>();
 
-    /**
-     * Computes a plan.
-     *
-     * @param plan a plan whose parameters and {@code now()} have been replaced by literals
-     * @param inputs the rows, with all their columns, of each distinct table, view or system scan
-     * @return the rows with their counts, in no particular order
-     * @throws io.freshet.core.SqlException if the query fails or passes a limit
-     */
-    public static RowBatch evaluate(Plan plan, Function<Plan, Iterable<RowBatch>> inputs, Limits limits) {
+    /** Compiles a plan whose parameters and {@code now()} have been replaced by literals. */
+    public OneShot(Plan plan, Limits limits) {
         Graph graph = new Graph();
         Program program =
                 Optimizer.optimize(graph, List.of(Lowering.alone(graph, plan)), 1, Hints.ofRows(Map.of()), Set.of());
-        RunningRange range = new RunningRange(program, List.of(0L), KeyRange.ALL, limits);
-        for (Program.Step source : program.sources()) {
-            Node node = source.node();
-            int[] places = IntStream.range(0, source.live().length())
-                    .map(column -> source.live().get(column) ? column : Layout.SKIP)
-                    .toArray();
-            for (RowBatch rows : inputs.apply(((Op.Source) node.op()).scan())) {
-                range.feed(node, new Layout(node.width(), places), rows);
-            }
-        }
+        range = new RunningRange(program, List.of(0L), KeyRange.ALL, limits);
+        program.sources()
+                .forEach(source -> sources.put(((Op.Source) source.node().op()).scan(), source));
+    }
+
+    /** The distinct scans whose rows it needs. */
+    public List<Plan> leaves() {
+        return List.copyOf(sources.keySet());
+    }
+
+    /** Takes some rows of a scan, with all their columns. */
+    public void feed(Plan leaf, RowBatch rows) {
+        Program.Step source = Check.notNull(sources.get(leaf), "a scan of the query");
+        int[] places = IntStream.range(0, source.live().length())
+                .map(column -> source.live().get(column) ? column : Layout.SKIP)
+                .toArray();
+        range.feed(source.node(), new Layout(source.node().width(), places), rows);
+    }
+
+    /** Computes a plan from whole inputs. */
+    public static RowBatch evaluate(Plan plan, Function<Plan, Iterable<RowBatch>> inputs, Limits limits) {
+        OneShot query = new OneShot(plan, limits);
+        query.leaves().forEach(leaf -> inputs.apply(leaf).forEach(rows -> query.feed(leaf, rows)));
+        return query.finish();
+    }
+
+    /**
+     * The rows with their counts, in no particular order.
+     *
+     * @throws io.freshet.core.SqlException if the query fails or passes a limit
+     */
+    public RowBatch finish() {
         range.beginPass(false);
         List<ViewDelta> output = range.takeOutput(Integer.MAX_VALUE);
         if (output.isEmpty()) {

@@ -14,7 +14,6 @@ import io.freshet.gateway.session.CancelKeys;
 import io.freshet.gateway.session.SqlServer;
 import io.freshet.gateway.subscribe.Feeds;
 import io.freshet.mirror.Mirror;
-import io.freshet.plan.Catalog;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.NodeStatus;
@@ -32,12 +31,11 @@ public final class GatewayNode implements Node {
     private final ControllerClient controller;
     private final Meters meters;
     private final List<Listener> listeners;
-    private Catalog catalog;
 
     private GatewayNode(NettyEnv env) {
         mirror = Mirror.start(env);
-        controller = new ControllerClient(env, this::catalogChanged);
-        catalog = controller.catalog();
+        controller = new ControllerClient(env, mirror::adopt);
+        mirror.adopt(controller.catalog());
         meters = Meters.in(env.metrics());
         Metrics metrics = new Metrics(env.metrics());
         NettyEnv watching = env.fork("monitor");
@@ -74,13 +72,6 @@ public final class GatewayNode implements Node {
     private static long loopCount(Env env) {
         int cores = Runtime.getRuntime().availableProcessors();
         return Math.max(1, env.config().setting("gateway.loops", Math.min(cores / 2, MAX_DEFAULT_LOOPS)));
-    }
-
-    private void catalogChanged(Catalog next) {
-        catalog.views().stream()
-                .filter(view -> next.view(view.id()).isEmpty())
-                .forEach(view -> mirror.forget(view.id()));
-        catalog = next;
     }
 
     @Override

@@ -11,6 +11,8 @@ import io.freshet.mirror.delivery.Backlog;
 import io.freshet.mirror.delivery.Subscriber;
 import io.freshet.mirror.follow.Pins;
 import io.freshet.mirror.follow.ShardFeeds;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.Top;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.store.StoreInspector;
@@ -44,8 +46,8 @@ final class LoopMirror implements Mirror {
     }
 
     @Override
-    public CompletableFuture<ViewRows> read(ViewDef view, Expr filter, Frontier atLeast) {
-        return read(view, filter, atLeast, null);
+    public CompletableFuture<ViewRows> read(ViewDef view, Expr filter, Top top, Frontier atLeast) {
+        return read(view, filter, top, atLeast, null);
     }
 
     @Override
@@ -56,15 +58,14 @@ final class LoopMirror implements Mirror {
 
     @Override
     public Subscription subscribe(SubscriptionRequest request, Runnable onReady) {
-        Subscriber subscriber =
-                new Subscriber(env, request, () -> feeds.of(ViewRef.of(request.view())), backlog, onReady);
+        Subscriber subscriber = new Subscriber(env, request, feeds::of, backlog, onReady);
         env.execute(subscriber::start);
         return subscriber;
     }
 
     @Override
-    public void forget(long view) {
-        env.execute(() -> feeds.forget(view));
+    public void adopt(Catalog catalog) {
+        env.execute(() -> feeds.adopt(catalog));
     }
 
     @Override
@@ -74,14 +75,15 @@ final class LoopMirror implements Mirror {
         return answer;
     }
 
-    private CompletableFuture<ViewRows> read(ViewDef view, Expr condition, Frontier atLeast, @Nullable Moment pinned) {
+    private CompletableFuture<ViewRows> read(
+            ViewDef view, Expr condition, Top top, Frontier atLeast, @Nullable Moment pinned) {
         Filter filter;
         try {
             filter = Filter.compile(view, condition);
         } catch (SqlException e) {
             return CompletableFuture.failedFuture(e);
         }
-        Read read = new Read(env, filter, atLeast, pinned, new CompletableFuture<>());
+        Read read = new Read(env, view, condition, filter, top, atLeast, pinned, new CompletableFuture<>());
         ViewRef ref = ViewRef.of(view);
         env.execute(() -> feeds.of(ref).submit(ref, filter.keyColumns(), read));
         return read.answer();
@@ -96,7 +98,7 @@ final class LoopMirror implements Mirror {
         }
 
         @Override
-        public CompletableFuture<ViewRows> read(ViewDef view, Expr filter) {
+        public CompletableFuture<ViewRows> read(ViewDef view, Expr filter, Top top) {
             if (!moment.frontier().hasAll(view.sources())) {
                 return CompletableFuture.failedFuture(new SqlException(
                         SqlState.SERIALIZATION_FAILURE,
@@ -105,7 +107,7 @@ final class LoopMirror implements Mirror {
                                 + moment.frontier().sources()));
             }
             Moment own = moment.restrict(view.sources());
-            return LoopMirror.this.read(view, filter, own.frontier(), own);
+            return LoopMirror.this.read(view, filter, top, own.frontier(), own);
         }
 
         @Override

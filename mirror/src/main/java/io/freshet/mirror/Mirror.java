@@ -3,6 +3,8 @@ package io.freshet.mirror;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.expr.Expr;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.Top;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.store.ViewStatus;
@@ -12,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Reads and subscriptions. Futures complete on the mirror's threads, so hop to your own before doing any work. They
  * never time out by themselves: cancel one to give up. They fail with a {@code SqlException}: the view's own error,
- * the filter's, or 42P01 if the view has been dropped.
+ * the filter's, or 42P01 if the view has been dropped or replaced.
  *
  * <p>A filter is a boolean over the view's columns, without parameters or {@code now()}; {@code Exprs.TRUE} keeps every
  * row. Conjuncts of the form {@code column = constant} are answered from an index.
@@ -29,7 +31,12 @@ public interface Mirror {
      *
      * @param atLeast a frontier to wait for; entries for other sources are ignored
      */
-    CompletableFuture<ViewRows> read(ViewDef view, Expr filter, Frontier atLeast);
+    default CompletableFuture<ViewRows> read(ViewDef view, Expr filter, Frontier atLeast) {
+        return read(view, filter, Top.ALL, atLeast);
+    }
+
+    /** The same, but rows that are not among the {@code top} may be left out. They come in no particular order. */
+    CompletableFuture<ViewRows> read(ViewDef view, Expr filter, Top top, Frontier atLeast);
 
     /** Keeps the versions at this moment readable until the pin is closed. */
     Pin pin(Moment moment);
@@ -42,8 +49,11 @@ public interface Mirror {
      */
     Subscription subscribe(SubscriptionRequest request, Runnable onReady);
 
-    /** Ends the reads and subscriptions of a view that the catalog has dropped, even if its store never heard of it. */
-    void forget(long view);
+    /**
+     * Takes each version of the catalog. It ends the reads and subscriptions of dropped views, even if their stores never
+     * heard of them, moves the subscribers of replaced ones on, and builds indexes.
+     */
+    void adopt(Catalog catalog);
 
     /** Every view's status by id, without following any. Shards that don't answer within a second are left out. */
     CompletableFuture<Map<Long, ViewStatus>> statuses();

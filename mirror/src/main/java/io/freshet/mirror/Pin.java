@@ -1,6 +1,7 @@
 package io.freshet.mirror;
 
 import io.freshet.expr.Expr;
+import io.freshet.plan.Top;
 import io.freshet.plan.ViewDef;
 import java.util.concurrent.CompletableFuture;
 
@@ -10,7 +11,11 @@ public interface Pin extends AutoCloseable {
      * Reads a view at exactly this moment, waiting for it to get there. Besides the errors of {@link Mirror#read}, it
      * fails with 40001 if the moment lacks one of the view's sources or the view has no version at it.
      */
-    CompletableFuture<ViewRows> read(ViewDef view, Expr filter);
+    default CompletableFuture<ViewRows> read(ViewDef view, Expr filter) {
+        return read(view, filter, Top.ALL);
+    }
+
+    CompletableFuture<ViewRows> read(ViewDef view, Expr filter, Top top);
 
     @Override
     void close();

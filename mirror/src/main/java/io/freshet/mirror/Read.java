@@ -5,12 +5,17 @@ import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBatch;
+import io.freshet.expr.Expr;
 import io.freshet.mirror.contents.Changes;
 import io.freshet.mirror.contents.Filter;
 import io.freshet.mirror.contents.Query;
 import io.freshet.mirror.follow.FollowedView;
 import io.freshet.mirror.follow.Past;
 import io.freshet.mirror.follow.Request;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.IndexScan;
+import io.freshet.plan.Top;
+import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,15 +27,29 @@ import org.jspecify.annotations.Nullable;
  * @param pinned the moment to read at, with that frontier; or null for the view's latest
  */
 record Read(
-        Env env, Filter filter, Frontier atLeast, @Nullable Moment pinned, CompletableFuture<ViewRows> answer)
+        Env env,
+        ViewDef definition,
+        Expr condition,
+        Filter filter,
+        Top top,
+        Frontier atLeast,
+        @Nullable Moment pinned,
+        CompletableFuture<ViewRows> answer)
         implements Request {
     @Override
     public boolean attempt(FollowedView view, Moment latest) {
-        if (!latest.frontier().covers(atLeast) || !view.prepare(filter)) {
+        if (!latest.frontier().covers(atLeast)
+                || !definition.isShownAt(latest)
+                || (pinned == null && view.isClosed())) {
             return false;
         }
-        List<RowBatch> all =
-                pinned == null && filter.keepsEveryRow() ? view.contents().lazyRows() : null;
+        IndexScan scan = view.contents().chooseIndex(definition, condition, top).orElse(null);
+        if (scan == null && !view.prepare(filter)) {
+            return false;
+        }
+        List<RowBatch> all = pinned == null && scan == null && filter.keepsEveryRow()
+                ? view.contents().lazyRows()
+                : null;
         if (all != null) {
             answer.complete(new ViewRows(latest, all));
             return true;
@@ -40,7 +59,11 @@ record Read(
                 return false;
             }
             case Past.Known(Changes later) ->
-                run(new Query(filter, view.contents().candidates(filter), later), pinned == null ? latest : pinned);
+                run(
+                        scan == null
+                                ? new Query(filter, view.contents().candidates(filter), later)
+                                : view.contents().query(scan, filter, top.rows(), later),
+                        pinned == null ? latest : pinned);
             case Past.Unknown _ ->
                 fail(new SqlError(
                         SqlState.SERIALIZATION_FAILURE,
@@ -48,6 +71,24 @@ record Read(
                                 + "\": it was filled later, or that version is no longer kept"));
         }
         return true;
+    }
+
+    /** The reader has bound the wrong definition, and must plan again or, if it was too early, take a later moment. */
+    @Override
+    public boolean leaves(Catalog catalog) {
+        ViewDef present = catalog.successor(definition).orElse(definition);
+        ViewDef counting = pinned == null ? present : catalog.definitionAt(present, pinned.seq());
+        if (pinned != null && pinned.seq() <= Math.max(definition.switchSeq(), counting.switchSeq())) {
+            fail(FollowedView.replaced(definition.name(), SqlState.SERIALIZATION_FAILURE));
+        } else if (counting.id() != definition.id()) {
+            fail(FollowedView.replaced(definition.name(), SqlState.UNDEFINED_TABLE));
+        }
+        return answer.isDone();
+    }
+
+    @Override
+    public SqlState whenOutlived() {
+        return pinned == null ? SqlState.UNDEFINED_TABLE : SqlState.SERIALIZATION_FAILURE;
     }
 
     @Override

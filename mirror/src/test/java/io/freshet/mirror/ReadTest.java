@@ -10,6 +10,8 @@ import io.freshet.core.SqlState;
 import io.freshet.expr.Exprs;
 import io.freshet.mirror.Oracle.Kind;
 import io.freshet.mirror.Oracle.Where;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ViewDef;
 import io.freshet.sim.SimDisk;
 import io.freshet.sim.SimNode;
@@ -53,14 +55,14 @@ class ReadTest {
 
         ViewDef undeclared = Oracle.view("undeclared", 1, Kind.BUSY);
         read = read(1, undeclared);
-        cluster.mirror(1).forget(undeclared.id());
+        createAndDrop(undeclared);
         assertFails(read, SqlState.UNDEFINED_TABLE);
     }
 
     @Test
     void aRequestThatComesAfterTheDropOfAViewThatTheStoreNeverKnewFails() {
         ViewDef undeclared = Oracle.view("undeclared", 1, Kind.BUSY);
-        cluster.mirror(1).forget(undeclared.id());
+        createAndDrop(undeclared);
         Dispatcher late = new Dispatcher(cluster, undeclared, Where.ALL, Duration.ZERO).connect(1);
 
         assertFails(read(1, undeclared), SqlState.UNDEFINED_TABLE);
@@ -181,5 +183,12 @@ class ReadTest {
     private static void assertRight(ViewDef view, ViewRows rows, Where where) {
         assertThat(Oracle.decode(rows.rows()))
                 .isEqualTo(Oracle.contents(view, StoreCluster.position(rows.moment()), where));
+    }
+
+    /** Only the gateway's catalog hears of the view. */
+    private void createAndDrop(ViewDef view) {
+        Catalog with = Catalog.empty(view.sources()).apply(new CatalogChange.CreateView(view));
+        cluster.mirror(1).adopt(with);
+        cluster.mirror(1).adopt(with.apply(new CatalogChange.DropView(view.id())));
     }
 }

@@ -166,6 +166,11 @@ public final class Catalog {
         return Optional.ofNullable(view.since()).flatMap(since -> view(since.predecessor()));
     }
 
+    /** The view's present definition, if that came after this one. */
+    public Optional<ViewDef> successor(ViewDef view) {
+        return viewOfRelation(view.relation()).filter(present -> present.switchSeq() > view.switchSeq());
+    }
+
     /** The views whose own queries name the table or view with this id, oldest first, and then requests that do. */
     public List<ViewDef> dependents(long id) {
         return definitions().filter(view -> view.plan().reads(id)).toList();

@@ -64,6 +64,11 @@ public record ViewDef(
         return since == null || (moment.seq() > since.seq && moment.frontier().covers(since.frontier));
     }
 
+    /** This definition without its past, for a new history, whose moments start again. */
+    public ViewDef afresh() {
+        return withPlan(id, plan, sources);
+    }
+
     ViewDef withPlan(long newId, Plan newPlan, List<String> newSources) {
         return new ViewDef(newId, name, sql, columns, newPlan, newSources, relation, null);
     }

@@ -2,7 +2,7 @@ package io.freshet.store;
 
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.core.Check;
-import io.freshet.core.Frontier;
+import io.freshet.core.Tombstones;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import io.freshet.runtime.config.ClusterConfig;
@@ -33,6 +33,7 @@ public final class StoreAdmin {
     private ShardMap map;
     private long catalogVersion = -1;
     private List<ViewRef> views = List.of();
+    private List<Long> closedViews = List.of();
     private boolean sendScheduled;
 
     /** The log of moments, as a shard that is new or was restored from a backup needs it. */
@@ -52,7 +53,8 @@ public final class StoreAdmin {
     }
 
     /** Declares all the views of a committed catalog. Each shard is told until it has that version or a later one. */
-    public void declare(long version, List<ViewRef> all) {
+    public void declare(long version, List<ViewRef> all, List<Long> replaced) {
+        closedViews = List.copyOf(replaced);
         catalogVersion = version;
         views = List.copyOf(all);
         if (!sendScheduled) {
@@ -121,7 +123,7 @@ public final class StoreAdmin {
     private Legacy legacyOf(int heir, Map<Integer, Administration.Mapped> closed) {
         Predicate<String> arrives = name -> map.isMoving(name) && map.newHome(name) == heir;
         List<Legacy.Departure> departures = new ArrayList<>();
-        SortedMap<String, List<Frontier>> tombstones = new TreeMap<>();
+        SortedMap<String, Tombstones> tombstones = new TreeMap<>();
         closed.forEach((shard, mapped) -> {
             Predicate<String> bequeathed = arrives.and(name -> map.oldHome(name) == shard);
             mapped.legacy().departures().stream()
@@ -201,6 +203,7 @@ public final class StoreAdmin {
             link.send(new Command.Declare(
                     catalogVersion,
                     own,
+                    closedViews,
                     new Command.Moves(map.version(), arriving.toLongArray(), elsewhere.toLongArray())));
         }
     }

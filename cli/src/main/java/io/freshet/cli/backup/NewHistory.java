@@ -100,7 +100,11 @@ public final class NewHistory {
         Catalog catalog = Catalog.of(manifest.catalog());
         List<CatalogChange> changes = new ArrayList<>();
         catalog.tables().forEach(table -> changes.add(new CatalogChange.CreateTable(table)));
-        catalog.withDependencies(catalog.views()).forEach(view -> changes.add(new CatalogChange.CreateView(view)));
+        catalog.withDependencies(catalog.views())
+                .forEach(view -> changes.add(new CatalogChange.CreateView(view.afresh())));
+        catalog.views()
+                .forEach(view ->
+                        catalog.indexesOf(view).forEach(index -> changes.add(new CatalogChange.CreateIndex(index))));
         catalog.roles().recreation().forEach(change -> changes.add(new CatalogChange.ChangeRole(change)));
         return changes;
     }

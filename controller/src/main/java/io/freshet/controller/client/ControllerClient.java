@@ -80,10 +80,10 @@ public final class ControllerClient {
      * each view over those sources steps through it. It fails with 57P03 if the controller can't be reached.
      */
     public CompletableFuture<Moment> takeMoment() {
-        return call(
-                new ControllerCalls.TakeMoment(),
-                READ_TIMEOUT,
-                (reply, result) -> result.complete(((ControllerCalls.FreshMoment) reply).moment()));
+        return call(new ControllerCalls.TakeMoment(), READ_TIMEOUT, (reply, result) -> {
+            ControllerCalls.FreshMoment fresh = (ControllerCalls.FreshMoment) reply;
+            cache.whenAt(fresh.catalogVersion(), _ -> result.complete(fresh.moment()));
+        });
     }
 
     /** Commits a change of the nodes, and gives the membership that has it. A refusal is 22023, with the reason. */

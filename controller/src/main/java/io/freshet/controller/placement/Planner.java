@@ -172,7 +172,7 @@ public final class Planner {
             Map<List<String>, List<Long>> bySources = new LinkedHashMap<>();
             int count = 0;
             Duration longest = Duration.ZERO;
-            for (ViewDef view : situation.catalog().views()) {
+            for (ViewDef view : situation.catalog().runningViews()) {
                 if (!placed.contains(view.id()) && !unborn.contains(view.id())) {
                     bySources
                             .computeIfAbsent(view.sources(), _ -> new ArrayList<>())

@@ -42,6 +42,9 @@ public final class ControllerCalls {
 
     public record Rejected(SqlError error) implements Reply {}
 
-    /** A moment that was taken after the request, over as many sources as answered. */
-    public record FreshMoment(Moment moment) implements Reply {}
+    /** A moment that was taken after the request, over as many sources as answered.
+     *
+     * @param catalogVersion the catalog that tells which definitions of the views count at it
+     */
+    public record FreshMoment(Moment moment, long catalogVersion) implements Reply {}
 }

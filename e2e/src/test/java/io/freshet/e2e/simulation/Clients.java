@@ -13,7 +13,6 @@ import io.freshet.mirror.Subscription;
 import io.freshet.mirror.SubscriptionRequest;
 import io.freshet.mirror.Update;
 import io.freshet.mirror.ViewRows;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
@@ -36,22 +35,21 @@ import org.jspecify.annotations.Nullable;
 
 /** A gateway without its wire protocols, and the clients that use it: writers, readers, subscribers and DDL. */
 final class Clients implements Node {
-    private final Env env;
+    final Env env;
     private final Scenario scenario;
     private final History history;
     private final ControllerClient controller;
-    private final Mirror mirror;
+    final Mirror mirror;
     private final Map<String, SourceWriter> writers = new TreeMap<>();
     private final List<String> unanswered = new ArrayList<>();
-    private Catalog catalog;
 
     Clients(Env env, Scenario scenario) {
         this.env = env;
         this.scenario = scenario;
         this.history = scenario.history;
-        this.controller = new ControllerClient(env, this::catalogChanged);
         this.mirror = Mirror.start(env);
-        this.catalog = controller.catalog();
+        this.controller = new ControllerClient(env, mirror::adopt);
+        mirror.adopt(controller.catalog());
         env.config().sources().forEach(source -> writers.put(source, SourceWriter.connect(env, source)));
         soon(40, this::write);
         soon(40, this::write);
@@ -59,6 +57,7 @@ final class Clients implements Node {
         env.every(Duration.ofMillis(470), () -> whileLoaded(this::readAtOneMoment));
         env.every(Duration.ofMillis(1900), () -> whileLoaded(this::changeViews));
         env.every(Duration.ofMillis(310), () -> whileLoaded(this::takeOverASubscriber));
+        scenario.moreClients.accept(this);
     }
 
     @Override
@@ -78,15 +77,6 @@ final class Clients implements Node {
     CompletableFuture<ViewRows> read(ViewDef view, Frontier atLeast) {
         Frontier floor = history.furthestShown(view.id()).join(atLeast);
         return mirror.read(view, Exprs.TRUE, atLeast).thenApplyAsync(rows -> show(view, floor, rows), env);
-    }
-
-    /** As in a gateway: a view may be dropped before its store has heard of it. */
-    private void catalogChanged(Catalog next) {
-        catalog.views().stream()
-                .map(ViewDef::id)
-                .filter(id -> next.view(id).isEmpty())
-                .forEach(mirror::forget);
-        catalog = next;
     }
 
     private void whileLoaded(Runnable action) {
@@ -141,7 +131,7 @@ final class Clients implements Node {
     }
 
     private void readAtOneMoment() {
-        List<ViewDef> views = List.copyOf(controller.catalog().views());
+        List<ViewDef> views = views();
         Frontier floor = views.stream()
                 .map(view -> history.furthestShown(view.id()))
                 .reduce(history.acknowledged(), Frontier::join);
@@ -183,8 +173,14 @@ final class Clients implements Node {
         new Following(subscriber);
     }
 
+    private List<ViewDef> views() {
+        return controller.catalog().views().stream()
+                .filter(view -> scenario.kindOf(view) != null)
+                .toList();
+    }
+
     private @Nullable ViewDef anyView() {
-        List<ViewDef> views = List.copyOf(controller.catalog().views());
+        List<ViewDef> views = views();
         return views.isEmpty() ? null : views.get(env.random().nextInt(views.size()));
     }
 
@@ -200,7 +196,7 @@ final class Clients implements Node {
     }
 
     /** A future would swallow a failed check, so any failure but these refusals is thrown again on the loop. */
-    private <T> void expect(String request, CompletableFuture<T> future, Set<SqlState> refusals, Consumer<T> then) {
+    <T> void expect(String request, CompletableFuture<T> future, Set<SqlState> refusals, Consumer<T> then) {
         unanswered.add(request);
         var _ = future.whenComplete((value, failure) -> env.execute(() -> {
             unanswered.remove(request);

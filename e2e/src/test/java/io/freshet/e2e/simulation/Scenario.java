@@ -42,6 +42,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +77,9 @@ final class Scenario {
     final History history = new History();
     final List<Subscriber> subscribers = new ArrayList<>();
     boolean loaded;
+
+    /** Starts a test's own clients on each gateway that starts from now on. */
+    Consumer<Clients> moreClients = _ -> {};
 
     /** Whether faults may keep a subscriber away for longer than a moving view's two shards overlap. */
     boolean mayLoseHistory;
@@ -284,7 +288,7 @@ final class Scenario {
         return Sql.bind(Sql.parse(sql).getFirst(), environment, List.of()).statement();
     }
 
-    private <T> T await(CompletableFuture<T> future) {
+    <T> T await(CompletableFuture<T> future) {
         sim.runUntil(future::isDone, RECOVERY);
         return future.join();
     }

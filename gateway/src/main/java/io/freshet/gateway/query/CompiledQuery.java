@@ -3,15 +3,17 @@ package io.freshet.gateway.query;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.eval.Evaluator;
-import io.freshet.plan.AggregateCall;
 import io.freshet.plan.Catalog;
+import io.freshet.plan.ColumnUse;
 import io.freshet.plan.Plan;
+import io.freshet.plan.SortKey;
 import io.freshet.plan.ViewDef;
 import io.freshet.source.Operation;
 import io.freshet.sql.bound.Bound;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -31,6 +33,9 @@ public final class CompiledQuery {
     /** The whole of {@link #plan}, if that is a projection of one input. It is empty if no column changes. */
     final @Nullable List<Evaluator> projection;
 
+    /** As much of the query's order as is one of its only input's columns, if the query is such a projection. */
+    final List<SortKey> inputOrder;
+
     private final Catalog catalog;
     private final Predicate<ViewDef> stored;
     private final Map<Leaf, Plan> placeholders = new HashMap<>();
@@ -44,8 +49,9 @@ public final class CompiledQuery {
         this.stored = stored;
         this.offset = Evaluator.compile(select.offset());
         this.limit = Evaluator.compile(select.limit());
-        this.plan = extract(select.plan(), all(select.plan()));
+        this.plan = extract(Pushdown.apply(select.plan()), ColumnUse.all(select.plan()));
         this.projection = projection(plan);
+        this.inputOrder = projection == null ? List.of() : inputOrder(plan, select.order());
     }
 
     static int place(Plan placeholder) {
@@ -58,25 +64,36 @@ public final class CompiledQuery {
             case Plan.ViewScan scan
             when !stored.test(view(scan)) -> extract(view(scan).plan(), read);
             case Plan.Filter(Plan input, Expr predicate) when isLeaf(input) -> placeholder(input, predicate, read);
-            case Plan.Filter filter ->
-                filter.mapInputs(input -> extract(input, plus(read, List.of(filter.predicate()))));
-            case Plan.Project project ->
-                project.mapInputs(input -> extract(input, plus(new BitSet(), project.outputs())));
-            case Plan.Aggregate aggregate -> aggregate.mapInputs(input -> extract(input, readBy(aggregate)));
-            case Plan.Join join -> extractJoin(join, plus(read, List.of(join.condition())));
+
             case Plan leaf when isLeaf(leaf) -> placeholder(leaf, Exprs.TRUE, read);
-            default -> node.mapInputs(input -> extract(input, all(input)));
+            // Here any column may break a tie.
+            case Plan.TopK _, Plan.Window _ -> node.mapInputs(input -> extract(input, ColumnUse.all(input)));
+            default -> {
+                Iterator<BitSet> used = ColumnUse.ofInputs(node, read).iterator();
+                yield node.mapInputs(input -> extract(input, used.next()));
+            }
         };
     }
 
-    private Plan extractJoin(Plan.Join join, BitSet read) {
-        int left = join.left().types().size();
-        int right = join.right().types().size();
-        return new Plan.Join(
-                join.kind(),
-                extract(join.left(), read.get(0, left)),
-                extract(join.right(), read.get(left, left + right)),
-                join.condition());
+    private static List<SortKey> inputOrder(Plan plan, List<SortKey> order) {
+        if (!(plan instanceof Plan.Project project)) {
+            return order;
+        }
+        List<Expr> outputs = project.outputs();
+        return order.stream()
+                .takeWhile(key -> outputs.get(key.column()) instanceof Expr.Column)
+                .map(key -> new SortKey(
+                        ((Expr.Column) outputs.get(key.column())).index(), key.descending(), key.nullsFirst()))
+                .toList();
+    }
+
+    /** The views that it reads from the mirror. */
+    public List<ViewDef> views() {
+        return inputs.stream()
+                .filter(Input.View.class::isInstance)
+                .map(input -> ((Input.View) input).view())
+                .distinct()
+                .toList();
     }
 
     private boolean isLeaf(Plan node) {
@@ -136,25 +153,10 @@ public final class CompiledQuery {
         return unchanged && outputs.size() <= input.types().size() ? List.of() : compile(outputs);
     }
 
-    private static BitSet readBy(Plan.Aggregate aggregate) {
-        BitSet read = plus(new BitSet(), aggregate.keys());
-        for (AggregateCall call : aggregate.calls()) {
-            read = plus(plus(read, call.arguments()), List.of(call.filter()));
-            read.or(call.order().isEmpty() ? new BitSet() : all(aggregate.input()));
-        }
-        return read;
-    }
-
     private static BitSet plus(BitSet read, List<Expr> expressions) {
         BitSet union = (BitSet) read.clone();
         expressions.forEach(expression -> union.or(Exprs.columns(expression)));
         return union;
-    }
-
-    private static BitSet all(Plan plan) {
-        BitSet columns = new BitSet();
-        columns.set(0, plan.types().size());
-        return columns;
     }
 
     private static List<Evaluator> compile(List<Expr> expressions) {

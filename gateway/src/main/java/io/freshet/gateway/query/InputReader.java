@@ -17,6 +17,7 @@ import io.freshet.gateway.rows.RowSource;
 import io.freshet.gateway.rows.Rows;
 import io.freshet.mirror.ViewRows;
 import io.freshet.plan.TableDef;
+import io.freshet.plan.Top;
 import io.freshet.source.Operation;
 import io.freshet.source.Selection;
 import io.freshet.source.SourceReader;
@@ -38,13 +39,22 @@ final class InputReader {
     private final Bindings bindings;
 
     private final List<Input> inputs;
+    private final Top top;
     private final List<Input.View> views;
     private final List<Input.Table> tables;
 
     /** The source, if any, whose tables are read at its primary. Other tables are read from replicas. */
     private final @Nullable String primary;
 
-    InputReader(Cluster cluster, Job job, ReadScope scope, SystemRows system, List<Input> inputs, Bindings bindings) {
+    InputReader(
+            Cluster cluster,
+            Job job,
+            ReadScope scope,
+            SystemRows system,
+            List<Input> inputs,
+            Bindings bindings,
+            Top top) {
+        this.top = top;
         this.cluster = cluster;
         this.job = job;
         this.scope = scope;
@@ -58,6 +68,10 @@ final class InputReader {
 
     private <T extends Input> List<T> only(Class<T> kind) {
         return inputs.stream().filter(kind::isInstance).map(kind::cast).toList();
+    }
+
+    boolean isReadAtPrimary(Input.Table table) {
+        return table.source().equals(primary);
     }
 
     private @Nullable String choosePrimary() {
@@ -91,8 +105,7 @@ final class InputReader {
         if (primary == null) {
             return CompletableFuture.completedFuture(Map.of());
         }
-        List<Input.Table> own =
-                tables.stream().filter(table -> table.source().equals(primary)).toList();
+        List<Input.Table> own = tables.stream().filter(this::isReadAtPrimary).toList();
         List<Operation> reads = new ArrayList<>();
         for (Input.Table table : own) {
             Operation.Scan scan = table.scan();
@@ -138,8 +151,8 @@ final class InputReader {
         Expr filter = Constants.fix(input.filter(), bindings);
         return job.await(
                 at == null
-                        ? cluster.mirror().read(input.view(), filter, scope.minFrontier())
-                        : at.pin().read(input.view(), filter));
+                        ? cluster.mirror().read(input.view(), filter, top, scope.minFrontier())
+                        : at.pin().read(input.view(), filter, top));
     }
 
     private RowSource readReplica(Input.Table input, Moment moment) {

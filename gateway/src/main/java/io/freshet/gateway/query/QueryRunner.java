@@ -7,6 +7,7 @@ import io.freshet.dataflow.OneShot;
 import io.freshet.expr.Datum;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
+import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
@@ -14,7 +15,9 @@ import io.freshet.gateway.rows.RowSource;
 import io.freshet.gateway.rows.Rows;
 import io.freshet.gateway.rows.Sorter;
 import io.freshet.plan.Plan;
+import io.freshet.plan.Top;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -26,13 +29,16 @@ public final class QueryRunner {
     /** Sorting this much takes about as long as handing it to another thread. */
     private static final long LIGHT_SORT_BYTES = 32 << 10;
 
+    /** How much input is handed to another thread at a time. */
+    private static final long FEED_BYTES = 256 << 10;
+
     private final Job job;
     private final CompiledQuery query;
     private final Bindings bindings;
     private final long offset;
     private final long limit;
 
-    private QueryRunner(Job job, CompiledQuery query, Bindings bindings) {
+    QueryRunner(Job job, CompiledQuery query, Bindings bindings) {
         this.job = job;
         this.query = query;
         this.bindings = bindings;
@@ -45,7 +51,7 @@ public final class QueryRunner {
         long start = cluster.env().nanoTime();
         QueryRunner runner = new QueryRunner(job, query, bindings);
         boolean anyRowsWillDo = query.projection != null && query.select.order().isEmpty();
-        return new InputReader(cluster, job, scope, system, query.inputs, bindings)
+        return new InputReader(cluster, job, scope, system, query.inputs, bindings, runner.top())
                 .open(anyRowsWillDo ? runner.wanted() : Long.MAX_VALUE)
                 .thenCompose(inputs -> runner.compute(inputs).thenApply(rows -> {
                     cluster.meters().reads().record(cluster.env().nanoTime() - start, TimeUnit.NANOSECONDS);
@@ -60,6 +66,16 @@ public final class QueryRunner {
 
     private long wanted() {
         return limit > Long.MAX_VALUE - offset ? Long.MAX_VALUE : offset + limit;
+    }
+
+    /** How much of a view the query needs. */
+    Top top() {
+        return query.inputOrder.isEmpty() ? Top.ALL : new Top(query.inputOrder, wanted());
+    }
+
+    /** The plan with this execution's parameters and time in it. */
+    Plan fixedPlan() {
+        return query.plan.mapExpressions(expr -> Constants.fix(expr, bindings));
     }
 
     private CompletableFuture<RowSource> compute(List<Answer> inputs) {
@@ -79,24 +95,43 @@ public final class QueryRunner {
                 : Rows.project(input, query.plan.inputs().getFirst().types().size(), outputs, bindings);
     }
 
+    /** The inputs stream through the operators, so only those take memory. */
     private CompletableFuture<RowSource> evaluate(List<Answer> inputs) {
-        List<List<RowBatch>> gathered = new ArrayList<>();
-        return Futures.repeat(() -> gathered.size() == inputs.size()
-                        ? Futures.stop()
-                        : Rows.gather(job, inputs.get(gathered.size()).rows()).thenApply(rows -> {
-                            gathered.add(rows);
-                            Rows.checkMemory(
-                                    gathered.stream().mapToLong(Rows::byteSize).sum());
-                            return true;
-                        }))
-                .thenCompose(_ -> job.offload(() -> {
-                    Plan plan = query.plan.mapExpressions(expr -> Constants.fix(expr, bindings));
-                    return OneShot.evaluate(
-                            plan,
-                            leaf -> gathered.get(CompiledQuery.place(leaf)),
-                            new Limits(Rows.MAX_QUERY_BYTES, job::checkpoint));
-                }))
+        CompletableFuture<RowSource> result = job.offload(
+                        () -> new OneShot(fixedPlan(), new Limits(Rows.MAX_QUERY_BYTES, job::checkpoint)))
+                .thenCompose(operators -> {
+                    Iterator<Plan> leaves = operators.leaves().iterator();
+                    return Futures.repeat(() -> leaves.hasNext()
+                                    ? Futures.againAfter(feed(operators, leaves.next(), inputs))
+                                    : Futures.stop())
+                            .thenCompose(_ -> job.offload(operators::finish));
+                })
                 .thenApply(rows -> RowSource.of(List.of(rows)));
+        return Futures.andFinally(
+                result, () -> inputs.forEach(input -> input.rows().close()));
+    }
+
+    private CompletableFuture<Done> feed(OneShot operators, Plan leaf, List<Answer> inputs) {
+        RowSource input = inputs.get(CompiledQuery.place(leaf)).rows();
+        return Futures.repeat(() -> {
+            List<RowBatch> batches = new ArrayList<>();
+            for (long bytes = 0;
+                    bytes < FEED_BYTES;
+                    bytes += 1 + batches.getLast().byteSize()) {
+                RowBatch batch = input.poll();
+                if (batch == null) {
+                    break;
+                }
+                batches.add(batch);
+            }
+            if (batches.isEmpty()) {
+                return input.ended() ? Futures.stop() : Futures.againAfter(input.await(job));
+            }
+            return job.offload(() -> {
+                batches.forEach(batch -> operators.feed(leaf, batch));
+                return true;
+            });
+        });
     }
 
     private CompletableFuture<RowSource> sortAndCut(RowSource rows) {

@@ -8,6 +8,7 @@ import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.mirror.Pin;
+import io.freshet.plan.Catalog;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +22,8 @@ public final class Snapshot implements AutoCloseable {
     private final Cluster cluster;
     private @Nullable Pinned pinned;
     private boolean used;
+    private @Nullable Catalog latest;
+    private @Nullable Catalog atMoment;
 
     record Pinned(Moment moment, Pin pin) {}
 
@@ -55,6 +58,20 @@ public final class Snapshot implements AutoCloseable {
         });
     }
 
+    /** The catalog with the definitions of views that count at the moment, once that has been taken. */
+    @SuppressWarnings("ReferenceEquality") // Plans are kept for as long as their catalog is the same object.
+    public Catalog catalog() {
+        Catalog current = cluster.catalog();
+        if (pinned == null) {
+            return current;
+        }
+        if (atMoment == null || latest != current) {
+            latest = current;
+            atMoment = current.asOf(pinned.moment.seq());
+        }
+        return atMoment;
+    }
+
     private CompletableFuture<Pinned> take(Job job) {
         if (pinned != null) {
             return CompletableFuture.completedFuture(pinned);
@@ -71,6 +88,7 @@ public final class Snapshot implements AutoCloseable {
         if (pinned != null) {
             pinned.pin.close();
             pinned = null;
+            atMoment = null;
         }
     }
 

@@ -157,6 +157,8 @@ final class Writes {
             if (change instanceof CatalogChange.CreateView create) {
                 // A view that workers couldn't compile would never fill, so it is refused now.
                 Dataflow.check(create.view());
+            } else if (change instanceof CatalogChange.ReplaceView replace) {
+                Dataflow.check(replace.view());
             }
         }
         transaction.define(define.changes());

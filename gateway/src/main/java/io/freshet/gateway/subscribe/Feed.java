@@ -147,7 +147,7 @@ public final class Feed implements AutoCloseable {
     private void checkPrivilege() {
         Catalog catalog = cluster.catalog();
         if (catalog.version() != allowedAtVersion) {
-            user.check(catalog, Privilege.SELECT, view.id());
+            user.check(catalog, Privilege.SELECT, view.relation());
             allowedAtVersion = catalog.version();
         }
     }
@@ -173,7 +173,9 @@ public final class Feed implements AutoCloseable {
         long lag = latest == null
                 ? TimeUnit.NANOSECONDS.toMillis(now - openedAt)
                 : cluster.controller().lagMillis(latest);
-        String reason = lag > Cluster.STALLED_MILLIS ? cluster.waitingFor(view, latest) : null;
+        String reason = lag > Cluster.STALLED_MILLIS
+                ? cluster.waitingFor(cluster.catalog().successor(view).orElse(view), latest)
+                : null;
         if (reason != null) {
             noticedAt = now;
             onLag.accept(new Lag(view.name(), lag, reason));

@@ -7,6 +7,7 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.function.Identifiers;
+import io.freshet.plan.Catalog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -21,8 +22,9 @@ final class CatalogFunctions {
     static void defineAll() {
         perRelation("$oids", OID, (relation, _) -> relation.oid());
         perRelation("$names", TEXT, (relation, _) -> relation.qualifiedName());
-        perRelation("$keys", TEXT, (_, table) -> table.keyList());
-        perRelation("$definitions", TEXT, CatalogFunctions::definition);
+        perRelation("$keys", TEXT, (_, index) -> index == null ? "" : index.keyList());
+        perRelation(
+                "$definitions", TEXT, (relation, index) -> index == null ? relation.definition() : index.definition());
         SystemFunctions.define("$schemas", List.of(), TEXT.array(), (caller, _) -> PgCatalog.schemas(caller));
         SystemFunctions.define(
                 "$schema_oids",
@@ -67,25 +69,17 @@ final class CatalogFunctions {
         }
     }
 
-    /** An array with a value for each table, index and view, given the relation and the one that it belongs to. */
-    private static void perRelation(String name, SqlType type, BiFunction<Relation, Relation, @Nullable Object> value) {
+    /** An array with a value for each table, index and view, given the relation and, if it is an index, what it indexes. */
+    private static void perRelation(
+            String name, SqlType type, BiFunction<Relation, Relation.@Nullable Indexed, @Nullable Object> value) {
         SystemFunctions.define(name, List.of(), type.array(), (caller, _) -> {
             List<@Nullable Object> values = new ArrayList<>();
             for (Relation relation : Relation.of(caller)) {
-                values.add(value.apply(relation, relation));
-                if (relation.kind() == Relation.TABLE) {
-                    values.add(value.apply(relation.index(), relation));
-                }
+                values.add(value.apply(relation, null));
+                relation.indexed().forEach(index -> values.add(value.apply(index.asRelation(), index)));
             }
             return values;
         });
-    }
-
-    private static @Nullable String definition(Relation relation, Relation table) {
-        return relation.kind() != Relation.INDEX
-                ? relation.definition()
-                : "CREATE UNIQUE INDEX " + Identifiers.quote(relation.name()) + " ON " + table.qualifiedName()
-                        + " USING btree (" + table.keyList() + ")";
     }
 
     /** The catalog's own tables are not listed in it, and their OIDs match nothing. */
@@ -106,7 +100,7 @@ final class CatalogFunctions {
         List<String> parts = Identifiers.parse(name);
         return Relation.withIndexes(caller).stream()
                 .filter(relation -> parts.equals(List.of(relation.schema(), relation.name()))
-                        || (relation.kind() == Relation.VIEW && parts.equals(List.of(relation.name()))))
+                        || (relation.schema().equals(Catalog.VIEW_SCHEMA) && parts.equals(List.of(relation.name()))))
                 .findFirst();
     }
 }

@@ -15,7 +15,6 @@ import io.freshet.expr.function.Identifiers;
 import io.freshet.gateway.settings.Setting;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.access.Roles;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -60,6 +59,7 @@ final class PgCatalog {
                 attributes(),
                 defaults(),
                 indexes(),
+                indexDefinitions(),
                 constraints(),
                 types(),
                 RoleCatalog.roles(),
@@ -100,7 +100,7 @@ final class PgCatalog {
                 .column("relnamespace", OID, relation -> schemaOid(relation.schema()))
                 .column("relkind", CHAR, Relation::kind)
                 .column("relnatts", INT2, relation -> relation.columns().size())
-                .column("relhasindex", BOOLEAN, relation -> relation.kind() == Relation.TABLE)
+                .column("relhasindex", BOOLEAN, relation -> !relation.indexes().isEmpty())
                 .column("relam", OID, relation -> relation.kind() == Relation.INDEX ? BTREE : 0)
                 .fixed(OID, OWNER, "relowner")
                 .fixed(OID, 0, "reltype", "reloftype", "reltablespace", "reltoastrelid")
@@ -158,30 +158,38 @@ final class PgCatalog {
                         attribute -> Types.describe(attribute.column().defaultValue()));
     }
 
-    private static SystemRelation.Builder<Relation> indexes() {
-        return SystemRelation.of("pg_catalog.pg_index", Relation::tables)
-                .column("indexrelid", OID, table -> table.index().oid())
-                .column("indrelid", OID, Relation::oid)
-                .column("indnatts", INT2, table -> table.key().size())
-                .column("indnkeyatts", INT2, table -> table.key().size())
-                .column("indkey", INT2.array(), Relation::keyNumbers)
-                .column(
-                        "indoption",
-                        INT2.array(),
-                        table -> Collections.nCopies(table.key().size(), 0))
-                .fixed(BOOLEAN, true, "indisprimary", "indisunique", "indisvalid")
+    private static SystemRelation.Builder<Relation.Indexed> indexDefinitions() {
+        return SystemRelation.of("pg_catalog.pg_indexes", Relation::allIndexes)
+                .column("schemaname", NAME, each -> each.on().schema())
+                .column("tablename", NAME, each -> each.on().name())
+                .column("indexname", NAME, each -> each.index().name())
+                .fixed(NAME, null, "tablespace")
+                .column("indexdef", TEXT, Relation.Indexed::definition);
+    }
+
+    private static SystemRelation.Builder<Relation.Indexed> indexes() {
+        return SystemRelation.of("pg_catalog.pg_index", Relation::allIndexes)
+                .column("indexrelid", OID, each -> each.index().oid())
+                .column("indrelid", OID, each -> each.on().oid())
+                .column("indnatts", INT2, each -> each.index().keys().size())
+                .column("indnkeyatts", INT2, each -> each.index().keys().size())
+                .column("indkey", INT2.array(), Relation.Indexed::keyNumbers)
+                .column("indoption", INT2.array(), Relation.Indexed::options)
+                .column("indisprimary", BOOLEAN, each -> each.index().primary())
+                .column("indisunique", BOOLEAN, each -> each.index().primary())
+                .fixed(BOOLEAN, true, "indisvalid")
                 .fixed(BOOLEAN, false, "indisclustered", "indisreplident")
                 .fixed(TEXT, null, "indpred", "indexprs");
     }
 
-    private static SystemRelation.Builder<Relation> constraints() {
-        return SystemRelation.of("pg_catalog.pg_constraint", Relation::tables)
+    private static SystemRelation.Builder<Relation.Indexed> constraints() {
+        return SystemRelation.of("pg_catalog.pg_constraint", Relation::primaryKeys)
                 .column("oid", OID, table -> table.index().oid())
                 .column("conname", NAME, table -> table.index().name())
-                .column("connamespace", OID, table -> schemaOid(table.schema()))
-                .column("conrelid", OID, Relation::oid)
+                .column("connamespace", OID, table -> schemaOid(table.on().schema()))
+                .column("conrelid", OID, table -> table.on().oid())
                 .column("conindid", OID, table -> table.index().oid())
-                .column("conkey", INT2.array(), Relation::keyNumbers)
+                .column("conkey", INT2.array(), Relation.Indexed::keyNumbers)
                 .fixed(CHAR, 'p', "contype")
                 .fixed(CHAR, ' ', "confupdtype", "confdeltype")
                 .fixed(OID, 0, "contypid", "confrelid", "conparentid")

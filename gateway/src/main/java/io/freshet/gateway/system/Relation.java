@@ -3,6 +3,7 @@ package io.freshet.gateway.system;
 import io.freshet.expr.function.Identifiers;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
+import io.freshet.plan.SortKey;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import java.util.ArrayList;
@@ -11,13 +12,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A table, a view or a primary key's index, as PostgreSQL's catalogs show it.
+ * A table, a view or an index, as PostgreSQL's catalogs show it.
  *
  * @param kind {@code relkind}
- * @param key the places of the primary key's columns; none for a view
+ *
  * @param definition a view's query
  */
 record Relation(
@@ -26,17 +28,55 @@ record Relation(
         String schema,
         String name,
         List<ColumnDef> columns,
-        List<Integer> key,
         @Nullable String definition,
-        List<String> accessList) {
+        List<String> accessList,
+        List<Index> indexes) {
     static final char TABLE = 'r';
     static final char VIEW = 'm';
     static final char INDEX = 'i';
 
-    /** Views, and only views, have OIDs from here on. They are all that the search path finds. */
+    /** Views and their indexes, and nothing else, have OIDs from here on. They are all that the search path finds. */
     static final long FIRST_VIEW_OID = 1L << 30;
 
     private static final long FIRST_TABLE_OID = 1L << 29;
+
+    /** A table's primary key, whose constraint has the same name and OID, or an index on a view. */
+    record Index(long oid, String name, boolean primary, List<SortKey> keys) {}
+
+    /** An index with the relation that it is on. */
+    record Indexed(Relation on, Index index) {
+        Relation asRelation() {
+            return new Relation(index.oid, INDEX, on.schema, index.name, List.of(), null, List.of(), List.of());
+        }
+
+        List<Integer> keyNumbers() {
+            return index.keys.stream().map(key -> key.column() + 1).toList();
+        }
+
+        /** {@code indoption}. */
+        List<Integer> options() {
+            return index.keys.stream()
+                    .map(key -> (key.descending() ? 1 : 0) + (key.nullsFirst() ? 2 : 0))
+                    .toList();
+        }
+
+        /** The key's columns as SQL lists them. */
+        String keyList() {
+            return index.keys.stream().map(this::describe).collect(Collectors.joining(", "));
+        }
+
+        String definition() {
+            return "CREATE " + (index.primary ? "UNIQUE " : "") + "INDEX " + Identifiers.quote(index.name) + " ON "
+                    + Identifiers.quote(on.schema) + "." + Identifiers.quote(on.name) + " USING btree (" + keyList()
+                    + ")";
+        }
+
+        private String describe(SortKey key) {
+            String nulls =
+                    key.nullsFirst() == key.descending() ? "" : key.nullsFirst() ? " NULLS FIRST" : " NULLS LAST";
+            return Identifiers.quote(on.columns.get(key.column()).name()) + (key.descending() ? " DESC" : "") + nulls;
+        }
+    }
 
     /** One column of a relation, numbered from 1. */
     record Attribute(Relation relation, int number, ColumnDef column) {}
@@ -48,32 +88,37 @@ record Relation(
         List<Relation> all = new ArrayList<>();
         for (TableDef table : caller.user().tables(catalog)) {
             long oid = oid(FIRST_TABLE_OID, table.id(), taken);
+            List<SortKey> key = table.primaryKey().stream()
+                    .map(place -> SortKey.ascending(table.visiblePlaces().indexOf(place)))
+                    .toList();
             all.add(new Relation(
                     oid,
                     TABLE,
                     table.source(),
                     table.name(),
                     table.visibleColumns(),
-                    table.primaryKey().stream()
-                            .map(table.visiblePlaces()::indexOf)
-                            .toList(),
                     null,
-                    RoleCatalog.accessList(caller, table.id())));
+                    RoleCatalog.accessList(caller, table.id()),
+                    List.of(new Index(oid + 1, table.name() + "_pkey", true, key))));
         }
         for (ViewDef view : caller.user().views(catalog)) {
             List<ColumnDef> columns = view.columns().stream()
                     .map(column -> ColumnDef.of(column.name(), column.type()))
                     .toList();
             long oid = oid(FIRST_VIEW_OID, view.relation(), taken);
+            List<Index> indexes = catalog.indexesOf(view).stream()
+                    .map(index ->
+                            new Index(oid(FIRST_VIEW_OID, index.id(), taken), index.name(), false, index.order(view)))
+                    .toList();
             all.add(new Relation(
                     oid,
                     VIEW,
                     Catalog.VIEW_SCHEMA,
                     view.name(),
                     columns,
-                    List.of(),
                     view.sql(),
-                    RoleCatalog.accessList(caller, view.relation())));
+                    RoleCatalog.accessList(caller, view.relation()),
+                    indexes));
         }
         return all;
     }
@@ -87,12 +132,18 @@ record Relation(
     }
 
     static List<Relation> withIndexes(Caller caller) {
-        List<Relation> all = of(caller);
-        all.addAll(all.stream()
-                .filter(relation -> relation.kind == TABLE)
-                .map(Relation::index)
-                .toList());
-        return all;
+        return of(caller).stream()
+                .flatMap(relation ->
+                        Stream.concat(Stream.of(relation), relation.indexed().map(Indexed::asRelation)))
+                .toList();
+    }
+
+    static List<Indexed> allIndexes(Caller caller) {
+        return of(caller).stream().flatMap(Relation::indexed).toList();
+    }
+
+    static List<Indexed> primaryKeys(Caller caller) {
+        return allIndexes(caller).stream().filter(each -> each.index.primary).toList();
     }
 
     static List<Attribute> attributes(Caller caller) {
@@ -111,24 +162,12 @@ record Relation(
         return oid;
     }
 
-    /** A table's primary key. The constraint has the same name and OID. */
-    Relation index() {
-        return new Relation(oid + 1, INDEX, schema, name + "_pkey", List.of(), List.of(), null, List.of());
-    }
-
-    List<Integer> keyNumbers() {
-        return key.stream().map(place -> place + 1).toList();
-    }
-
-    /** The key's columns as SQL lists them. */
-    String keyList() {
-        return key.stream()
-                .map(place -> Identifiers.quote(columns.get(place).name()))
-                .collect(Collectors.joining(", "));
+    Stream<Indexed> indexed() {
+        return indexes.stream().map(index -> new Indexed(this, index));
     }
 
     /** The name as a statement would write it. */
     String qualifiedName() {
-        return (kind == VIEW ? "" : Identifiers.quote(schema) + ".") + Identifiers.quote(name);
+        return (schema.equals(Catalog.VIEW_SCHEMA) ? "" : Identifiers.quote(schema) + ".") + Identifiers.quote(name);
     }
 }

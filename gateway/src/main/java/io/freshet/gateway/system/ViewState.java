@@ -35,6 +35,9 @@ public record ViewState(
 
     private static ViewState of(Cluster cluster, ViewDef view, @Nullable ViewStatus status) {
         Moment published = status == null ? null : status.published();
+        if (published != null && !view.isShownAt(published)) {
+            published = null;
+        }
         return new ViewState(
                 view,
                 published == null ? null : published.frontier().toString(),

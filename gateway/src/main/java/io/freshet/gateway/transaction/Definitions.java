@@ -8,6 +8,7 @@ import io.freshet.gateway.cluster.Cluster;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.TableDef;
+import io.freshet.plan.ViewDef;
 import io.freshet.source.Operation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,28 +23,36 @@ final class Definitions {
     private final List<CatalogChange> changes = new ArrayList<>();
     private final List<TableDef> droppedTables = new ArrayList<>();
     private final AlteredTables altered;
+    private final ReplacedViews replaced;
+    private final List<Long> droppedViews = new ArrayList<>();
     private Catalog base;
     private Catalog overlaid;
+
+    /** The same, with the views that the transaction replaces as they will be. */
+    private Catalog visible;
 
     Definitions(Cluster cluster) {
         this.cluster = cluster;
         this.altered = new AlteredTables(cluster);
         this.base = cluster.catalog();
         this.overlaid = base;
+        this.visible = base;
+        this.replaced = new ReplacedViews(cluster);
     }
 
     Catalog catalog() {
         Catalog latest = cluster.catalog();
         if (latest.version() != base.version()) {
             overlaid = latest.apply(changes);
+            visible = replaced.preview(overlaid);
             base = latest;
         }
-        return overlaid;
+        return visible;
     }
 
     void add(List<CatalogChange> more) {
         Catalog before = catalog();
-        overlaid = before.apply(more);
+        overlaid = overlaid.apply(more);
         changes.addAll(more);
         for (CatalogChange change : more) {
             if (change instanceof CatalogChange.DropTable(long id)) {
@@ -51,16 +60,24 @@ final class Definitions {
                 altered.remove(id);
             } else if (change instanceof CatalogChange.AlterTable(TableDef table)) {
                 altered.add(before.table(table.id()).orElseThrow(), table);
+            } else if (change instanceof CatalogChange.ReplaceView(ViewDef view)) {
+                replaced.add(view);
+            } else if (change instanceof CatalogChange.DropView(long relation)) {
+                base.viewOfRelation(relation).ifPresent(view -> droppedViews.add(view.id()));
+                replaced.remove(relation);
             }
         }
+        visible = replaced.preview(overlaid);
     }
 
-    /** Whether the transaction itself made the table or view with this id. */
+    /** Whether the transaction itself made the table with this id. */
     boolean created(long id) {
         return changes.stream()
-                .anyMatch(change -> (change instanceof CatalogChange.CreateTable(TableDef table) && table.id() == id)
-                        || (change instanceof CatalogChange.CreateView create
-                                && create.view().id() == id));
+                .anyMatch(change -> change instanceof CatalogChange.CreateTable(TableDef table) && table.id() == id);
+    }
+
+    boolean isCommitted(ViewDef view) {
+        return base.view(view.name()).filter(named -> named.id() == view.id()).isPresent();
     }
 
     CompletableFuture<Done> commit(Job job) {
@@ -72,7 +89,9 @@ final class Definitions {
                         .map(table -> tell(cluster, job, table, new Operation.Drop(table)))
                         .toList()))
                 .thenCompose(_ -> altered.announce(job))
-                .thenCompose(_ -> awaitViewsGone(job));
+                .thenCompose(_ -> awaitViewsGone(job))
+                .thenCompose(_ -> replaced.awaitSwitch(
+                        job, changes.stream().allMatch(CatalogChange.ReplaceView.class::isInstance)));
     }
 
     private CompletableFuture<Catalog> changeCatalog(Job job) {
@@ -90,14 +109,10 @@ final class Definitions {
      * either could still read the view, so the client is not told yet. The drop stands even if it stops waiting.
      */
     private CompletableFuture<Done> awaitViewsGone(Job job) {
-        List<Long> dropped = changes.stream()
-                .filter(CatalogChange.DropView.class::isInstance)
-                .map(change -> ((CatalogChange.DropView) change).id())
-                .toList();
-        return Futures.repeat(() -> dropped.isEmpty()
+        return Futures.repeat(() -> droppedViews.isEmpty()
                         ? Futures.stop()
                         : job.await(cluster.mirror().statuses())
-                                .thenCompose(stored -> dropped.stream().anyMatch(stored::containsKey)
+                                .thenCompose(stored -> droppedViews.stream().anyMatch(stored::containsKey)
                                         ? Futures.againAfter(job.sleep(POLL_PERIOD))
                                         : Futures.stop()))
                 .exceptionally(_ -> Done.DONE);

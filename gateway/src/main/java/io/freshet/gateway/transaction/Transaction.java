@@ -107,12 +107,15 @@ public final class Transaction implements ReadScope {
     }
 
     public Catalog catalog() {
-        return definitions == null ? cluster.catalog() : definitions.catalog();
+        if (definitions != null) {
+            return definitions.catalog();
+        }
+        return snapshot == null ? cluster.catalog() : snapshot.catalog();
     }
 
-    /** False for a view that this transaction has created, which no store has yet. */
+    /** False for a view that this transaction has created or replaced, which no store has yet. */
     public boolean isStored(ViewDef view) {
-        return definitions == null || !definitions.created(view.id());
+        return definitions == null || definitions.isCommitted(view);
     }
 
     public void checkWritable(String command) {

@@ -31,6 +31,17 @@ public record Query(Filter filter, Changes added, Changes removed) {
         return result;
     }
 
+    /** Runs it here and now, only to count. One that fails gives no rows. */
+    boolean givesAtLeast(long wanted) {
+        long count = 0;
+        for (RowBatch rows : attempt().exceptionally(_ -> List.of()).resultNow()) {
+            for (RowBatch.Cursor row = rows.cursor(); row.next(); ) {
+                count += row.diff();
+            }
+        }
+        return count >= wanted;
+    }
+
     private CompletableFuture<List<RowBatch>> attempt() {
         try {
             return CompletableFuture.completedFuture(compute());

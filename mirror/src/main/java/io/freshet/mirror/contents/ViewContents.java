@@ -2,6 +2,11 @@ package io.freshet.mirror.contents;
 
 import io.freshet.core.SqlError;
 import io.freshet.core.row.RowBatch;
+import io.freshet.expr.Expr;
+import io.freshet.plan.IndexDef;
+import io.freshet.plan.IndexScan;
+import io.freshet.plan.Top;
+import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.store.rows.Batches;
 import io.freshet.store.rows.Pieces;
@@ -9,12 +14,17 @@ import io.freshet.store.rows.RowBag;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A view's rows and errors. Each index holds every row, so a view that is filtered one way is kept just once. */
 public final class ViewContents {
     private static final int MAX_INDEXES = 4;
     private static final long MIN_BYTES_TO_INDEX = 16 << 10;
+    /** A transaction that is further behind than this reads without the declared indexes. */
+    private static final long MAX_LATER_BYTES = 1 << 20;
+
     /** Every read scans the recent changes, which takes some microseconds at this size. */
     private static final long MAX_RECENT_BYTES = 32 << 10;
 
@@ -25,6 +35,7 @@ public final class ViewContents {
     private final List<Use> indexes = new ArrayList<>();
 
     private final RowBag errors = new RowBag();
+    private final DeclaredIndexes declared = new DeclaredIndexes();
     /** Changes that no index has yet. Indexing them in bulk touches each bucket less often, and delays no delivery. */
     private final List<RowBatch> recent = new ArrayList<>();
 
@@ -108,11 +119,37 @@ public final class ViewContents {
         }
         Use added = new Use(new RowIndex(filter.keyColumns(), source.byteSize()), false, env.nanoTime());
         indexes.add(added);
-        fill(added, Pieces.of(source.all()), onBuilt);
+        fill(batch -> added.index.add(batch, true), Pieces.of(source.all()), () -> {
+            complete(added);
+            onBuilt.run();
+        });
         return false;
     }
 
+    /** Keeps the ordered indexes that the catalog has for the view, and builds new ones between other events. */
+    public void declare(ViewDef view, List<IndexDef> wanted) {
+        declared.declare(view, wanted)
+                .forEach((definition, index) -> fill(
+                        index::add, Pieces.of(indexes.getFirst().index.all()), () -> declared.markBuilt(definition)));
+    }
+
+    /** How a declared index can narrow a read, if one can. */
+    public Optional<IndexScan> chooseIndex(ViewDef view, Expr condition, Top top) {
+        return declared.choose(view, condition, top);
+    }
+
+    /** A query that gives at least the first {@code wanted} rows of the scan, as they were before the {@code later} changes. */
+    public Query query(IndexScan scan, Filter filter, long wanted, Changes later) {
+        if (later.byteSize() > MAX_LATER_BYTES) {
+            return new Query(filter, candidates(filter), later);
+        }
+        indexRecent();
+        Query narrowed = declared.query(scan, filter, wanted, later.pieces().toList());
+        return new Query(filter, narrowed.added().plus(errors()), narrowed.removed());
+    }
+
     private void indexRecent() {
+        recent.forEach(declared::add);
         for (Use use : indexes) {
             recent.forEach(changes -> use.index.add(changes, false));
         }
@@ -135,19 +172,18 @@ public final class ViewContents {
     }
 
     /** Changes that arrive meanwhile go straight to the new index, since a sum doesn't depend on order. */
-    private void fill(Use use, Pieces<RowBatch> rows, Runnable onBuilt) {
+    private void fill(Consumer<RowBatch> index, Pieces<RowBatch> rows, Runnable onBuilt) {
         env.schedule(Duration.ZERO, () -> {
             for (long bytes = 0; bytes < Batches.PIECE_BYTES; ) {
                 RowBatch batch = rows.next();
                 if (batch == null) {
-                    complete(use);
                     onBuilt.run();
                     return;
                 }
-                use.index.add(batch, true);
+                index.accept(batch);
                 bytes += batch.byteSize();
             }
-            fill(use, rows, onBuilt);
+            fill(index, rows, onBuilt);
         });
     }
 

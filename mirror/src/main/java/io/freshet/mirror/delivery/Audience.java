@@ -5,7 +5,6 @@ import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
 import io.freshet.core.row.RowBatch;
 import io.freshet.mirror.Update;
-import io.freshet.mirror.contents.Changes;
 import io.freshet.mirror.contents.Filter;
 import io.freshet.mirror.contents.KeyColumns;
 import io.freshet.mirror.contents.Query;
@@ -39,7 +38,8 @@ final class Audience implements Watcher {
     private @Nullable Moment quietMoment;
     private Mailbox.@Nullable Entry quiet;
 
-    private record Start(Filter filter, @Nullable Frontier after) {}
+    /** What a subscriber already has: nothing, or the rows of some definition of the view at a frontier. */
+    record Start(Filter filter, long definition, @Nullable Frontier after) {}
 
     Audience(Env env, FollowedView view) {
         this.env = env;
@@ -50,13 +50,10 @@ final class Audience implements Watcher {
         return view;
     }
 
-    /** Adds a subscriber, whose first update is these changes under its filter. */
-    void join(Subscriber subscriber, @Nullable Frontier after, Supplier<Changes> changes, Moment moment) {
-        Filter filter = subscriber.filter();
-        topics.computeIfAbsent(filter, this::openTopic).subscribers().add(subscriber);
-        Mailbox.Entry first = firstUpdates.computeIfAbsent(
-                new Start(filter, after), _ -> compute(new Query(filter, changes.get(), Changes.NONE), moment));
-        subscriber.sendWhenComputed(first, moment);
+    /** Adds a subscriber, whose first update is the answer to this query. */
+    void join(Subscriber subscriber, Start start, Supplier<Query> query, Moment moment) {
+        topics.computeIfAbsent(start.filter, this::openTopic).subscribers().add(subscriber);
+        subscriber.sendWhenComputed(firstUpdates.computeIfAbsent(start, _ -> compute(query.get(), moment)), moment);
     }
 
     void leave(Subscriber subscriber) {
@@ -143,6 +140,14 @@ final class Audience implements Watcher {
     @Override
     public void onDropped(SqlError error) {
         List.copyOf(topics.values()).forEach(topic -> topic.end(error));
+    }
+
+    @Override
+    public void onClosed() {
+        onInterrupted();
+        for (Topic topic : List.copyOf(topics.values())) {
+            List.copyOf(topic.subscribers()).forEach(Subscriber::rejoin);
+        }
     }
 
     @Override

@@ -10,14 +10,19 @@ import io.freshet.mirror.SubscriptionRequest;
 import io.freshet.mirror.Update;
 import io.freshet.mirror.contents.Changes;
 import io.freshet.mirror.contents.Filter;
+import io.freshet.mirror.contents.Query;
 import io.freshet.mirror.follow.FollowedView;
 import io.freshet.mirror.follow.Past;
 import io.freshet.mirror.follow.Request;
 import io.freshet.mirror.follow.ShardFeed;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import io.freshet.store.ViewRef;
 import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,9 +33,14 @@ public final class Subscriber implements Subscription, Request {
 
     private final Env env;
     private final SubscriptionRequest request;
-    private final Supplier<ShardFeed> feed;
+    private final Function<ViewRef, ShardFeed> feeds;
     private final Mailbox mailbox;
     private final long intervalNanos;
+
+    /** The one that it follows now, which changes when the view is replaced. */
+    private ViewDef definition;
+
+    private @Nullable Handover handover;
     private @Nullable Filter filter;
     private volatile @Nullable FollowedView view;
     private @Nullable Audience audience;
@@ -40,12 +50,17 @@ public final class Subscriber implements Subscription, Request {
     private boolean due;
     private boolean ended;
 
-    /** A subscription that has yet to {@link #start}. {@code feed} is asked on the loop. */
+    /** A subscription that has yet to {@link #start}. {@code feeds} is asked on the loop. */
     public Subscriber(
-            Env env, SubscriptionRequest request, Supplier<ShardFeed> feed, Backlog backlog, Runnable onReady) {
+            Env env,
+            SubscriptionRequest request,
+            Function<ViewRef, ShardFeed> feeds,
+            Backlog backlog,
+            Runnable onReady) {
         this.env = env;
         this.request = request;
-        this.feed = feed;
+        this.feeds = feeds;
+        this.definition = request.view();
         this.mailbox = new Mailbox(backlog, onReady, () -> env.execute(this::start));
         this.intervalNanos = request.progressInterval().toNanos();
     }
@@ -54,7 +69,8 @@ public final class Subscriber implements Subscription, Request {
     public void start() {
         try {
             if (!ended) {
-                view = feed.get().submit(ViewRef.of(request.view()), filter().keyColumns(), this);
+                ViewRef ref = ViewRef.of(definition);
+                view = feeds.apply(ref).submit(ref, filter().keyColumns(), this);
             }
         } catch (SqlException e) {
             fail(e.error());
@@ -82,16 +98,81 @@ public final class Subscriber implements Subscription, Request {
 
     @Override
     public boolean attempt(FollowedView followed, Moment moment) {
-        Frontier after = sent == null ? request.after() : sent.frontier();
-        String refusal = after == null || sent != null ? null : whyNotResumable(followed, moment, after);
-        if (refusal != null) {
-            refuse(after, refusal);
+        if (followed.isClosed()) {
+            return handOver(followed, moment);
+        }
+        if (!definition.isShownAt(moment)) {
+            return false;
+        }
+        Frontier after = frontier();
+        if (handover == null && after != null && !mayResume(followed, moment, after)) {
             return true;
         }
         if (!moment.frontier().covers(request.atLeast())) {
             return false;
         }
-        return after == null ? begin(followed, moment) : resume(followed, moment, after);
+        if (after == null || handover != null) {
+            return begin(followed, moment);
+        }
+        return resume(
+                followed,
+                after,
+                changes -> join(
+                        followed,
+                        moment,
+                        definition.id(),
+                        () -> new Query(
+                                filter(), changes.plus(followed.contents().errors()), Changes.NONE)));
+    }
+
+    @Override
+    public boolean leaves(Catalog catalog) {
+        ViewDef present = catalog.successor(definition).orElse(definition);
+        Frontier after = frontier();
+        if (!present.columns().equals(definition.columns())) {
+            fail(new SqlError(
+                    after == null ? SqlState.UNDEFINED_TABLE : SqlState.SNAPSHOT_TOO_OLD,
+                    "view \"" + definition.name()
+                            + "\" has been replaced by one with other columns: subscribe afresh"));
+            return true;
+        }
+        ViewDef next = present;
+        if (after != null && handover == null) {
+            next = sent == null ? Handover.publisherOf(after, present, catalog) : definition;
+        }
+        if (next.id() == definition.id()) {
+            return false;
+        }
+        definition = next;
+        rejoin();
+        return true;
+    }
+
+    @Override
+    public SqlState whenOutlived() {
+        return frontier() == null ? SqlState.UNDEFINED_TABLE : SqlState.SNAPSHOT_TOO_OLD;
+    }
+
+    /** Leaves the audience, if it is in one, and asks to join again. */
+    void rejoin() {
+        leave();
+        env.execute(this::start);
+    }
+
+    /** The frontier of the rows that the client has, if it has any. */
+    private @Nullable Frontier frontier() {
+        return sent == null ? request.after() : sent.frontier();
+    }
+
+    /** Notes what the client has of a closed definition, and goes on to the successor if that is known yet. */
+    private boolean handOver(FollowedView closed, Moment moment) {
+        Frontier after = frontier();
+        // Until the catalog says where the switch was, a client's frontier may be either definition's.
+        boolean isOwn = sent != null || closed.catalog().successor(definition).isPresent();
+        if (handover == null && after != null && isOwn && mayResume(closed, moment, after)) {
+            var _ = resume(closed, after, later -> handover = Handover.of(closed, filter(), later));
+        }
+        return ended || leaves(closed.catalog());
     }
 
     @Override
@@ -121,6 +202,7 @@ public final class Subscriber implements Subscription, Request {
             leave();
             return;
         }
+        handover = null;
         sent = moment;
         sentNanos = nowNanos;
         if (due && intervalNanos > 0 && audience != null) {
@@ -139,21 +221,26 @@ public final class Subscriber implements Subscription, Request {
         if (!followed.prepare(filter())) {
             return false;
         }
-        join(followed, moment, null, () -> followed.contents().candidates(filter()));
+        Handover had = handover;
+        if (had == null) {
+            join(
+                    followed,
+                    moment,
+                    definition.id(),
+                    () -> new Query(filter(), followed.contents().candidates(filter()), Changes.NONE));
+        } else {
+            join(followed, moment, had.definition(), () -> had.differenceTo(followed, filter()));
+        }
         return true;
     }
 
-    private boolean resume(FollowedView followed, Moment moment, Frontier after) {
+    /** Passes on the changes since the frontier, or refuses. Returns false if they are still to be fetched. */
+    private boolean resume(FollowedView followed, Frontier after, Consumer<Changes> then) {
         switch (followed.since(after)) {
             case Past.Recalling _ -> {
                 return false;
             }
-            case Past.Known(Changes changes) ->
-                join(
-                        followed,
-                        moment,
-                        after,
-                        () -> changes.plus(followed.contents().errors()));
+            case Past.Known(Changes changes) -> then.accept(changes);
             case Past.Unknown _ ->
                 refuse(
                         after,
@@ -164,7 +251,22 @@ public final class Subscriber implements Subscription, Request {
         return true;
     }
 
-    private static @Nullable String whyNotResumable(FollowedView followed, Moment moment, Frontier after) {
+    /** Whether the client's own frontier will do. If not, the subscription has been refused. */
+    private boolean mayResume(FollowedView followed, Moment moment, Frontier after) {
+        String refusal = sent == null ? whyNotResumable(followed, moment, after) : null;
+        if (refusal != null) {
+            refuse(after, refusal);
+        }
+        return refusal == null;
+    }
+
+    private @Nullable String whyNotResumable(FollowedView followed, Moment moment, Frontier after) {
+        ViewDef.Switch since = definition.since();
+        if (since != null && since.tombstones().cover(after)) {
+            return Handover.isPublishedTwice(after, definition)
+                    ? "it was published under two definitions of the view"
+                    : "it belongs to an earlier definition, which had other columns or is no longer kept";
+        }
         if (followed.isAmbiguous(after)) {
             return "an earlier view of that name may have published it";
         }
@@ -181,13 +283,13 @@ public final class Subscriber implements Subscription, Request {
                 "cannot resume view \"" + request.view().name() + "\" after \"" + after + "\": " + reason));
     }
 
-    private void join(FollowedView followed, Moment moment, @Nullable Frontier after, Supplier<Changes> changes) {
+    private void join(FollowedView followed, Moment moment, long had, Supplier<Query> first) {
         Audience joined = followed.watcher(Audience.class, of -> new Audience(env, of));
         audience = joined;
         due = intervalNanos == 0;
         joined.setDue(this, due);
         checkAfter(due ? REPEAT_NANOS : intervalNanos);
-        joined.join(this, after, changes, moment);
+        joined.join(this, new Audience.Start(filter(), had, frontier()), first, moment);
     }
 
     /** Runs when the last line may have grown old. Sending a line doesn't touch the timer, so that it stays cheap. */

@@ -5,11 +5,13 @@ import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
+import io.freshet.core.Tombstones;
 import io.freshet.core.row.RowBatch;
 import io.freshet.mirror.contents.Changes;
 import io.freshet.mirror.contents.Filter;
 import io.freshet.mirror.contents.KeyColumns;
 import io.freshet.mirror.contents.ViewContents;
+import io.freshet.plan.Catalog;
 import io.freshet.runtime.Env;
 import io.freshet.store.ViewRef;
 import io.freshet.store.protocol.Feed;
@@ -38,7 +40,8 @@ public final class FollowedView {
     private ViewHistory history;
     private @Nullable ViewContents snapshot;
     private @Nullable Watcher watcher;
-    private List<Frontier> tombstones = List.of();
+    private Tombstones tombstones = Tombstones.NONE;
+    private boolean closed;
     private volatile @Nullable Moment moment;
     private boolean live;
     private long usedNanos;
@@ -73,9 +76,18 @@ public final class FollowedView {
         return live && feed.isResponsive();
     }
 
+    /** Whether another definition has taken over, or is about to. Its steps are then only for earlier transactions. */
+    public boolean isClosed() {
+        return closed;
+    }
+
+    public Catalog catalog() {
+        return feed.catalog();
+    }
+
     /** Whether an earlier view of the same name may have published this frontier. */
     public boolean isAmbiguous(Frontier frontier) {
-        return tombstones.stream().anyMatch(last -> last.sources().equals(frontier.sources()) && last.covers(frontier));
+        return tombstones.cover(frontier);
     }
 
     /** The view's one watcher, made on first use. */
@@ -148,12 +160,36 @@ public final class FollowedView {
         return env.nanoTime() - usedNanos;
     }
 
+    void onClosed() {
+        if (!closed) {
+            closed = true;
+            if (watcher != null) {
+                watcher.onClosed();
+            }
+        }
+    }
+
+    void onCatalog() {
+        Catalog catalog = catalog();
+        if (catalog.replacements().retired().stream().anyMatch(view -> view.id() == ref.id())) {
+            onClosed();
+        }
+        waiting.removeIf(entry -> entry.request.leaves(catalog));
+        declareIndexes();
+    }
+
+    private void declareIndexes() {
+        catalog()
+                .view(ref.id())
+                .ifPresent(view -> contents.declare(view, catalog().indexesOf(view)));
+    }
+
     void setLive(boolean isLive) {
         live = isLive;
         answerWaiting();
     }
 
-    void onReset(long byteSize, List<Frontier> lastFrontiers) {
+    void onReset(long byteSize, Tombstones lastFrontiers) {
         tombstones = lastFrontiers;
         snapshot = new ViewContents(env, firstIndex, byteSize);
     }
@@ -179,6 +215,7 @@ public final class FollowedView {
         ViewContents previous = contents;
         contents = snapshot;
         snapshot = null;
+        declareIndexes();
         history = new ViewHistory(feed.pins(), to.frontier());
         moveTo(to);
         if (watcher != null) {
@@ -248,13 +285,26 @@ public final class FollowedView {
 
     void onDropped() {
         SqlError error = new SqlError(SqlState.UNDEFINED_TABLE, "view \"" + ref.name() + "\" has been dropped");
+        boolean outlived = closed
+                || catalog()
+                        .view(ref.name())
+                        .filter(view -> view.id() != ref.id() && view.since() != null)
+                        .isPresent();
         live = false;
         stopAwaitingRecall();
-        waiting.forEach(entry -> entry.request.fail(error));
+        for (Waiting entry : waiting) {
+            if (!entry.request.leaves(catalog())) {
+                entry.request.fail(outlived ? replaced(ref.name(), entry.request.whenOutlived()) : error);
+            }
+        }
         waiting.clear();
         if (watcher != null) {
-            watcher.onDropped(error);
+            watcher.onDropped(outlived ? replaced(ref.name(), SqlState.SNAPSHOT_TOO_OLD) : error);
         }
+    }
+
+    public static SqlError replaced(String view, SqlState state) {
+        return new SqlError(state, "view \"" + view + "\" has been replaced");
     }
 
     private void moveTo(Moment to) {

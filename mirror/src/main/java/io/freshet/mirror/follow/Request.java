@@ -2,6 +2,8 @@ package io.freshet.mirror.follow;
 
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
+import io.freshet.core.SqlState;
+import io.freshet.plan.Catalog;
 
 /** A read or the start of a subscription, waiting at its view. */
 public interface Request {
@@ -12,6 +14,17 @@ public interface Request {
      * @return false to be tried again when the view has moved on, recalled some history, or built an index
      */
     boolean attempt(FollowedView view, Moment moment);
+
+    /**
+     * Lets the request go elsewhere, or fail, if its view has been replaced. It is asked when the request arrives and
+     * whenever the catalog changes, whether or not the view is live.
+     *
+     * @return whether it no longer waits at this view
+     */
+    boolean leaves(Catalog catalog);
+
+    /** Its error if the definition that it waits at is replaced, and then forgotten. */
+    SqlState whenOutlived();
 
     /** Whether nobody waits for the answer any more. */
     boolean isAbandoned();

@@ -2,6 +2,7 @@ package io.freshet.mirror.follow;
 
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.mirror.contents.KeyColumns;
+import io.freshet.plan.Catalog;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import io.freshet.store.ViewRef;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +44,7 @@ public final class ShardFeed {
     private final Map<FollowedView, FencingToken> tokens = new HashMap<>();
     private final LongLinkedOpenHashSet dropped;
     private final Timer sweeper;
+    private final Supplier<Catalog> catalog;
 
     private Set<FollowedView> confirming = new LinkedHashSet<>();
     private Set<FollowedView> toConfirm = new LinkedHashSet<>();
@@ -50,7 +53,8 @@ public final class ShardFeed {
     private int lastHandle;
 
     /** Connects to the shard. */
-    ShardFeed(Env env, List<String> voters, Pins pins, LongLinkedOpenHashSet dropped) {
+    ShardFeed(Env env, List<String> voters, Pins pins, LongLinkedOpenHashSet dropped, Supplier<Catalog> catalog) {
+        this.catalog = catalog;
         this.dropped = dropped;
         this.env = env;
         this.pins = pins;
@@ -68,6 +72,9 @@ public final class ShardFeed {
         if (view == null) {
             view = new FollowedView(env, this, ref, ++lastHandle, index);
             follow(view);
+        }
+        if (request.leaves(catalog())) {
+            return view;
         }
         view.await(request, asked + 1);
         if (dropped.contains(ref.id())) {
@@ -108,6 +115,14 @@ public final class ShardFeed {
     void close() {
         sweeper.cancel();
         link.close();
+    }
+
+    void onCatalog() {
+        List.copyOf(byHandle.values()).forEach(FollowedView::onCatalog);
+    }
+
+    public Catalog catalog() {
+        return catalog.get();
     }
 
     Pins pins() {
@@ -167,6 +182,7 @@ public final class ShardFeed {
             case Feed.Piece piece -> view.onPiece(piece.rows());
             case Feed.Advance advance -> view.onAdvance(advance.moment());
             case Feed.Live live -> resume(view, live.token());
+            case Feed.Closed _ -> view.onClosed();
             case Feed.Dropped _ -> forget(view.ref().id());
             case Feed.EarlierPiece piece -> view.onEarlierPiece(piece.rows());
             case Feed.Earlier earlier -> view.onEarlier(earlier.from(), earlier.to());

@@ -1,6 +1,7 @@
 package io.freshet.mirror.follow;
 
 import io.freshet.core.Check;
+import io.freshet.plan.Catalog;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.ShardMap;
@@ -20,6 +21,7 @@ public final class ShardFeeds {
     private final LongLinkedOpenHashSet dropped = new LongLinkedOpenHashSet();
 
     private ShardMap map;
+    private Catalog catalog = Catalog.empty(List.of());
 
     public ShardFeeds(Env env, Pins pins) {
         this.env = env;
@@ -37,6 +39,15 @@ public final class ShardFeeds {
         return Check.notNull(feeds.get(map.home(view.name())), "the feed of a view's shard");
     }
 
+    public void adopt(Catalog next) {
+        Catalog before = catalog;
+        catalog = next;
+        feeds.values().forEach(ShardFeed::onCatalog);
+        before.runningViews().stream()
+                .filter(view -> next.view(view.id()).isEmpty())
+                .forEach(view -> forget(view.id()));
+    }
+
     /** Ends everything that depends on a dropped view, now or later. */
     public void forget(long view) {
         feeds.values().forEach(feed -> feed.forget(view));
@@ -46,8 +57,8 @@ public final class ShardFeeds {
         ClusterConfig config = env.config();
         map = config.shardMap();
         List<Integer> shards = map.shards();
-        shards.forEach(shard ->
-                feeds.computeIfAbsent(shard, _ -> new ShardFeed(env, config.storeVoters(shard), pins, dropped)));
+        shards.forEach(shard -> feeds.computeIfAbsent(
+                shard, _ -> new ShardFeed(env, config.storeVoters(shard), pins, dropped, () -> catalog)));
         new TreeMap<>(feeds).forEach((shard, feed) -> {
             feed.rehome(this::of);
             if (!shards.contains(shard)) {

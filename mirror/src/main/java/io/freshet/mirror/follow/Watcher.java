@@ -20,6 +20,9 @@ public interface Watcher {
 
     void onDropped(SqlError error);
 
+    /** The view's later steps must not be shown: another definition takes over. */
+    void onClosed();
+
     /** Whether anybody depends on it. */
     boolean isInUse();
 }

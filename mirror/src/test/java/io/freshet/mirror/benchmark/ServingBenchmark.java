@@ -94,7 +94,8 @@ public final class ServingBenchmark {
         env.execute(() -> new StoreAdmin(env, seq -> seq.accept(SyntheticRun.seqAt(origin, env.nanoTime())))
                 .declare(
                         1,
-                        views.stream().map(view -> ViewRef.of(view.definition)).toList()));
+                        views.stream().map(view -> ViewRef.of(view.definition)).toList(),
+                        List.of()));
         for (int number = 0; number < RUNS; number++) {
             int run = number;
             List<SyntheticView> own = IntStream.range(0, VIEWS)

@@ -1,5 +1,6 @@
 package io.freshet.sql.ast;
 
+import io.freshet.plan.IndexDef;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,8 @@ public sealed interface Statement permits Command, Statement.Unbound {
                     CreateTable,
                     AlterTable,
                     CreateView,
+                    CreateIndex,
+                    DropIndex,
                     CreateSchema,
                     Drop,
                     CopyIn,
@@ -85,8 +88,13 @@ public sealed interface Statement permits Command, Statement.Unbound {
     record DropColumn(String name, boolean ifExists, boolean cascade) implements Alteration {}
 
     /** CREATE MATERIALIZED VIEW, with the text of its query as it was written. */
-    record CreateView(Name name, boolean ifNotExists, List<String> columns, Query query, String text)
+    record CreateView(Name name, boolean orReplace, boolean ifNotExists, List<String> columns, Query query, String text)
             implements Unbound {}
+
+    record CreateIndex(@Nullable String name, boolean ifNotExists, Name view, List<IndexDef.Key> keys)
+            implements Unbound {}
+
+    record DropIndex(List<Name> names, boolean ifExists) implements Unbound {}
 
     record CreateSchema(String name, boolean ifNotExists) implements Unbound {}
 

@@ -120,8 +120,21 @@ final class DefinitionBinder {
         // None is marked NOT NULL: the views that read this one must stay right when it is replaced.
         List<ColumnDef> columns = Lists.map(fields, Field::toColumn);
         Plan plan = rel.toPlan();
-        ViewDef view = new ViewDef(newId(), name.name(), create.text(), columns, plan, catalog.sourcesOf(plan));
-        return define(tag, List.of(new CatalogChange.CreateView(view)), List.of());
+        long id = newId();
+        ViewDef replaced = create.orReplace() ? relations.findView(name).orElse(null) : null;
+        ViewDef view = new ViewDef(
+                id,
+                name.name(),
+                create.text(),
+                columns,
+                plan,
+                catalog.sourcesOf(plan),
+                replaced == null ? id : replaced.relation(),
+                null);
+        return define(
+                tag,
+                List.of(replaced == null ? new CatalogChange.CreateView(view) : new CatalogChange.ReplaceView(view)),
+                List.of());
     }
 
     /** Each source is a schema already, and there are no others. */
@@ -192,7 +205,7 @@ final class DefinitionBinder {
         return new Bound.Define(tag, List.of(), List.of(reason + ", skipping"));
     }
 
-    private long newId() {
+    long newId() {
         return context.environment.newIds().getAsLong();
     }
 }

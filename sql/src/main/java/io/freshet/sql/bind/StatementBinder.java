@@ -49,6 +49,8 @@ public final class StatementBinder {
             case Statement.CreateTable create -> new DefinitionBinder(context).createTable(create);
             case Statement.AlterTable alter -> new AlterationBinder(context).bind(alter);
             case Statement.CreateView create -> new DefinitionBinder(context).createView(create);
+            case Statement.CreateIndex create -> new IndexBinder(context).create(create);
+            case Statement.DropIndex drop -> new IndexBinder(context).drop(drop);
             case Statement.CreateSchema create -> new DefinitionBinder(context).createSchema(create);
             case Statement.Drop drop -> new DefinitionBinder(context).drop(drop);
             case Access access -> new AccessBinder(context).bind(access);

@@ -2,6 +2,7 @@ package io.freshet.sql.syntax;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.plan.IndexDef;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.Name;
 import io.freshet.sql.ast.Query;
@@ -25,7 +26,11 @@ final class DefinitionParser {
         if (in.accept("table")) {
             return table();
         } else if (in.accept("materialized", "view")) {
-            return view();
+            return view(false);
+        } else if (in.accept("or", "replace", "materialized", "view")) {
+            return view(true);
+        } else if (in.accept("index")) {
+            return index();
         } else if (in.accept("schema")) {
             boolean ifNotExists = ifNotExists();
             return new Statement.CreateSchema(in.name(), ifNotExists);
@@ -36,6 +41,13 @@ final class DefinitionParser {
     }
 
     Statement drop() {
+        if (in.accept("index")) {
+            in.accept("concurrently");
+            boolean ifExists = in.accept("if", "exists");
+            List<Name> names = in.commaList(in::qualifiedName);
+            in.acceptAny("restrict", "cascade");
+            return new Statement.DropIndex(names, ifExists);
+        }
         boolean views = in.accept("materialized", "view");
         if (!views && !in.accept("table")) {
             throw unsupportedObject("DROP");
@@ -92,8 +104,39 @@ final class DefinitionParser {
         return in.accept("if", "not", "exists");
     }
 
-    private Statement view() {
+    private Statement index() {
+        // Every index is built while reads and changes go on.
+        in.accept("concurrently");
         boolean ifNotExists = ifNotExists();
+        String name = ifNotExists || !in.sees("on") ? in.name() : null;
+        in.expect("on");
+        Name view = in.qualifiedName();
+        if (in.accept("using") && !in.acceptAny("btree", "hash")) {
+            throw unsupportedObject("an index USING");
+        }
+        List<IndexDef.Key> keys = in.parenthesizedList(this::indexKey);
+        // An index holds whole rows anyway.
+        if (in.accept("include")) {
+            in.parenthesizedList(in::name);
+        }
+        if (in.sees("where")) {
+            throw SqlException.unsupported("a partial index");
+        }
+        return new Statement.CreateIndex(name, ifNotExists, view, keys);
+    }
+
+    private IndexDef.Key indexKey() {
+        if (in.sees("(") || in.peek(1).is("(")) {
+            throw SqlException.unsupported("an index on an expression");
+        }
+        String column = in.name();
+        boolean descending = !in.accept("asc") && in.accept("desc");
+        return new IndexDef.Key(
+                column, descending, in.accept("nulls", "first") || (!in.accept("nulls", "last") && descending));
+    }
+
+    private Statement view(boolean orReplace) {
+        boolean ifNotExists = !orReplace && ifNotExists();
         Name name = in.qualifiedName();
         List<String> columns = in.optionalNames();
         in.expect("as");
@@ -102,7 +145,7 @@ final class DefinitionParser {
         String text = in.textSince(first);
         in.refuse("with", "no", "data");
         in.accept("with", "data");
-        return new Statement.CreateView(name, ifNotExists, columns, query, text);
+        return new Statement.CreateView(name, orReplace, ifNotExists, columns, query, text);
     }
 
     private Statement table() {

@@ -7,8 +7,11 @@ import org.jspecify.annotations.Nullable;
 
 /** An entry of a shard's log. Each states its own conditions, so it is safe to send late or twice. */
 public sealed interface Command {
-    /** These are the shard's views, unless it has heard of a later catalog or a later map of the shards. */
-    record Declare(long catalogVersion, List<ViewRef> views, Moves moves) implements Command {}
+    /** These are the shard's views, unless it has heard of a later catalog or a later map of the shards.
+     *
+     * @param closed the views that have been, or are about to be, replaced. They still take steps.
+     */
+    record Declare(long catalogVersion, List<ViewRef> views, List<Long> closed, Moves moves) implements Command {}
 
     /**
      * What the map of the shards says of one shard's views.

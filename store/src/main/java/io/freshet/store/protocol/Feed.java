@@ -2,6 +2,7 @@ package io.freshet.store.protocol;
 
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
+import io.freshet.core.Tombstones;
 import io.freshet.core.row.RowBatch;
 import io.freshet.runtime.net.Protocol;
 import java.util.List;
@@ -62,7 +63,7 @@ public final class Feed {
      * @param byteSize about how big they are
      * @param tombstones the last frontiers of earlier views of the same name
      */
-    public record Reset(int handle, long byteSize, List<Frontier> tombstones) implements Item {}
+    public record Reset(int handle, long byteSize, Tombstones tombstones) implements Item {}
 
     public record Piece(int handle, RowBatch rows) implements Item {}
 
@@ -73,6 +74,9 @@ public final class Feed {
     public record Live(int handle, @Nullable FencingToken token) implements Item {}
 
     public record Dropped(int handle) implements Item {}
+
+    /** What follows of this view is not its latest: another definition takes over. It is said once a session. */
+    public record Closed(int handle) implements Item {}
 
     public record EarlierPiece(int handle, RowBatch rows) implements Item {}
 

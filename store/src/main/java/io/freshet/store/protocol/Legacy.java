@@ -1,6 +1,7 @@
 package io.freshet.store.protocol;
 
 import io.freshet.core.Frontier;
+import io.freshet.core.Tombstones;
 import io.freshet.store.ViewRef;
 import java.util.List;
 import java.util.SortedMap;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tombstones the last frontiers of dropped views, by name
  */
-public record Legacy(List<Departure> departures, SortedMap<String, List<Frontier>> tombstones) {
+public record Legacy(List<Departure> departures, SortedMap<String, Tombstones> tombstones) {
     /**
      * How far a view had got when its old home stopped serving it.
      *

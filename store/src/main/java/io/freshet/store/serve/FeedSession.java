@@ -196,7 +196,8 @@ final class FeedSession implements Link.Listener<Feed.Request> {
             forget(follower);
             return new Feed.Dropped(follower.handle());
         }
-        Feed.Item item = follower.nextRecalled();
+        Feed.Item notice = follower.nextNotice();
+        Feed.Item item = notice == null ? follower.nextRecalled() : notice;
         if (item != null || live.contains(follower)) {
             return item;
         }

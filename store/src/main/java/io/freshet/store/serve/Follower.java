@@ -22,6 +22,8 @@ final class Follower {
     /** The mirror's version once it has had the whole transfer. It is not kept up while the view is live. */
     private long version;
 
+    private boolean toldOfClosing;
+
     Follower(Feed.Follow follow, Shard shard) {
         this.handle = follow.handle();
         this.viewId = follow.view();
@@ -40,6 +42,15 @@ final class Follower {
     /** Notes how far the steps sent while it was live have taken the mirror. */
     void reached(long liveVersion) {
         version = Math.max(version, liveVersion);
+    }
+
+    /** Gives the news that the view is closed, once. It must go ahead of anything that the view has reached since. */
+    Feed.@Nullable Item nextNotice() {
+        if (toldOfClosing || !shard.directory().isClosed(viewId)) {
+            return null;
+        }
+        toldOfClosing = true;
+        return new Feed.Closed(handle);
     }
 
     /** The view, if the mirror has been sent all of it. Ask when {@link #nextToCatchUp} has given null. */

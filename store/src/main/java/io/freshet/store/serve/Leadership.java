@@ -165,6 +165,7 @@ public final class Leadership implements ShardListener {
         return new ViewStatus(
                 view.id(),
                 isSealed() ? null : shard.published(view),
-                lease == null ? null : lease.holder().run());
+                lease == null ? null : lease.holder().run(),
+                shard.directory().isClosed(view.id()));
     }
 }

@@ -117,9 +117,13 @@ public final class Shard {
         }
         List<StoredView> arriving =
                 directory.all().stream().filter(directory::isArriving).toList();
+        List<StoredView> closing = directory.all().stream()
+                .filter(view -> declare.closed().contains(view.id()) && !directory.isClosed(view.id()))
+                .toList();
         List<StoredView> gone = directory.declare(declare);
         gone.forEach(leases::free);
-        listener.onRegrouped(Stream.concat(gone.stream(), arriving.stream()).toList());
+        listener.onRegrouped(
+                Stream.of(gone, arriving, closing).flatMap(List::stream).toList());
         return new Result.Applied();
     }
 

@@ -2,6 +2,7 @@ package io.freshet.store.shard;
 
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
+import io.freshet.core.Tombstones;
 import io.freshet.store.ViewRef;
 import io.freshet.store.protocol.Command;
 import io.freshet.store.protocol.Legacy;
@@ -13,9 +14,11 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +27,13 @@ import org.jspecify.annotations.Nullable;
 public final class ViewDirectory {
     private final Long2ObjectMap<StoredView> views = new Long2ObjectLinkedOpenHashMap<>();
     private final LongSet dropped;
-    private final SortedMap<String, List<Frontier>> tombstones;
+    private final SortedMap<String, Tombstones> tombstones;
     private final LongSet arriving;
+    private final LongSet closed;
+
+    /** The tombstones of replaced definitions, which count only once no view has their name. Until then they would cover frontiers of the successor. */
+    private final SortedMap<String, Tombstones> deferred;
+
     private final Map<Long, Legacy.Departure> inherited = new LinkedHashMap<>();
     private final List<Legacy.Departure> departed;
     private long catalogVersion;
@@ -35,12 +43,15 @@ public final class ViewDirectory {
     record Saved(
             long catalogVersion,
             long[] dropped,
-            SortedMap<String, List<Frontier>> tombstones,
+            SortedMap<String, Tombstones> tombstones,
             long mapVersion,
             long[] arriving,
             List<Legacy.Departure> inherited,
-            List<Legacy.Departure> departed) {
-        static final Saved NONE = new Saved(-1, new long[0], new TreeMap<>(), 0, new long[0], List.of(), List.of());
+            List<Legacy.Departure> departed,
+            long[] closed,
+            SortedMap<String, Tombstones> deferred) {
+        static final Saved NONE = new Saved(
+                -1, new long[0], new TreeMap<>(), 0, new long[0], List.of(), List.of(), new long[0], new TreeMap<>());
     }
 
     ViewDirectory(Saved saved) {
@@ -51,6 +62,8 @@ public final class ViewDirectory {
         arriving = new LongLinkedOpenHashSet(saved.arriving);
         saved.inherited.forEach(departure -> inherited.put(departure.view().id(), departure));
         departed = new ArrayList<>(saved.departed);
+        closed = new LongLinkedOpenHashSet(saved.closed);
+        deferred = new TreeMap<>(saved.deferred);
     }
 
     public @Nullable StoredView find(long view) {
@@ -66,8 +79,12 @@ public final class ViewDirectory {
     }
 
     /** The last frontier that earlier views of this name published, one for each set of sources that they read. */
-    public List<Frontier> tombstones(String name) {
-        return tombstones.getOrDefault(name, List.of());
+    public Tombstones tombstones(String name) {
+        return tombstones.getOrDefault(name, Tombstones.NONE);
+    }
+
+    public boolean isClosed(long view) {
+        return closed.contains(view);
     }
 
     public long catalogVersion() {
@@ -109,9 +126,12 @@ public final class ViewDirectory {
             departed.clear();
         }
         LongSet ids = new LongOpenHashSet();
+        Set<String> namesKept = new HashSet<>();
         for (ViewRef ref : declare.views()) {
             ids.add(ref.id());
-            if (!views.containsKey(ref.id())) {
+            if (views.containsKey(ref.id())) {
+                namesKept.add(ref.name());
+            } else {
                 add(new StoredView(ref, null));
             }
         }
@@ -124,21 +144,29 @@ public final class ViewDirectory {
                 departed.add(last);
             } else {
                 dropped.add(view.id());
-                addTombstone(view.ref().name(), last.last());
+                addTombstone(deferred, view.ref().name(), last.last());
             }
         }
+        deferred.forEach((name, marks) -> {
+            if (!namesKept.contains(name)) {
+                addTombstones(name, marks);
+            }
+        });
+        deferred.keySet().retainAll(namesKept);
+        closed.clear();
+        closed.addAll(declare.closed());
         arriving.clear();
         arriving.addAll(LongArrayList.wrap(declare.moves().arriving()));
         return gone;
     }
 
     void inherit(Legacy legacy) {
-        legacy.tombstones().forEach((name, marks) -> marks.forEach(mark -> addTombstone(name, mark)));
+        legacy.tombstones().forEach(this::addTombstones);
         for (Legacy.Departure departure : legacy.departures()) {
             if (views.containsKey(departure.view().id())) {
                 inherited.merge(departure.view().id(), departure, ViewDirectory::later);
             } else {
-                addTombstone(departure.view().name(), departure.last());
+                addTombstone(tombstones, departure.view().name(), departure.last());
             }
         }
     }
@@ -155,7 +183,9 @@ public final class ViewDirectory {
                 mapVersion,
                 arriving.toLongArray(),
                 List.copyOf(inherited.values()),
-                List.copyOf(departed));
+                List.copyOf(departed),
+                closed.toLongArray(),
+                new TreeMap<>(deferred));
     }
 
     /** Returns the furthest that the view was shown, here or in an earlier home. */
@@ -172,20 +202,13 @@ public final class ViewDirectory {
         return first.version() >= second.version() ? first : second;
     }
 
-    private void addTombstone(String name, @Nullable Frontier frontier) {
-        if (frontier == null) {
-            return;
+    private void addTombstones(String name, Tombstones marks) {
+        marks.frontiers().forEach(mark -> addTombstone(tombstones, name, mark));
+    }
+
+    private static void addTombstone(Map<String, Tombstones> byName, String name, @Nullable Frontier frontier) {
+        if (frontier != null) {
+            byName.put(name, byName.getOrDefault(name, Tombstones.NONE).with(frontier));
         }
-        Frontier last = frontier;
-        List<Frontier> marks = new ArrayList<>();
-        for (Frontier mark : tombstones(name)) {
-            if (mark.sources().equals(last.sources())) {
-                last = last.join(mark);
-            } else {
-                marks.add(mark);
-            }
-        }
-        marks.add(last);
-        tombstones.put(name, List.copyOf(marks));
     }
 }

@@ -43,7 +43,7 @@ class ShardTest {
 
     @BeforeEach
     void fillBothViewsAtTen() {
-        apply(new Command.Declare(1, List.of(new ViewRef(A, "a"), new ViewRef(B, "b")), Command.Moves.NONE));
+        apply(new Command.Declare(1, List.of(new ViewRef(A, "a"), new ViewRef(B, "b")), List.of(), Command.Moves.NONE));
         token = acquire(null, A, B);
         assertThat(apply(new Command.Apply(token, 0, at(10), true, 0, 1, List.of(delta(A, 1, 2), delta(B, 5)))))
                 .isEqualTo(APPLIED);
@@ -206,12 +206,12 @@ class ShardTest {
 
     @Test
     void aDropLeavesATombstoneAndAnOldCatalogCannotUndoIt() {
-        apply(new Command.Declare(3, List.of(new ViewRef(B, "b")), Command.Moves.NONE));
-        assertThat(apply(new Command.Declare(2, List.of(new ViewRef(A, "a")), Command.Moves.NONE)))
+        apply(new Command.Declare(3, List.of(new ViewRef(B, "b")), List.of(), Command.Moves.NONE));
+        assertThat(apply(new Command.Declare(2, List.of(new ViewRef(A, "a")), List.of(), Command.Moves.NONE)))
                 .isEqualTo(ALREADY);
 
         assertThat(shard.directory().wasDropped(A)).isTrue();
-        assertThat(shard.directory().tombstones("a")).containsExactly(at(10).frontier());
+        assertThat(shard.directory().tombstones("a").frontiers()).containsExactly(at(10).frontier());
         assertThat(step(token, 10, 11, delta(A, 3), delta(B, 6))).isEqualTo(APPLIED);
         assertView(B, 11, 5, 6);
     }

@@ -1,0 +1,146 @@
+package io.freshet.controller;
+
+import io.freshet.controller.ControllerState.Command;
+import io.freshet.controller.placement.Group;
+import io.freshet.core.Moment;
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlState;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.CatalogChange;
+import io.freshet.plan.Replacements;
+import io.freshet.plan.ViewDef;
+import io.freshet.runtime.Env;
+import io.freshet.store.StoreInspector;
+import io.freshet.store.ViewStatus;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes replacements of views through their steps, which {@link Replacements} describes. Each step is a change to the catalog, so the next leader carries on. */
+final class Switchovers {
+    private static final Logger LOG = LoggerFactory.getLogger(Switchovers.class);
+    private static final Duration STATUS_TIMEOUT = Duration.ofMillis(250);
+
+    /** A draft that is this close to the latest moment of its sources has caught up. */
+    private static final long CURRENT_MICROS = 500_000;
+
+    /** A view is not switched to sources that have had no moment for this long. */
+    private static final long STALLED_MICROS = 5_000_000;
+
+    private final Env env;
+    private final ControllerState state;
+    private final BiConsumer<Command, Runnable> propose;
+    private final StoreInspector stores;
+    private final long keptNanos;
+    private final Map<Long, Long> retiredAt = new HashMap<>();
+    private int unanswered;
+
+    /** {@code propose} calls back once the command has been applied. */
+    Switchovers(Env env, ControllerState state, BiConsumer<Command, Runnable> propose) {
+        this.env = env;
+        this.state = state;
+        this.propose = propose;
+        this.stores = new StoreInspector(env);
+        this.keptNanos = TimeUnit.SECONDS.toNanos(env.config().setting("views.retired_seconds", 30));
+    }
+
+    void advance(List<Group> groups) {
+        Replacements replacements = state.catalog().replacements();
+        if (unanswered > 0) {
+            return;
+        }
+        forgetOldest(replacements.retired());
+        replacements.drafts().stream()
+                .filter(draft -> !replacements.isClosing(draft))
+                .forEach(draft -> abandonIfBroken(draft, groups));
+        List<List<ViewDef>> due = replacements.switches().stream()
+                .filter(drafts ->
+                        drafts.stream().allMatch(draft -> replacements.isClosing(draft) || isSettled(draft, groups)))
+                .toList();
+        if (!due.isEmpty()) {
+            unanswered++;
+            stores.describe(STATUS_TIMEOUT, statuses -> {
+                unanswered--;
+                due.forEach(drafts -> advance(drafts, statuses));
+            });
+        }
+    }
+
+    void close() {
+        stores.close();
+    }
+
+    private void advance(List<ViewDef> drafts, Map<Long, ViewStatus> statuses) {
+        Catalog catalog = state.catalog();
+        List<Long> ids = drafts.stream().map(ViewDef::id).toList();
+        List<ViewStatus> replaced = drafts.stream()
+                .flatMap(draft -> catalog.viewOfRelation(draft.relation()).stream())
+                .map(view -> statuses.get(view.id()))
+                .filter(Objects::nonNull)
+                .toList();
+        if (replaced.size() < drafts.size()) {
+            return;
+        }
+        if (!catalog.replacements().isClosing(drafts.getFirst())) {
+            if (drafts.stream().allMatch(draft -> isCurrent(draft, statuses.get(draft.id())))) {
+                change(new CatalogChange.CloseViews(ids));
+            }
+        } else if (replaced.stream().allMatch(ViewStatus::closed)) {
+            LOG.info("Switching {} views to their new definitions", ids.size());
+            submit(new Command.SwitchViews(ids));
+        }
+    }
+
+    private static boolean isSettled(ViewDef draft, List<Group> groups) {
+        return groups.stream()
+                .anyMatch(group -> group.isSettled() && group.views().contains(draft.id()));
+    }
+
+    private boolean isCurrent(ViewDef draft, @Nullable ViewStatus status) {
+        Moment published = status == null ? null : status.published();
+        Moment latest = state.moments().latest(draft.sources());
+        return published != null
+                && latest != null
+                && latest.tickMicros() - published.tickMicros() < CURRENT_MICROS
+                && state.moments().latestTickMicros() - latest.tickMicros() < STALLED_MICROS;
+    }
+
+    private void abandonIfBroken(ViewDef draft, List<Group> groups) {
+        for (Group group : groups) {
+            if (!group.superseded() && group.isBroken() && group.views().equals(List.of(draft.id()))) {
+                String reason = "materialized view " + draft.name() + " was not replaced: its new definition needs "
+                        + group.speaker().health().waitingFor();
+                change(new CatalogChange.AbandonDrafts(
+                        draft.id(), new SqlError(SqlState.PROGRAM_LIMIT_EXCEEDED, reason)));
+            }
+        }
+    }
+
+    private void forgetOldest(List<ViewDef> retired) {
+        List<Long> ids = retired.stream().map(ViewDef::id).toList();
+        retiredAt.keySet().retainAll(ids);
+        List<CatalogChange> expired = ids.stream()
+                .filter(id -> env.nanoTime() - retiredAt.computeIfAbsent(id, _ -> env.nanoTime()) > keptNanos)
+                .<CatalogChange>map(CatalogChange.ForgetRetired::new)
+                .toList();
+        if (!expired.isEmpty()) {
+            submit(new Command.ChangeCatalog(expired));
+        }
+    }
+
+    private void change(CatalogChange change) {
+        submit(new Command.ChangeCatalog(List.of(change)));
+    }
+
+    private void submit(Command command) {
+        unanswered++;
+        propose.accept(command, () -> unanswered--);
+    }
+}

@@ -1,0 +1,64 @@
+package io.freshet.e2e.simulation;
+
+import io.freshet.controller.client.ControllerClient;
+import io.freshet.plan.Catalog;
+import io.freshet.runtime.config.Role;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Replaces a view and alters its table, over and over, under faults. {@code -Dlive.first=N -Dlive.seeds=M} runs other seeds. */
+class LiveChangesSimulationTest {
+    private static final Duration PATIENCE = Duration.ofSeconds(20);
+
+    private static LongStream seeds() {
+        long first = Long.getLong("live.first", 1);
+        return LongStream.range(
+                first,
+                first + Long.getLong("live.seeds", 4L * Runtime.getRuntime().availableProcessors()));
+    }
+
+    @Test
+    void everyClientSeesOneSwitchAndNoWrongRow() {
+        ClusterSimulationTest.runAll(seeds(), LiveChangesSimulationTest::run);
+    }
+
+    private static void run(long seed) {
+        Scenario scenario = new Scenario(seed);
+        Generations generations = createViews(scenario);
+        List<ChangingClients.Copy> copies =
+                Generations.NAMES.stream().map(ChangingClients.Copy::new).toList();
+
+        scenario.moreClients = gateway -> new ChangingClients(gateway, scenario, generations, copies);
+        scenario.sim
+                .config()
+                .names(Role.GATEWAY)
+                .forEach(name ->
+                        scenario.moreClients.accept(scenario.sim.node(name).instance(Clients.class)));
+
+        scenario.strike(Duration.ofSeconds(8));
+
+        int before = generations.generationsShown();
+        scenario.sim.runUntil(() -> generations.generationsShown() > before + 1 && generations.handovers > 0, PATIENCE);
+        scenario.check();
+        scenario.sim.runUntil(
+                () -> scenario.clients()
+                        .controller()
+                        .catalog()
+                        .replacements()
+                        .drafts()
+                        .isEmpty(),
+                PATIENCE);
+        generations.checkThatEachSwitchWasAtOneMoment();
+    }
+
+    private static Generations createViews(Scenario scenario) {
+        Generations generations = new Generations(scenario);
+        ControllerClient controller = scenario.clients().controller();
+        Catalog catalog = scenario.await(controller.changeCatalog(generations.next(controller.catalog())));
+        scenario.await(controller.changeCatalog(
+                generations.bind(catalog, "CREATE MATERIALIZED VIEW dependent AS SELECT * FROM changing")));
+        return generations;
+    }
+}

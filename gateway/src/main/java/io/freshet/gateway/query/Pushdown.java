@@ -1,0 +1,112 @@
+package io.freshet.gateway.query;
+
+import io.freshet.expr.Comparison;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
+import io.freshet.plan.JoinKind;
+import io.freshet.plan.Plan;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Copies the conditions of a one-off query down to its scans, where an index or a replica can use them. Only those that
+ * can't fail on a row go down, and the originals stay, so the answer and its errors are the same.
+ */
+final class Pushdown {
+    private Pushdown() {}
+
+    static Plan apply(Plan plan) {
+        return push(plan, List.of());
+    }
+
+    private static Plan push(Plan node, List<Expr> conditions) {
+        return switch (node) {
+            case Plan.ViewScan _, Plan.TableScan _ ->
+                conditions.isEmpty() ? node : new Plan.Filter(node, Exprs.and(conditions));
+            case Plan.Filter(Plan input, Expr predicate)
+            when input.inputs().isEmpty() ->
+                conditions.isEmpty() ? node : new Plan.Filter(input, Exprs.and(predicate, Exprs.and(conditions)));
+            case Plan.Filter filter -> filter.mapInputs(input -> push(input, plus(conditions, filter.predicate())));
+            case Plan.Project project -> project.mapInputs(input -> push(input, below(conditions, project.outputs())));
+            case Plan.Aggregate aggregate
+            when !aggregate.keys().isEmpty() ->
+                aggregate.mapInputs(input -> push(input, below(conditions, aggregate.keys())));
+            case Plan.Join join -> push(join, conditions);
+            default -> node.mapInputs(Pushdown::apply);
+        };
+    }
+
+    private static Plan push(Plan.Join join, List<Expr> above) {
+        int width = join.left().types().size();
+        JoinKind kind = join.kind();
+        // What holds of every pair that matches. Above an outer join, a condition may hold of padded rows instead.
+        List<Expr> ofPairs = withImplied(plus(kind == JoinKind.INNER ? above : onLeft(above, width), join.condition()));
+        List<Expr> left = switch (kind) {
+            case INNER, SEMI -> onLeft(ofPairs, width);
+            case LEFT, ANTI -> onLeft(above, width);
+            case FULL -> List.of();
+        };
+        List<Expr> right = kind == JoinKind.FULL
+                ? List.of()
+                : ofPairs.stream()
+                        .filter(condition -> Exprs.columns(condition).nextSetBit(0) >= width)
+                        .map(condition -> Exprs.shiftColumns(condition, -width))
+                        .toList();
+        return new Plan.Join(kind, push(join.left(), left), push(join.right(), right), join.condition());
+    }
+
+    private static List<Expr> onLeft(List<Expr> conditions, int width) {
+        return conditions.stream()
+                .filter(condition -> Exprs.columns(condition).length() <= width)
+                .toList();
+    }
+
+    /** From {@code a = b} and {@code a = 5} follows {@code b = 5}. */
+    private static List<Expr> withImplied(List<Expr> conditions) {
+        Set<Expr> all = new LinkedHashSet<>(conditions);
+        for (Expr link : conditions) {
+            if (link instanceof Expr.Compare(Comparison operator, Expr.Column a, Expr.Column b)
+                    && operator == Comparison.EQUAL) {
+                for (Expr known : conditions) {
+                    if (known instanceof Expr.Compare(Comparison test, Expr column, Expr constant)
+                            && Exprs.columns(constant).isEmpty()
+                            && (column.equals(a) || column.equals(b))) {
+                        all.add(new Expr.Compare(test, column.equals(a) ? b : a, constant));
+                    }
+                }
+            }
+        }
+        return List.copyOf(all);
+    }
+
+    /** The conditions that read only outputs which are plain columns, in terms of those. */
+    private static List<Expr> below(List<Expr> conditions, List<Expr> outputs) {
+        return conditions.stream()
+                .filter(condition -> Exprs.columns(condition).stream()
+                        .allMatch(column -> column < outputs.size() && outputs.get(column) instanceof Expr.Column))
+                .map(condition -> Exprs.substitute(condition, outputs))
+                .toList();
+    }
+
+    private static List<Expr> plus(List<Expr> conditions, Expr predicate) {
+        return Stream.concat(
+                        conditions.stream(), Exprs.conjuncts(predicate).stream().filter(Pushdown::isSafe))
+                .distinct()
+                .toList();
+    }
+
+    /** It only compares columns with each other or with values that are the same for every row. */
+    private static boolean isSafe(Expr condition) {
+        return !Exprs.columns(condition).isEmpty()
+                && switch (condition) {
+                    case Expr.Column _ -> true;
+                    case Expr.Compare _, Expr.And _, Expr.Or _, Expr.Not _, Expr.IsNull _ ->
+                        condition.children().stream()
+                                .allMatch(part ->
+                                        isSafe(part) || Exprs.columns(part).isEmpty());
+                    default -> false;
+                };
+    }
+}

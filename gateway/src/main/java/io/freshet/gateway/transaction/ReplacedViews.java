@@ -1,0 +1,95 @@
+package io.freshet.gateway.transaction;
+
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.gateway.async.Done;
+import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.cluster.Cluster;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.CatalogChange;
+import io.freshet.plan.ViewDef;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The views that a transaction replaces. Its commit is answered when they have switched, or have failed to. */
+final class ReplacedViews {
+    private static final Duration POLL_PERIOD = Duration.ofMillis(20);
+
+    private final Cluster cluster;
+
+    /** The last request for each relation. */
+    private final Map<Long, ViewDef> requests = new LinkedHashMap<>();
+
+    ReplacedViews(Cluster cluster) {
+        this.cluster = cluster;
+    }
+
+    void add(ViewDef request) {
+        requests.put(request.relation(), request);
+    }
+
+    void remove(long relation) {
+        requests.remove(relation);
+    }
+
+    Catalog preview(Catalog catalog) {
+        return requests.isEmpty() ? catalog : catalog.preview(requests.values());
+    }
+
+    /**
+     * Waits for the switch. If the client gives up, so does the replacement.
+     *
+     * @param alone whether the transaction did nothing else, so that a failure leaves nothing of it behind
+     */
+    CompletableFuture<Done> awaitSwitch(Job job, boolean alone) {
+        return Futures.repeat(() -> isPending() ? Futures.againAfter(job.sleep(POLL_PERIOD)) : Futures.stop())
+                .exceptionallyCompose(failure -> abandon(Futures.toError(failure)))
+                .thenApply(done -> {
+                    requests.values().forEach(request -> requireSwitched(request, alone));
+                    return done;
+                });
+    }
+
+    private boolean isPending() {
+        return requests.values().stream()
+                .anyMatch(request -> cluster.catalog().replacements().isPending(request.id()));
+    }
+
+    private CompletableFuture<Done> abandon(SqlError reason) {
+        List<CatalogChange> changes = requests.values().stream()
+                .<CatalogChange>map(request -> new CatalogChange.AbandonDrafts(request.id(), reason))
+                .toList();
+        return cluster.controller()
+                .changeCatalog(changes)
+                .handleAsync(
+                        (_, _) -> {
+                            if (isPending()) {
+                                throw SourceWork.unknown(reason).toException();
+                            }
+                            return Done.DONE;
+                        },
+                        cluster.env());
+    }
+
+    private void requireSwitched(ViewDef request, boolean alone) {
+        SqlError error = cluster.catalog()
+                .replacements()
+                .ending(request.id())
+                .orElseThrow(() -> new SqlException(
+                        SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                        "it is no longer known whether " + request.name() + " was replaced"))
+                .error();
+        if (error != null) {
+            throw alone
+                    ? error.toException()
+                    : new SqlException(
+                            SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                            "the transaction's other changes stand, but no view was replaced: " + error.message());
+        }
+    }
+}
