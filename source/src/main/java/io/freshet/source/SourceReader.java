@@ -45,8 +45,8 @@ public interface SourceReader {
         void snapshot(long position, Sink<TableRows> sink);
 
         /**
-         * Reads the changes in {@code (after, upto]}: an old row with a count of -1 and a new one with 1, in log order
-         * within each table. An update that touches no selected column is left out.
+         * Reads the changes in {@code (after, upto]}: an old row with a count of -1 and a new one with 1, each key's in
+         * log order. An update that touches no selected column is left out.
          */
         void changes(long after, long upto, Sink<TableRows> sink);
     }

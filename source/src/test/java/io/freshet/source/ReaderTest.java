@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,6 +75,26 @@ class ReaderTest {
             assertThat(rows.rows).isEmpty();
         }
         assertThat(total).isEqualTo(5000);
+    }
+
+    @Test
+    void manyKeyRangesEachGetExactlyTheirOwnChanges() {
+        load(500);
+        // Several commits share an entry, so some reads begin and end in the middle of one.
+        IntStream.range(0, 20)
+                .forEach(i -> source.startCommit("UPDATE s.accounts SET balance = balance + 1 WHERE id > " + 20 * i));
+        sim.runFor(Duration.ofSeconds(1));
+
+        for (int count : List.of(4, 7, 100)) {
+            for (int range = 0; range < count; range++) {
+                SourceReader.RowStream stream = open(new KeyRange(range, count), 0, 2);
+                Collected sum = read(sink -> stream.snapshot(1, sink));
+                stream.changes(1, 6, sum);
+                stream.changes(6, 13, sum);
+                sim.runUntil(() -> sum.completed == 3);
+                assertThat(sum.rows).isEqualTo(read(sink -> stream.snapshot(13, sink)).rows);
+            }
+        }
     }
 
     @Test

@@ -30,14 +30,18 @@ final class SimulatedSource {
 
     /** Starts the nodes. The settings are names and values in turn. */
     SimulatedSource(long seed, String schema, Object... settings) {
-        ClusterConfig config = SimClusters.of(List.of(NAME), 0, 0, 0);
+        this(seed, SimClusters.of(List.of(NAME), 0, 0, 0), schema, settings);
+    }
+
+    SimulatedSource(long seed, ClusterConfig nodes, String schema, Object... settings) {
+        ClusterConfig config = nodes;
         for (int i = 0; i < settings.length; i += 2) {
             config = config.withSetting((String) settings[i], settings[i + 1]);
         }
         sim = new Simulation(seed, config);
         sql = new Statements(NAME, schema);
         VOTERS.forEach(name -> sim.node(name).start(SourceVoterNode::start));
-        REPLICAS.forEach(name -> sim.node(name).start(ReplicaNode::start));
+        config.replicas(NAME).forEach(name -> sim.node(name).start(ReplicaNode::start));
         client = sim.tool("client");
         writer = SourceWriter.connect(client, NAME);
         probe = SourceProbe.connect(client, NAME);

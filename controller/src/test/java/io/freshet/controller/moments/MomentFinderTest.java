@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,12 +27,16 @@ class MomentFinderTest {
     private Env env;
 
     private void start(long seed) {
-        simulation = new Simulation(seed, SimClusters.of(ALL, 1, 1, 1).withSetting("moments.interval_ms", 25));
+        start(seed, ALL);
+    }
+
+    private void start(long seed, List<String> names) {
+        simulation = new Simulation(seed, SimClusters.of(names, 1, 1, 1).withSetting("moments.interval_ms", 25));
         simulation.node("controller-2").start(VoterClocks::new);
         simulation.node("controller-3").start(VoterClocks::new);
         finder = simulation.node("controller-1").start(node -> {
             env = node;
-            ALL.forEach(name -> sources.put(name, new FakeSource(env)));
+            names.forEach(name -> sources.put(name, new FakeSource(env)));
             return new MomentFinder(
                     env,
                     new TreeMap<>(sources),
@@ -92,6 +97,20 @@ class MomentFinderTest {
         assertThat(stepsOf("a", "b")).isGreaterThan(350);
         assertThat(stepsOf("a", "b", "c")).isGreaterThan(25);
         assertThat(sources.get("a").commitsHeld).isLessThan(sources.get("a").head() / 8);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 9, 30})
+    void howeverManySourcesThereAreTheSlowestHoldsUpFewCommits(int count) {
+        List<String> names = IntStream.range(0, count).mapToObj(i -> "s" + i).toList();
+        start(1, names);
+        sources.get("s1").longestDelay = Duration.ofMillis(100);
+        simulation.runFor(RUN);
+
+        assertThat(stepsOf("s0", "s2")).isGreaterThan(350);
+        assertThat(stepsOf(names.toArray(String[]::new))).isGreaterThan(25);
+
+        assertThat(sources.get("s0").commitsHeld).isLessThan(sources.get("s0").head() / 6);
     }
 
     @Test

@@ -105,6 +105,7 @@ final class Scenario {
                 settings.apply(SimClusters.of(SOURCES, shape.nextInt(1, 3), shape.nextInt(2, 6), 2)
                         .withSetting("standbys", standbys)
                         .withSetting("store.move_overlap_ms", 500)
+                        .withSetting("source.direct_replicas", seed % 2 == 0 ? 4 : 1)
                         .withSetting("consensus.checkpoint_bytes", shape.nextBoolean() ? 4000 : 400_000)
                         .withSetting("placement.min_ranges", 2)
                         .withSetting("placement.patience_ms", shape.nextBoolean() ? 500 : 10_000)));

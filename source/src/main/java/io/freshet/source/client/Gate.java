@@ -9,7 +9,9 @@ import io.freshet.source.wire.ReadProtocol;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * Gets reads answered by a replica that has replayed far enough. All of them go to one replica. When the oldest is
  * late, the others are asked how far they are, and what is left of the reads moves to one that is ahead. Lateness is a
  * read's age, not a gap between answers, since a replica that lags by a steady 30 s answers as regularly as any.
+ *
+ * <p>A reader that has had to leave its favourite replica asks it now and then, and goes back when it is level.
  *
  * <p>Ticks are counted rather than time, and only while reading, so that no replica is blamed for this node's pauses.
  */
@@ -34,6 +38,11 @@ final class Gate {
     private static final int DEAD_TICKS = 80;
 
     private static final int RECONNECT_TICKS = 4;
+    /** A late reader watches this many replicas at first, and one more each {@link #STALLED_TICKS}. */
+    private static final int FIRST_WATCHED = 3;
+
+    private static final long HOMING_NANOS = Duration.ofSeconds(3).toNanos();
+
     private static final long UNKNOWN = -1;
 
     /** Takes the answer to one read. */
@@ -48,9 +57,15 @@ final class Gate {
     private final Env env;
     private final String source;
     private final Selection selection;
-    private final List<Peer> peers;
+    private final long salt;
     private final Deque<Asked> asked = new ArrayDeque<>();
+
+    /** The favourite first. */
+    private List<Peer> peers = List.of();
+
     private Peer current;
+    private long epoch;
+    private long askedFavouriteNanos;
     private @Nullable Timer ticker;
     private long ticks;
     private int ticksBehindAnother;
@@ -61,14 +76,19 @@ final class Gate {
         this.env = env;
         this.source = source;
         this.selection = selection;
-        this.peers = env.config().replicas(source).stream().map(Peer::new).toList();
+        this.salt = env.random().nextLong();
+        this.askedFavouriteNanos = env.nanoTime();
+        rank();
         Check.that(!peers.isEmpty(), "source %s has no replica", source);
-        this.current = peers.get(env.random().nextInt(peers.size()));
+        this.current = peers.getFirst();
     }
 
     void ask(ReadProtocol.Read read, Receiver receiver) {
         if (closed) {
             return;
+        }
+        if (epoch != env.config().epoch()) {
+            followMembership();
         }
         if (asked.isEmpty()) {
             ticksBehindAnother = 0;
@@ -98,7 +118,7 @@ final class Gate {
             return null;
         }
         return "a replica of " + source + " to replay position " + needed() + ": "
-                + peers.stream().map(Peer::describe).collect(Collectors.joining(", "));
+                + peers.stream().map(Peer::describe).sorted().collect(Collectors.joining(", "));
     }
 
     void close() {
@@ -106,6 +126,42 @@ final class Gate {
         asked.clear();
         peers.forEach(Peer::disconnect);
         stopTicking();
+    }
+
+    private void rank() {
+        epoch = env.config().epoch();
+        Map<String, Peer> known = new LinkedHashMap<>();
+        peers.forEach(peer -> known.put(peer.name, peer));
+        List<String> names = ReplicaChoice.order(env, source, salt);
+        if (!names.isEmpty()) {
+            peers = names.stream()
+                    .map(name -> known.containsKey(name) ? known.remove(name) : new Peer(name))
+                    .toList();
+            known.values().forEach(Peer::disconnect);
+        }
+    }
+
+    private void followMembership() {
+        rank();
+        askedFavouriteNanos = env.nanoTime() - HOMING_NANOS;
+        if (!peers.contains(current)) {
+            current = peers.getFirst();
+            current.disconnect();
+            if (!asked.isEmpty()) {
+                moveTo(current);
+            }
+        }
+    }
+
+    /** Called when a read has ended in good time. */
+    private void askFavourite(long position) {
+        Peer favourite = peers.getFirst();
+        if (!favourite.equals(current) && env.nanoTime() - askedFavouriteNanos >= HOMING_NANOS) {
+            askedFavouriteNanos = env.nanoTime();
+            favourite.disconnect();
+            favourite.homingAt = position;
+            favourite.connect().send(new ReadProtocol.Watch(position));
+        }
     }
 
     private long needed() {
@@ -124,6 +180,9 @@ final class Gate {
         if (!reading) {
             return;
         }
+        if (epoch != env.config().epoch()) {
+            followMembership();
+        }
         ticks++;
         current.quietTicks++;
         if (age() < LATE_TICKS && current.link != null) {
@@ -132,7 +191,12 @@ final class Gate {
         }
         boolean behind = !current.canServe() && peers.stream().anyMatch(Peer::canServe);
         ticksBehindAnother = behind ? ticksBehindAnother + 1 : 0;
-        peers.forEach(Peer::keepInTouch);
+        long watched = FIRST_WATCHED + age() / STALLED_TICKS;
+        for (int i = 0; i < peers.size(); i++) {
+            if (i < watched || peers.get(i).equals(current)) {
+                peers.get(i).keepInTouch();
+            }
+        }
         reconsider();
     }
 
@@ -182,6 +246,9 @@ final class Gate {
             asked.addFirst(new Asked(chunk.rest(), read.receiver(), read.sinceTick()));
         } else {
             peers.forEach(peer -> peer.lacksIt = false);
+            if (ticks - read.sinceTick() <= LATE_TICKS) {
+                askFavourite(read.rest().upto());
+            }
         }
         read.receiver().onChunk(chunk);
     }
@@ -192,6 +259,10 @@ final class Gate {
         private @Nullable Link<ReadProtocol.Request> link;
         private long replayed = UNKNOWN;
         private long watched = UNKNOWN;
+
+        /** The position that shows the favourite to be level, if its first answer has it. */
+        private long homingAt = UNKNOWN;
+
         private int quietTicks;
         private int ticksSinceConnecting;
         /** Whether it said that it doesn't keep what the oldest read needs. */
@@ -260,6 +331,7 @@ final class Gate {
             }
             replayed = UNKNOWN;
             watched = UNKNOWN;
+            homingAt = UNKNOWN;
         }
 
         @Override
@@ -269,6 +341,11 @@ final class Gate {
                 case ReadProtocol.Chunk chunk -> onChunk(chunk);
                 case ReadProtocol.Progress progress -> {
                     replayed = progress.replayed();
+                    boolean isLevel = homingAt != UNKNOWN && replayed >= homingAt && !equals(current);
+                    homingAt = UNKNOWN;
+                    if (isLevel) {
+                        moveTo(this);
+                    }
                     reconsider();
                 }
                 case ReadProtocol.NotKept _ -> {

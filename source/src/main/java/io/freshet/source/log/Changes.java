@@ -57,6 +57,11 @@ public final class Changes {
         return true;
     }
 
+    /** Where the change begins in its array. */
+    public int start() {
+        return tableAt;
+    }
+
     public long tableId() {
         return RowFormat.word(data, tableAt);
     }

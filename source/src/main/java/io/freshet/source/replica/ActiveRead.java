@@ -28,11 +28,15 @@ interface ActiveRead {
         private static final long HEAVY_BYTES = 384 << 10;
 
         static Work over(List<LogWalk.Span> spans, Supplier<Optional<ReadProtocol.Chunk>> work) {
+            return new Work(work, isHeavy(spans));
+        }
+
+        static boolean isHeavy(List<LogWalk.Span> spans) {
             long bytes = 0;
             for (LogWalk.Span span : spans) {
                 bytes += span.byteSize();
             }
-            return new Work(work, bytes >= HEAVY_BYTES);
+            return bytes >= HEAVY_BYTES;
         }
     }
 

@@ -19,18 +19,22 @@ import org.slf4j.LoggerFactory;
 /**
  * Fetches the committed log from the primary. The primary has only its last seconds, so a replica that is further behind
  * gets the rest from another replica, and only failing that starts over from an image, which loses its past.
+ * Where there are many replicas, the later ones follow a {@link Relay} instead for as long as that works.
  */
 final class Follower {
     private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
     private static final long MAX_DISK_BACKLOG_BYTES = 32 << 20;
+    private static final Duration RELAY_RETRY = Duration.ofSeconds(5);
     private static final Duration PEER_SILENCE = Duration.ofSeconds(1);
 
     private final Env env;
     private final ReplicaLog log;
     private final Replica replica;
     private final List<String> voters;
-    private final List<String> peers;
+
     private LeaderLink<FeedProtocol.Request, FeedProtocol.Reply> primary;
+    private List<String> peers = List.of();
+    private @Nullable Relay relay;
     private @Nullable Backfill backfill;
     private @Nullable DatabaseLoader copy;
     private boolean waitingForDisk;
@@ -41,14 +45,21 @@ final class Follower {
         this.log = log;
         this.replica = replica;
         this.voters = env.config().sourceVoters(source);
-        this.peers = env.config().replicas(source).stream()
-                .filter(name -> !name.equals(env.self().name()))
-                .toList();
+
         this.primary = new LeaderLink<>(env, voters, FeedProtocol.PROTOCOL, new FromPrimary());
+        env.every(RELAY_RETRY, this::seekRelay);
+    }
+
+    /** Whether the log is known to be as new as the primary's, give or take what is on its way. */
+    boolean isFed() {
+        return relay != null ? relay.isFlowing() : primary.isResponsive() && backfill == null && copy == null;
     }
 
     /** A few words for the operator; none while it simply follows. */
     String activity() {
+        if (relay != null) {
+            return "fed by " + relay.feeder();
+        }
         if (backfill != null) {
             return "catching up from " + backfill.link.peer();
         }
@@ -62,7 +73,29 @@ final class Follower {
     void restart() {
         endBackfill();
         primary.close();
+        if (relay != null) {
+            relay.close();
+            relay = null;
+        }
         primary = new LeaderLink<>(env, voters, FeedProtocol.PROTOCOL, new FromPrimary());
+        primary.setReading(!waitingForDisk);
+    }
+
+    private void seekRelay() {
+        List<String> feeders = Relay.feedersOf(env.self(), env.config());
+        if (relay != null && !feeders.contains(relay.feeder())) {
+            restart();
+        } else if (relay == null && !feeders.isEmpty() && isFed() && !waitingForDisk) {
+            primary.close();
+            relay = new Relay(env, log, feeders, entries -> receive(entries, true), this::restart);
+        }
+    }
+
+    private void startBackfill() {
+        peers = env.config().replicas(Check.notNull(env.self().source(), "the replica's source")).stream()
+                .filter(name -> !name.equals(env.self().name()))
+                .toList();
+        backfillFrom(0);
     }
 
     private void follow() {
@@ -91,8 +124,8 @@ final class Follower {
         }
     }
 
-    private void receive(List<CommittedEntry> entries, boolean fromPrimary) {
-        replica.receive(entries, fromPrimary);
+    private void receive(List<CommittedEntry> entries, boolean vouched) {
+        replica.receive(entries, vouched);
         if (!waitingForDisk && log.bytesWaitingForDisk() > MAX_DISK_BACKLOG_BYTES) {
             setWaitingForDisk(true);
             log.sync(() -> setWaitingForDisk(false));
@@ -102,6 +135,9 @@ final class Follower {
     private void setWaitingForDisk(boolean waiting) {
         waitingForDisk = waiting;
         primary.setReading(!waiting);
+        if (relay != null) {
+            relay.setReading(!waiting);
+        }
         if (backfill != null) {
             backfill.link.setReading(!waiting);
         }
@@ -118,7 +154,7 @@ final class Follower {
         public void onMessage(FeedProtocol.Reply reply) {
             switch (reply) {
                 case FeedProtocol.Entries entries -> receive(entries.entries(), true);
-                case FeedProtocol.Unavailable _ -> backfillFrom(0);
+                case FeedProtocol.Unavailable _ -> startBackfill();
                 case FeedProtocol.ImagePart part ->
                     Check.notNull(copy, "the copy").accept(part.piece());
                 case FeedProtocol.ImageEnd _ -> {

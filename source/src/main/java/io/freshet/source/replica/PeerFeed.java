@@ -9,13 +9,14 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Sends another replica the entries that it lacks, until there are no more. The receiver checks their lineage. */
+/** Sends another replica the entries that it lacks, and for a tail the later ones too. The receiver checks their lineage. */
 final class PeerFeed implements Link.Listener<FeedProtocol.Request> {
     private final Link<FeedProtocol.Reply> link;
     private final ReplicaLog log;
     private final BooleanSupplier vouchedFor;
     private final EntryReader reader;
     private @Nullable LogPoint sent;
+    private boolean tailing;
 
     PeerFeed(Link<FeedProtocol.Reply> link, ReplicaLog log, BooleanSupplier vouchedFor) {
         this.link = link;
@@ -26,12 +27,39 @@ final class PeerFeed implements Link.Listener<FeedProtocol.Request> {
 
     @Override
     public void onMessage(FeedProtocol.Request request) {
-        if (request instanceof FeedProtocol.Follow follow && vouchedFor.getAsBoolean()) {
-            sent = follow.from();
+        tailing = request instanceof FeedProtocol.Tail;
+        sent = switch (request) {
+            case FeedProtocol.Follow follow -> follow.from();
+            case FeedProtocol.Tail tail -> tail.from();
+            case FeedProtocol.Copy _ -> null;
+        };
+        if (sent != null && vouchedFor.getAsBoolean()) {
             onWritable();
         } else {
             end();
         }
+    }
+
+    boolean isOpen() {
+        return link.isOpen();
+    }
+
+    /** Sends a tail what has just been received. */
+    void onReceived() {
+        if (tailing) {
+            onWritable();
+        }
+    }
+
+    /** Like the primary's empty answer, this vouches for the tail's log, so it is sent only if that equals this one. */
+    void beat() {
+        if (tailing && log.received().equals(sent) && link.isWritable()) {
+            link.send(new FeedProtocol.Entries(List.of()));
+        }
+    }
+
+    void close() {
+        link.close();
     }
 
     @Override
@@ -39,7 +67,8 @@ final class PeerFeed implements Link.Listener<FeedProtocol.Request> {
         while (sent != null && link.isWritable()) {
             List<CommittedEntry> entries = entriesAfter(sent);
             if (entries.isEmpty()) {
-                if (reader.isMissing() || sent.sequence() >= log.received().sequence()) {
+                if (reader.isMissing()
+                        || (!tailing && sent.sequence() >= log.received().sequence())) {
                     end();
                 }
                 return;

@@ -161,7 +161,7 @@ final class ReadSession implements Link.Listener<ReadProtocol.Request> {
             case ReadProtocol.ReadSnapshot snapshot ->
                 new SnapshotRead(snapshot, selected, replica.database(), log, entries);
             case ReadProtocol.ReadChanges changes ->
-                new ChangesRead(new LogWalk(log, entries, changes.range()), selected);
+                new ChangesRead(new LogWalk(log, entries, changes.range()), selected, replica.indexes());
             case ReadProtocol.ReadLog whole ->
                 new LogRead(new LogWalk(log, entries, whole.range()), replica.database());
         };

@@ -12,6 +12,7 @@ import io.freshet.source.state.Housekeeper;
 import io.freshet.source.wire.FeedProtocol;
 import io.freshet.source.wire.ReadProtocol;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,6 +29,8 @@ public final class Replica {
     private final boolean builtIn;
     private final Housekeeper housekeeper;
     private final Set<ReadSession> readers = new LinkedHashSet<>();
+    private final List<PeerFeed> peers = new ArrayList<>();
+    private final ChangeIndexes indexes = new ChangeIndexes();
     private final ReplicaLog log;
     private final Checkpoints checkpoints;
     private final Replayer replayer;
@@ -45,7 +48,7 @@ public final class Replica {
         this.checkpoints = new Checkpoints(env, log);
         this.replayer = new Replayer(env, log, this);
         env.network().serve(ReadProtocol.PROTOCOL, this::acceptReader);
-        env.every(ReadProtocol.HEARTBEAT, () -> readers.forEach(ReadSession::beat));
+        env.every(ReadProtocol.HEARTBEAT, this::beat);
         checkpoints.load((loaded, marks) -> {
             database = loaded;
             log.recover(loaded.point(), marks, this::apply, this::onRecovered);
@@ -85,10 +88,15 @@ public final class Replica {
         return builtIn || selection.tables().stream().allMatch(table -> database.defines(table.tableId()));
     }
 
-    /** Takes the next entries of the log. */
-    void receive(List<CommittedEntry> entries, boolean fromPrimary) {
+    ChangeIndexes indexes() {
+        return indexes;
+    }
+
+    /** Takes the next entries of the log. They are {@code vouched} for by the primary, or by a replica that it feeds. */
+    void receive(List<CommittedEntry> entries, boolean vouched) {
         entries.forEach(log::append);
-        vouchedFor |= fromPrimary;
+        vouchedFor |= vouched;
+        peers.forEach(PeerFeed::onReceived);
         replayer.onReceived();
     }
 
@@ -124,12 +132,26 @@ public final class Replica {
     private void forgetReadsInProgress() {
         replayer.reset();
         List.copyOf(readers).forEach(ReadSession::close);
+        peers.forEach(PeerFeed::close);
     }
 
     private void onRecovered() {
         follower = new Follower(env, log, this);
-        env.network().serve(FeedProtocol.PROTOCOL, link -> new PeerFeed(link, log, () -> vouchedFor));
+        env.network().serve(FeedProtocol.PROTOCOL, this::acceptPeer);
         env.every(UPKEEP, () -> checkpoints.keepUp(database));
+    }
+
+    private void beat() {
+        readers.forEach(ReadSession::beat);
+        peers.removeIf(peer -> !peer.isOpen());
+        if (follower != null && follower.isFed()) {
+            peers.forEach(PeerFeed::beat);
+        }
+    }
+
+    private Link.Listener<FeedProtocol.Request> acceptPeer(Link<FeedProtocol.Reply> link) {
+        peers.add(new PeerFeed(link, log, () -> vouchedFor));
+        return peers.getLast();
     }
 
     private Link.Listener<ReadProtocol.Request> acceptReader(Link<ReadProtocol.Reply> link) {

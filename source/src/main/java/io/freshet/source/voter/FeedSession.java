@@ -48,6 +48,7 @@ public final class FeedSession implements Link.Listener<FeedProtocol.Request> {
     public void onMessage(FeedProtocol.Request request) {
         switch (request) {
             case FeedProtocol.Follow follow -> follow(follow.from());
+            case FeedProtocol.Tail tail -> follow(tail.from());
             case FeedProtocol.Copy _ -> {
                 copying = images.get();
                 window.pin();

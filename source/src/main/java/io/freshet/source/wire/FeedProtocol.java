@@ -20,6 +20,12 @@ public final class FeedProtocol {
     /** Asks for the entries after this point. The primary sends them for ever, and a replica until it has no more. */
     public record Follow(LogPoint from) implements Request {}
 
+    /**
+     * Asks a replica for the entries after this point, for ever. While it has none to send, and is itself being fed, it
+     * sends empty {@link Entries} as a sign of life.
+     */
+    public record Tail(LogPoint from) implements Request {}
+
     /** Asks the primary for an image of its state, and then the entries after that. */
     public record Copy() implements Request {}
 
