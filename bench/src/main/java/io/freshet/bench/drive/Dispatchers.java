@@ -85,7 +85,7 @@ public final class Dispatchers implements AutoCloseable {
     /** Reads every view whole, and keeps the rows for the oracle. */
     public void sampleWholeViews(Progress progress) {
         Parallel.map(views, Parallel.clientThreads(), (turn, view) -> {
-                    try (Connection connection = gateways.pick(turn).connect();
+                    try (Connection connection = gateways.connect(turn);
                             Statement sql = connection.createStatement();
                             ResultSet rows = sql.executeQuery("SELECT * FROM " + view)) {
                         String frontier = connection.unwrap(PGConnection.class).getParameterStatus("freshet.frontier");

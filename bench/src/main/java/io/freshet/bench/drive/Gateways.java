@@ -2,6 +2,8 @@ package io.freshet.bench.drive;
 
 import io.freshet.bench.data.Source;
 import io.freshet.bench.wire.Endpoint;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +38,18 @@ public final class Gateways {
     /** The shared gateways in turn. */
     public Endpoint pick(int turn) {
         return shared.get(turn % shared.size());
+    }
+
+    /** A blocking connection to the gateway whose turn it is or, if that one has left, the next. */
+    Connection connect(int turn) throws SQLException {
+        try {
+            return pick(turn).connect();
+        } catch (SQLException e) {
+            if (!hasFailed(pick(turn))) {
+                throw e;
+            }
+            return pick(turn + 1).connect();
+        }
     }
 
     Optional<Duration> silence() {
