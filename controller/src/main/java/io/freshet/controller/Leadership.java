@@ -12,6 +12,7 @@ import io.freshet.controller.placement.Planner;
 import io.freshet.controller.placement.Succession;
 import io.freshet.controller.placement.TableSizes;
 import io.freshet.controller.placement.Workers;
+import io.freshet.controller.protocol.Cadence;
 import io.freshet.controller.protocol.ControllerCalls;
 import io.freshet.controller.protocol.ControllerCalls.Reply;
 import io.freshet.plan.CatalogChange;
@@ -83,7 +84,9 @@ final class Leadership {
                 (frontier, time, at) -> propose(new Command.AddMoment(frontier, time, at), _ -> {}));
         schedules = new ScheduleFeeds(state.moments());
         workers = new Workers(
-                env.config().names(Role.WORKER).size(), standbys > 0 ? PATIENCE_WITH_STANDBY : PATIENCE_ALONE);
+                env.config().names(Role.WORKER).size(),
+                standbys > 0 ? PATIENCE_WITH_STANDBY : PATIENCE_ALONE,
+                Cadence.of(env.config()).grace());
         sizes = new TableSizes(env, probes);
         planner = new Planner(state.moments(), 1 + standbys, env.random());
         dispatcher = new Dispatcher(workers, succession, () -> env.config().epoch());

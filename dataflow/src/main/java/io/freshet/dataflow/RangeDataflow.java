@@ -48,7 +48,8 @@ public interface RangeDataflow {
     /**
      * Runs the next stage.
      *
-     * @param received the message that each range made for this one in the stage before; empty ones may be left out
+     * @param received the messages that the ranges made for this one in the stage before, in any order; they may be
+     *     joined end to end
      * @return as {@link #beginPass}
      */
     List<byte[]> nextStage(List<byte[]> received);

@@ -4,6 +4,7 @@ import io.freshet.controller.load.RangeLoad;
 import io.freshet.controller.placement.RangeReport;
 import io.freshet.controller.placement.RangeReport.Phase;
 import io.freshet.controller.placement.Run;
+import io.freshet.controller.protocol.Cadence;
 import io.freshet.controller.protocol.Work;
 import io.freshet.core.KeyRange;
 import io.freshet.core.SqlException;
@@ -23,6 +24,7 @@ final class RangeTask implements Refresh.Ending {
     private static final Logger LOG = LoggerFactory.getLogger(RangeTask.class);
 
     private final Env loop;
+    private final Runnable onChange;
     private final Run run;
     private final KeyRange range;
     private volatile RangeReport report;
@@ -31,7 +33,9 @@ final class RangeTask implements Refresh.Ending {
     private volatile boolean stopping;
     private @Nullable Refresh refresh;
 
-    RangeTask(Env worker, Work.Build build, int index) {
+    /** {@code onChange} is called on the worker's loop when the {@link #report} is another. */
+    RangeTask(Env worker, Work.Build build, int index, Runnable onChange) {
+        this.onChange = () -> worker.execute(onChange);
         this.run = build.run();
         this.range = new KeyRange(index, run.workers().size());
         this.report = RangeReport.of(run.id(), Phase.FILLING, null);
@@ -90,7 +94,7 @@ final class RangeTask implements Refresh.Ending {
             return;
         }
         refresh = new Refresh(loop, run, range, views, dataflow, this);
-        loop.every(Work.REPORT_PERIOD, this::takeStock);
+        loop.every(Cadence.of(loop.config()).look(range.index()), this::takeStock);
         loop.every(Work.LOAD_PERIOD, this::measure);
     }
 
@@ -110,7 +114,7 @@ final class RangeTask implements Refresh.Ending {
         Refresh current = refresh;
         if (current != null) {
             computed = current.computed();
-            report = current.report();
+            setReport(current.report());
             String lost = current.rebuildReason();
             if (lost != null) {
                 failed(lost);
@@ -143,7 +147,14 @@ final class RangeTask implements Refresh.Ending {
 
     private void end(Phase phase, String waitingFor) {
         closeRefresh();
-        report = RangeReport.of(run.id(), phase, waitingFor);
+        setReport(RangeReport.of(run.id(), phase, waitingFor));
+    }
+
+    private void setReport(RangeReport next) {
+        if (!next.equals(report)) {
+            report = next;
+            onChange.run();
+        }
     }
 
     private void closeRefresh() {

@@ -2,8 +2,8 @@ package io.freshet.worker;
 
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.controller.load.RangeLoad;
-import io.freshet.controller.placement.RangeReport;
 import io.freshet.controller.placement.WorkerId;
+import io.freshet.controller.protocol.Cadence;
 import io.freshet.controller.protocol.Work;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
@@ -11,7 +11,6 @@ import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.Role;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 
@@ -21,19 +20,19 @@ public final class WorkerNode implements Node {
     private final WorkerId id;
     private final LeaderLink<Work.Report, Work.Orders> controller;
     private final Map<Long, RangeTask> tasks = new LinkedHashMap<>();
-    private List<RangeReport> reported = List.of();
-    private long reportedAt;
-    private long loadReportedAt;
     private final Queue<Work.Orders> pending = new ArrayDeque<>();
+    private long loadReportedAt;
     private boolean enlisted;
 
     private WorkerNode(Env env) {
         this.env = env;
         this.id = new WorkerId(env.self().name(), env.random().nextLong());
-        this.controller = new LeaderLink<>(env, env.config().names(Role.CONTROLLER), Work.PROTOCOL, new Session());
+        Cadence cadence = Cadence.of(env.config());
+        this.controller = new LeaderLink<>(
+                env, env.config().names(Role.CONTROLLER), Work.PROTOCOL, new Session(), cadence.slowness());
         this.loadReportedAt = env.nanoTime();
         env.onMembership(this::obeyPending);
-        env.every(Work.REPORT_PERIOD, () -> report(false));
+        env.every(cadence.keepAlive(), this::report);
     }
 
     public static Node start(Env env) {
@@ -48,23 +47,18 @@ public final class WorkerNode implements Node {
                 enlisted, false, moment, enlisted ? tasks.size() + " key ranges" : "waiting for the controller");
     }
 
-    /** Changes are reported at once. Otherwise the controller, which hears every worker, needs only a sign of life. */
-    private void report(boolean always) {
-        long now = env.nanoTime();
-        List<RangeReport> ranges =
-                tasks.values().stream().map(RangeTask::report).toList();
-        boolean due = always || !ranges.equals(reported) || now - reportedAt >= Work.KEEP_ALIVE.toNanos();
-        if (!due || !controller.isWritable()) {
+    private void report() {
+        if (!controller.isWritable()) {
             return;
         }
+        long now = env.nanoTime();
         Map<Long, RangeLoad> loads = new LinkedHashMap<>();
         if (now - loadReportedAt >= Work.LOAD_PERIOD.toNanos() / 2) {
             tasks.forEach((run, task) -> loads.put(run, task.load()));
             loadReportedAt = now;
         }
-        controller.send(new Work.Report(id, ranges, loads));
-        reported = ranges;
-        reportedAt = now;
+        controller.send(new Work.Report(
+                id, tasks.values().stream().map(RangeTask::report).toList(), loads));
     }
 
     private void obeyPending() {
@@ -77,7 +71,7 @@ public final class WorkerNode implements Node {
         for (Work.Build build : orders.start()) {
             tasks.computeIfAbsent(
                     build.run().id(),
-                    _ -> new RangeTask(env, build, build.run().workers().indexOf(id)));
+                    _ -> new RangeTask(env, build, build.run().workers().indexOf(id), this::report));
         }
         Map<Long, RangeTask> unwanted = new LinkedHashMap<>(tasks);
         for (Work.Standing standing : orders.keep()) {
@@ -95,7 +89,7 @@ public final class WorkerNode implements Node {
     private final class Session implements LeaderLink.Listener<Work.Orders> {
         @Override
         public void onConnected(String leader) {
-            report(true);
+            report();
         }
 
         @Override

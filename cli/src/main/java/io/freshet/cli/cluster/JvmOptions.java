@@ -76,7 +76,7 @@ final class JvmOptions {
     }
 
     /** Workers that outnumber their machine's cores get no threads that collect or optimise in the background. */
-    private static boolean isCrowded(NodeSpec node, ClusterConfig config, Machine machine) {
+    static boolean isCrowded(NodeSpec node, ClusterConfig config, Machine machine) {
         return node.role() == Role.WORKER
                 && config.nodes().stream()
                                 .filter(each -> each.role() == Role.WORKER && each.distanceTo(node) == 0)

@@ -24,6 +24,13 @@ public final class NodeProcesses {
     private static final long MAX_LOG_BYTES = 64 << 20;
     private static final Duration EXIT_LIMIT = Duration.ofSeconds(60);
 
+    /**
+     * Runs a command at a low priority. A crowd of workers that all wake at each moment would otherwise starve the few
+     * nodes that commits pass through. Linux may share the processors out by session first, so that is lowered too.
+     */
+    private static final List<String> YIELDING =
+            List.of("sh", "-c", "echo 10 2>/dev/null >/proc/self/autogroup; exec nice -n 10 \"$@\"", "sh");
+
     private final ClusterFolder folder;
 
     NodeProcesses(ClusterFolder folder) {
@@ -51,7 +58,11 @@ public final class NodeProcesses {
         Files.createDirectories(
                 folder.nodeFolder(node),
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-        List<String> command = new ArrayList<>(List.of("setsid", System.getProperty("java.home") + "/bin/java"));
+        List<String> command = new ArrayList<>(List.of("setsid"));
+        if (JvmOptions.isCrowded(spec, config, Machine.current())) {
+            command.addAll(YIELDING);
+        }
+        command.add(System.getProperty("java.home") + "/bin/java");
         command.addAll(JvmOptions.of(spec, config, Machine.current()));
         command.addAll(moreJvmOptions);
         command.addAll(List.of("-cp", System.getProperty("java.class.path")));

@@ -44,6 +44,7 @@ public final class LeaderLink<Q, R> {
     private final Listener<R> listener;
     private final List<String> members;
     private final @Nullable Attempt[] waiting;
+    private final int slowness;
     private final Timer ticker;
     private @Nullable Attempt session;
     private long term;
@@ -52,13 +53,22 @@ public final class LeaderLink<Q, R> {
 
     /** Starts to look for the leader among these voters, which call {@code ReplicatedGroup.serve}. */
     public LeaderLink(Env env, List<String> members, Protocol<Q, R> protocol, Listener<R> listener) {
+        this(env, members, protocol, listener, 1);
+    }
+
+    /**
+     * For one of a crowd of clients, whose heartbeats would burden the leader. It gets one in {@code slowness} of them,
+     * and takes that many times as long to notice a silent leader or to try a member again.
+     */
+    public LeaderLink(Env env, List<String> members, Protocol<Q, R> protocol, Listener<R> listener, int slowness) {
+        this.slowness = slowness;
         this.env = env;
         this.protocol = protocol;
         this.carrier = SessionFrame.carrying(protocol);
         this.listener = listener;
         this.members = List.copyOf(members);
         this.waiting = newAttempts(members.size());
-        this.ticker = env.every(TICK, this::tick);
+        this.ticker = env.every(TICK.multipliedBy(slowness), this::tick);
         search();
     }
 
@@ -154,6 +164,9 @@ public final class LeaderLink<Q, R> {
         session = attempt;
         attempt.quietTicks = 0;
         attempt.link.setReading(reading);
+        if (slowness > 1) {
+            attempt.link.send(new SessionFrame.Relax(slowness));
+        }
         listener.onConnected(attempt.link.peer());
     }
 
@@ -185,7 +198,7 @@ public final class LeaderLink<Q, R> {
         public void onMessage(SessionFrame frame) {
             switch (frame) {
                 case SessionFrame.Welcome welcome -> welcomed(this, welcome.term());
-                case SessionFrame.Heartbeat _ -> heard();
+                case SessionFrame.Heartbeat _, SessionFrame.Relax _ -> heard();
                 case SessionFrame.Data data -> {
                     heard();
                     if (!closed) {

@@ -55,7 +55,9 @@ public final class LeaderSessions {
         private final Protocol<Q, R> protocol;
         private final Network.Acceptor<Q, R> acceptor;
         private Link.@Nullable Listener<Q> listener;
-        private boolean sentSinceBeat;
+        private int slowness = 1;
+        /** The beats that have passed since this end last sent anything. */
+        private int quietBeats;
 
         Session(Link<SessionFrame> link, Protocol<Q, R> protocol, Network.Acceptor<Q, R> acceptor) {
             this.link = link;
@@ -69,16 +71,19 @@ public final class LeaderSessions {
         }
 
         void beat() {
-            if (listener != null && !sentSinceBeat && link.isWritable()) {
+            if (listener != null && quietBeats >= slowness && link.isWritable()) {
                 link.send(new SessionFrame.Heartbeat());
+                quietBeats = 0;
             }
-            sentSinceBeat = false;
+            quietBeats++;
         }
 
         @Override
         public void onMessage(SessionFrame frame) {
             if (listener != null && frame instanceof SessionFrame.Data data) {
                 listener.onMessage(protocol.requests().decode(data.body()));
+            } else if (frame instanceof SessionFrame.Relax relax) {
+                slowness = relax.slowness();
             }
         }
 
@@ -103,7 +108,7 @@ public final class LeaderSessions {
 
         @Override
         public void send(R message) {
-            sentSinceBeat = true;
+            quietBeats = 0;
             link.send(new SessionFrame.Data(protocol.replies().encode(message)));
         }
 

@@ -17,6 +17,9 @@ sealed interface SessionFrame {
     /** The sender is still there. */
     record Heartbeat() implements SessionFrame {}
 
+    /** The client needs only one heartbeat in this many. */
+    record Relax(int slowness) implements SessionFrame {}
+
     /** The protocol of the links that carry sessions of another. */
     static Protocol<SessionFrame, SessionFrame> carrying(Protocol<?, ?> protocol) {
         return Protocol.of(protocol.name() + "/leader", protocol.version(), SessionFrame.class, SessionFrame.class);

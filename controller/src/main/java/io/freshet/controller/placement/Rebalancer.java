@@ -110,7 +110,7 @@ final class Rebalancer {
                     .map(Member::run)
                     .filter(run -> run.id() != member.run().id())
                     .toList());
-            this.target = sizing.target(group.id());
+            this.target = sizing.target(group.id(), primary);
         }
 
         Optional<Move> bestMove() {
@@ -140,7 +140,7 @@ final class Rebalancer {
         }
 
         private Optional<Move> resize(List<Seat> fresh) {
-            if (fresh.size() > current.size() && sizing.isTooNarrow(group.id(), current.size())) {
+            if (fresh.size() > current.size() && sizing.isTooNarrow(group.id(), primary, current.size())) {
                 return move(Reason.SPLIT, fresh);
             }
             if (primary && sizing.spreads()) {
@@ -152,7 +152,7 @@ final class Rebalancer {
                     return move(Reason.IDLE_WORKER, unshared);
                 }
             }
-            return sizing.isTooWide(group.id(), current.size()) ? move(Reason.MERGE, fresh) : Optional.empty();
+            return sizing.isTooWide(group.id(), primary, current.size()) ? move(Reason.MERGE, fresh) : Optional.empty();
         }
 
         /** The same number of ranges on other workers. */

@@ -75,7 +75,7 @@ final class RunFactory {
      */
     List<Run> complete(List<Shortage> shortages) {
         List<Shortage> biggestFirst = shortages.stream()
-                .sorted(Comparator.comparingInt(shortage -> -sizing.target(shortage.group())))
+                .sorted(Comparator.comparingInt(shortage -> -sizing.target(shortage.group(), true)))
                 .toList();
         Map<Long, List<Run>> runsOfGroup = new HashMap<>();
         List<Run> started = new ArrayList<>();
@@ -86,7 +86,10 @@ final class RunFactory {
                 boolean primary = runs.stream().noneMatch(Run::primary);
                 if (runs.size() < copies && (primary || copy > 0)) {
                     List<Seat> seats = seating.choose(
-                            sizing.target(shortage.group()), primary, footprint(runs), copies - runs.size() - 1);
+                            sizing.target(shortage.group(), primary),
+                            primary,
+                            footprint(runs),
+                            copies - runs.size() - 1);
                     if (!seats.isEmpty()) {
                         runs.add(place(shortage.group(), shortage.views(), shortage.start(), seats, primary, Run.NONE));
                         started.add(runs.getLast());

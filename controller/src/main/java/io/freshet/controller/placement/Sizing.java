@@ -23,6 +23,8 @@ final class Sizing {
     private static final double MERGE_MARGIN = 1.25;
     /** With no more workers than this, standbys keep the spare ones busy enough. */
     private static final int FEW_WORKERS = 8;
+    /** A wide run's cost is mostly that of having its ranges, so its standby gets only one in this many of them. */
+    private static final int STANDBY_NARROWING = 4;
 
     private final long rangeRows;
     private final long spreadRows;
@@ -61,21 +63,27 @@ final class Sizing {
     }
 
     /** The ranges of a new run of the group. */
-    int target(long group) {
-        return Math.max(share(group), forLoad(demand(group)));
+    int target(long group, boolean primary) {
+        return Math.max(share(group, primary), forLoad(demand(group)));
     }
 
     /** Whether a run with this many ranges is so far short that it is worth building again. */
-    boolean isTooNarrow(long group, int ranges) {
+    boolean isTooNarrow(long group, boolean primary, int ranges) {
         Demand demand = demand(group);
         boolean strained = demand.cores() > MOST_CORES * ranges || demand.stateLimits() > MOST_STATE * ranges;
-        return share(group) >= 2 * ranges || (strained && target(group) > ranges);
+        return share(group, primary) >= 2 * ranges || (strained && target(group, primary) > ranges);
     }
 
     /** Whether a run with this many ranges would do with a third fewer. */
-    boolean isTooWide(long group, int ranges) {
+    boolean isTooWide(long group, boolean primary, int ranges) {
         Demand grown = demand(group).times(MERGE_MARGIN);
-        return 3 * Math.max(share(group), Math.max(forRows(grown), forLoad(grown))) <= 2 * ranges;
+        return 3 * Math.max(share(group, primary), Math.max(forRows(grown), forLoad(grown))) <= 2 * ranges;
+    }
+
+    private int share(long group, boolean primary) {
+        int share = share(group);
+        int narrowed = Math.max(Math.min(share, FEW_WORKERS), Math.ceilDiv(share, STANDBY_NARROWING));
+        return primary ? share : Math.max(narrowed, forRows(demand(group)));
     }
 
     private int share(long group) {

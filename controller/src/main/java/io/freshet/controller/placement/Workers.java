@@ -20,8 +20,10 @@ import org.jspecify.annotations.Nullable;
 public final class Workers {
     /** How long a closed link may stay closed. A live worker reconnects well within it. */
     private static final Duration RECONNECT = Duration.ofMillis(300);
-    /** How long a new leader waits for workers that it has yet to hear from. */
+    /** How long a new leader waits for one more of the workers that it has yet to hear from. */
     private static final Duration ROLL_CALL = Duration.ofSeconds(3);
+    /** Hundreds of workers take a while to start, and the first few couldn't hold all the work. */
+    private static final Duration LONGEST_ROLL_CALL = Duration.ofMinutes(1);
 
     private static final class Worker {
         final WorkerId id;
@@ -38,12 +40,15 @@ public final class Workers {
     private final Map<String, Worker> byName = new TreeMap<>();
     private final int expected;
     private final Duration patience;
+    private final Duration grace;
+    private Duration lastNewcomerAt = Duration.ZERO;
     private Duration now = Duration.ZERO;
 
-    /** Expects so many workers, and gives each up after it has been silent for {@code patience}. */
-    public Workers(int expected, Duration patience) {
+    /** Expects so many workers, and gives each up after it has been silent for {@code patience}. Every wait is longer by {@code grace}. */
+    public Workers(int expected, Duration patience, Duration grace) {
+        this.grace = grace;
         this.expected = expected;
-        this.patience = patience;
+        this.patience = patience.plus(grace);
     }
 
     public void tick(Duration elapsed) {
@@ -52,6 +57,9 @@ public final class Workers {
 
     /** Files a report. A range whose load isn't given keeps the last. */
     public void heard(WorkerId id, Collection<RangeReport> reports, Map<Long, RangeLoad> loads) {
+        if (!allCalled() && !byName.containsKey(id.name())) {
+            lastNewcomerAt = now;
+        }
         Worker worker = byName.compute(id.name(), (_, old) -> old != null && old.id.equals(id) ? old : new Worker(id));
         worker.silentAt = now.plus(patience);
         worker.connected = true;
@@ -65,13 +73,16 @@ public final class Workers {
         Worker worker = byName.get(id.name());
         if (worker != null && worker.id.equals(id)) {
             worker.connected = false;
-            worker.silentAt = Collections.min(List.of(worker.silentAt, now.plus(RECONNECT)));
+            worker.silentAt =
+                    Collections.min(List.of(worker.silentAt, now.plus(RECONNECT).plus(grace)));
         }
     }
 
     /** Whether enough is known to place work: everyone has reported, or has had the time to. */
     public boolean allCalled() {
-        return byName.size() >= expected || now.compareTo(ROLL_CALL) >= 0;
+        return byName.size() >= expected
+                || now.minus(lastNewcomerAt).compareTo(ROLL_CALL.plus(grace)) >= 0
+                || now.compareTo(LONGEST_ROLL_CALL) >= 0;
     }
 
     /** The workers that can be given work, in order of name. */

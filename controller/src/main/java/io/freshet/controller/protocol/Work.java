@@ -13,10 +13,6 @@ import java.util.Map;
 public final class Work {
     public static final Protocol<Report, Orders> PROTOCOL =
             Protocol.of("controller/work", 2, Report.class, Orders.class);
-    /** How often a worker looks for changes to report. */
-    public static final Duration REPORT_PERIOD = Duration.ofMillis(100);
-    /** A worker that has been quiet for this long reports anyway, when it next looks. */
-    public static final Duration KEEP_ALIVE = Duration.ofMillis(250);
     /** How often a range measures its load. */
     public static final Duration LOAD_PERIOD = Duration.ofSeconds(1);
 

@@ -44,7 +44,7 @@ final class FakeCluster {
     long brokenView;
     int runsStarted;
 
-    private final Workers workers = new Workers(0, Duration.ofSeconds(3));
+    private final Workers workers = new Workers(0, Duration.ofSeconds(3), Duration.ZERO);
     private final Planner planner = new Planner(moments, 2, new Random(1));
     private final Succession succession = new Succession();
     private final Map<Long, Integer> ages = new HashMap<>();

@@ -15,12 +15,13 @@ sealed interface Message {
     /** From a parent: the steps that range 0 has released, and whether the run then held its leases. */
     record Steps(List<Moment> moments, boolean leased) implements Message {}
 
-    /** One hop of one stage. It is sent even when empty, since that is how the receiver knows to go on. */
-    record Hop(List<Packet> packets) implements Message {}
+    /**
+     * One hop of one stage. It is sent even when empty, since that is how the receiver knows to go on.
+     *
+     * @param rows for the receiver, and then for each range that its later hops reach, nearest first
+     */
+    record Hop(List<byte[]> rows) implements Message {}
 
     /** From a child: output of its own and of the ranges below it. */
     record Output(RangeOutput piece) implements Message {}
-
-    /** One range's rows for another, which the ranges between them don't look into. */
-    record Packet(int destination, byte[] rows) {}
 }

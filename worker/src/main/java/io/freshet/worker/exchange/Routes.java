@@ -2,6 +2,7 @@ package io.freshet.worker.exchange;
 
 import io.freshet.core.KeyRange;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -50,9 +51,15 @@ final class Routes {
                 .toList();
     }
 
-    /** The digit by which rows for this range move on in a hop. With 0 they stay here. */
-    int digit(int hop, int destination) {
-        return Math.floorMod(destination - self, count) / strides.get(hop) % base;
+    int base() {
+        return base;
+    }
+
+    /** Rows for each range, put in the order of their distance from this one. */
+    List<byte[]> nearestFirst(List<byte[]> byRange) {
+        List<byte[]> byDistance = new ArrayList<>(byRange);
+        Collections.rotate(byDistance, -self);
+        return byDistance;
     }
 
     /** The next range on the way to range 0: this one's number without its highest digit. Range 0 has none. */

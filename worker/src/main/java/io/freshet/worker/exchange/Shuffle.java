@@ -2,7 +2,7 @@ package io.freshet.worker.exchange;
 
 import io.freshet.core.Check;
 import io.freshet.worker.exchange.Message.Hop;
-import io.freshet.worker.exchange.Message.Packet;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One range's part in bringing every range's rows to every other, a stage at a time. A hop ends when each of its
- * sources has sent, so the last one ends only when every range has begun the stage.
+ * sources has sent, so the last one ends only when every range has begun the stage. Rows for the same range are joined
+ * as they meet, so each hop has fewer pieces to handle than the last.
  */
 final class Shuffle {
     private final Routes routes;
@@ -25,7 +26,9 @@ final class Shuffle {
     /** A source may be a stage ahead of this range. */
     private final Map<Integer, ArrayDeque<Hop>> arrived = new HashMap<>();
 
-    private List<Packet> held = new ArrayList<>();
+    /** The rows for this range, and for each one that the hops still to come can reach, nearest first. */
+    private List<byte[]> held = List.of();
+
     private int hop;
 
     Shuffle(Routes routes, BiConsumer<Integer, Message> post) {
@@ -39,14 +42,9 @@ final class Shuffle {
         sources.forEach(ranges -> ranges.forEach(range -> arrived.put(range, new ArrayDeque<>())));
     }
 
-    /** Begins a stage with this range's rows for each range, itself included. Empty ones don't travel. */
+    /** Begins a stage with this range's rows for each range, itself included. */
     void begin(List<byte[]> rows) {
-        held = new ArrayList<>();
-        for (int range = 0; range < rows.size(); range++) {
-            if (rows.get(range).length > 0) {
-                held.add(new Packet(range, rows.get(range)));
-            }
-        }
+        held = routes.nearestFirst(rows);
         hop = 0;
         sendHop();
     }
@@ -64,13 +62,14 @@ final class Shuffle {
             if (awaited().isPresent()) {
                 return null;
             }
-            sources.get(hop).forEach(source -> held.addAll(from(source).remove().packets()));
+            List<List<byte[]>> parts = new ArrayList<>(List.of(held));
+            sources.get(hop).forEach(source -> parts.add(from(source).remove().rows()));
+            held = join(parts);
             hop++;
             sendHop();
         }
-        List<byte[]> rows = new ArrayList<>(held.size());
-        held.forEach(packet -> rows.add(packet.rows()));
-        held = new ArrayList<>();
+        List<byte[]> rows = held;
+        held = List.of();
         return rows;
     }
 
@@ -91,16 +90,37 @@ final class Shuffle {
             return;
         }
         List<Integer> ranges = targets.get(hop);
-        List<List<Packet>> byDigit = new ArrayList<>();
-        for (int digit = 0; digit <= ranges.size(); digit++) {
-            byDigit.add(new ArrayList<>());
-        }
-        held.forEach(
-                packet -> byDigit.get(routes.digit(hop, packet.destination())).add(packet));
-        held = byDigit.getFirst();
         for (int digit = 1; digit <= ranges.size(); digit++) {
-            post.accept(ranges.get(digit - 1), new Hop(byDigit.get(digit)));
+            post.accept(ranges.get(digit - 1), new Hop(withDigit(digit)));
         }
+        held = withDigit(0);
+    }
+
+    private List<byte[]> withDigit(int digit) {
+        List<byte[]> rows = new ArrayList<>();
+        for (int distance = digit; distance < held.size(); distance += routes.base()) {
+            rows.add(held.get(distance));
+        }
+        return rows;
+    }
+
+    /** Joins what the lists have at each place. None is longer than the first. */
+    private static List<byte[]> join(List<List<byte[]>> lists) {
+        List<byte[]> joined = new ArrayList<>();
+        for (int place = 0; place < lists.getFirst().size(); place++) {
+            int length = 0;
+            for (List<byte[]> list : lists) {
+                length += place < list.size() ? list.get(place).length : 0;
+            }
+            ByteBuffer rows = ByteBuffer.allocate(length);
+            for (List<byte[]> list : lists) {
+                if (place < list.size()) {
+                    rows.put(list.get(place));
+                }
+            }
+            joined.add(rows.array());
+        }
+        return joined;
     }
 
     private ArrayDeque<Hop> from(int source) {

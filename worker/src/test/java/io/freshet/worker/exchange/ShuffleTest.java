@@ -35,11 +35,11 @@ class ShuffleTest {
     void aRangeHasFewPeersAndBothEndsAgreeOnThem() {
         for (int count : new int[] {1, 2, 8, 9, 64, 65, 200, 500}) {
             for (int range = 0; range < count; range++) {
-                assertThat(routes(range, count, 8).peers())
+                assertThat(routes(range, count, 4).peers())
                         .doesNotContain(range)
-                        .hasSizeLessThanOrEqualTo(42);
-                for (int peer : routes(range, count, 8).peers()) {
-                    assertThat(routes(peer, count, 8).peers()).contains(range);
+                        .hasSizeLessThanOrEqualTo(26);
+                for (int peer : routes(range, count, 4).peers()) {
+                    assertThat(routes(peer, count, 4).peers()).contains(range);
                 }
             }
         }
@@ -95,10 +95,11 @@ class ShuffleTest {
             for (List<byte[]> rows;
                     stages[range] < STAGES && (rows = shuffles.get(range).advance()) != null; ) {
                 assertThat(rows.stream()
-                                .map(bytes -> new String(bytes, StandardCharsets.UTF_8))
+                                .flatMap(bytes -> new String(bytes, StandardCharsets.UTF_8).lines())
                                 .sorted())
                         .isEqualTo(IntStream.range(0, count)
-                                .mapToObj(from -> label(stages[range], from, range))
+                                .mapToObj(from ->
+                                        label(stages[range], from, range).strip())
                                 .filter(label -> !label.isEmpty())
                                 .sorted()
                                 .toList());
@@ -116,7 +117,7 @@ class ShuffleTest {
         }
 
         private static String label(int stage, int from, int to) {
-            return (stage + from + 2 * to) % 5 == 0 ? "" : stage + ":" + from + ">" + to;
+            return (stage + from + 2 * to) % 5 == 0 ? "" : stage + ":" + from + ">" + to + "\n";
         }
     }
 }
