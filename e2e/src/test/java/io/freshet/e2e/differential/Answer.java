@@ -1,5 +1,7 @@
 package io.freshet.e2e.differential;
 
+import io.freshet.sql.rel.Lists;
+
 import io.freshet.expr.SqlType;
 import io.freshet.expr.value.ValueType;
 import java.util.List;
@@ -25,11 +27,15 @@ record Answer(List<String> rows, Set<String> errors) {
         return row.toString();
     }
 
-    static Answer of(List<String> rows) {
+    static Answer of(List<List<String>> rows, List<Type> types) { return of(Lists.map(rows, values -> row(values, types))); }
+
+static Answer of(List<String> rows) {
         return new Answer(rows.stream().sorted().toList(), Set.of());
     }
 
-    /** PostgreSQL stops at the first error, which may be any of those that there are. */
+    boolean isEmpty() { return rows.isEmpty() && errors.isEmpty(); }
+
+/** PostgreSQL stops at the first error, which may be any of those that there are. */
     boolean agreesWith(Answer postgres) {
         return postgres.errors.isEmpty() ? equals(postgres) : errors.containsAll(postgres.errors);
     }

@@ -1,5 +1,8 @@
 package io.freshet.e2e.differential;
 
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+
 import io.freshet.sql.rel.Lists;
 import java.util.List;
 import java.util.StringJoiner;
@@ -21,7 +24,14 @@ record Case(Aim aim, List<String> tables, List<View> views, List<List<String>> t
         }
     }
 
-    Case withViews(List<View> changed) {
+    /** The types of every variant of every view, by name. */
+SequencedMap<String, List<Type>> types() {
+    SequencedMap<String, List<Type>> types = new LinkedHashMap<>();
+    views.forEach(view -> view.variants.forEach(variant -> types.put(view.name(variant), view.types)));
+    return types;
+}
+
+Case withViews(List<View> changed) {
         return new Case(aim, tables, changed, transactions, ranges, tuning);
     }
 

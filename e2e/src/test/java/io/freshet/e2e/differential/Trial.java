@@ -1,5 +1,7 @@
 package io.freshet.e2e.differential;
 
+import java.util.Iterator;
+
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.plan.Catalog;
@@ -19,7 +21,8 @@ import java.util.stream.Stream;
 
 /** Runs one case on both sides, and compares every view after every transaction. */
 final class Trial {
-    private record Watched(ViewDef view, List<Type> types) {}
+    /** @param first whether it is its query's first variant, which is also computed in one go */
+private record Watched(ViewDef view, List<Type> types, boolean first) {}
 
     /** Time passes through the dates that rows have, and often lands exactly on one. */
     private static final Instant START = Instant.parse("2024-02-28T00:00:00Z");
@@ -66,7 +69,7 @@ final class Trial {
     private Outcome run() throws SQLException {
         oracle.reset();
         for (String table : subject.tables()) {
-            oracle.execute(table);
+            oracle.defineTable(table);
             database.define(table);
         }
         for (Case.View view : subject.views()) {
@@ -74,9 +77,9 @@ final class Trial {
                 oracle.defineView(view.name(variant), view.query().render(variant));
                 database.define(view.definition(variant));
                 ViewDef defined = database.catalog().view(view.name(variant)).orElseThrow();
-                views.add(new Watched(defined, view.types()));
+                views.add(new Watched(defined, view.types(), variant == view.variants().getFirst()));
                 List<String> columns = Lists.map(defined.columns(), column -> column.name() + " " + column.type());
-                if (variant == view.variants().getFirst() && !columns.equals(oracle.columns(defined.name()))) {
+                if (views.getLast().first && !columns.equals(oracle.columns(defined.name()))) {
                     return new Outcome.Failed(
                             "columns", columns + " but PostgreSQL has " + oracle.columns(defined.name()));
                 }
@@ -98,15 +101,14 @@ final class Trial {
             oracle.setTime(time);
             engine.setTime(time);
             for (String write : subject.transactions().get(step)) {
-                oracle.write(write);
-                engine.feed(capture(write));
+                engine.feed(apply(write));
                 if (manyPasses) {
                     engine.pass(true);
                 }
             }
             engine.finishStep();
-            for (Watched watched : views) {
-                Optional<Outcome> failure = compare(engine, watched, step);
+            Iterator<Answer> expected = oracle.read(subject.types()).iterator();
+for (Watched watched : views) { Optional<Outcome> failure = compare(engine, watched, expected.next(), step);
                 if (failure.isPresent()) {
                     return failure.get();
                 }
@@ -115,33 +117,29 @@ final class Trial {
         return new Outcome.Agreed(checks, nonEmpty);
     }
 
-    private Optional<Outcome> compare(Engine engine, Watched watched, int step) throws SQLException {
-        Answer expected = oracle.read(watched.view.name(), watched.types);
-        Answer actual = engine.read(watched.view, watched.types);
-        checks++;
-        nonEmpty += expected.equals(Answer.of(List.of())) ? 0 : 1;
-        String kind = expected.errors().equals(actual.errors()) ? "rows" : "errors";
-        boolean agreed = actual.agreesWith(expected);
-        // Which of the rows that tie are shown is not PostgreSQL's to say, but must not depend on the history.
-        List<Type> untied =
-                watched.types.stream().takeWhile(type -> type != Type.TIED).toList();
-        if (agreed && (step == subject.transactions().size() - 1 || untied.size() < watched.types.size())) {
-            expected = engine.read(watched.view, untied);
-            actual = engine.recompute(watched.view, untied, database::contents);
-            agreed = expected.agreesWith(actual);
-            kind = "one-shot rows (as Freshet) against the view's (as PostgreSQL)";
-        }
-        String detail = "%s after transaction %d:%n  Freshet    %s%n  PostgreSQL %s"
-                .formatted(watched.view.name(), step + 1, actual, expected);
-        return agreed ? Optional.empty() : Optional.of(new Outcome.Failed(kind, detail));
-    }
+    private Optional<Outcome> compare(Engine engine, Watched watched, Answer expected, int step) {
+Answer actual = engine.read(watched.view, watched.types);
+checks++;
+nonEmpty += expected.isEmpty() ? 0 : 1;
+if (!actual.agreesWith(expected)) {
+    return Optional.of(Outcome.Failed.of(watched.view.name(), step, actual, expected));
+}
+// Which of the rows that tie are shown is not PostgreSQL's to say, but must not depend on the history.
+List<Type> untied = watched.types.stream().takeWhile(type -> type != Type.TIED).toList();
+if (!watched.first || (step < subject.transactions().size() - 1 && untied.equals(watched.types))) {
+    return Optional.empty();
+}
+Answer kept = engine.read(watched.view, untied);
+Answer once = engine.recompute(watched.view, untied, database::contents);
+return kept.agreesWith(once) ? Optional.empty()
+    : Optional.of(new Outcome.Failed("one-shot rows", watched.view.name() + " has " + kept + ", but in one go " + once));
+}
 
-    /** What a write did in PostgreSQL. */
-    private List<Engine.Change> capture(String write) throws SQLException {
+    /** Runs a write in PostgreSQL, and gives what it changed. */ private List<Engine.Change> apply(String write) throws SQLException {
         TableDef table = database.catalog().tables().stream()
                 .filter(t -> write.startsWith(t.qualifiedName(), write.indexOf("s.t")))
                 .findFirst()
                 .orElseThrow();
-        return database.replace(table, oracle.query("SELECT * FROM " + table.qualifiedName()));
+        return database.replace(table, oracle.write(write, table.qualifiedName()));
     }
 }
