@@ -9,6 +9,7 @@
 
   <properties>
     <flink.version>2.3.0</flink.version>
+    <beam.version>2.60.0</beam.version>
   </properties>
 
   <dependencies>
@@ -31,6 +32,23 @@
       <groupId>org.apache.flink</groupId>
       <artifactId>flink-table-runtime</artifactId>
       <version>${flink.version}</version>
+    </dependency>
+  <!-- Only Nexmark's generator of events is used, which needs little of what its pipelines do. -->
+    <dependency>
+      <groupId>org.apache.beam</groupId>
+      <artifactId>beam-sdks-java-nexmark</artifactId>
+      <version>${beam.version}</version>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.beam</groupId>
+      <artifactId>beam-sdks-java-core</artifactId>
+      <version>${beam.version}</version>
     </dependency>
   </dependencies>
 

@@ -27,12 +27,7 @@ public final class Comparison {
     /** A reading of the clock, this process's CPU time, and the commits that Flink has taken. */
     private record Mark(long nanos, long cpuNanos, long commits) {
         static Mark now(long commits) {
-            long cpu = ProcessHandle.current()
-                    .info()
-                    .totalCpuDuration()
-                    .orElseThrow()
-                    .toNanos();
-            return new Mark(System.nanoTime(), cpu, commits);
+            return new Mark(System.nanoTime(), Jobs.cpuNanos(), commits);
         }
 
         double secondsSince(Mark start) {
@@ -47,15 +42,9 @@ public final class Comparison {
     private Comparison() {}
 
     public static void main(String[] args) throws Exception {
-        // Flink's threads would keep the process alive after a failure.
-        Thread.currentThread().setUncaughtExceptionHandler((_, failure) -> {
-            failure.printStackTrace();
-            System.exit(1);
-        });
+        Jobs.exitOnFailure();
         Path folder = Path.of(args[0]);
-        Map<String, String> settings = Arrays.stream(args, 2, args.length)
-                .map(setting -> setting.split("=", 2))
-                .collect(Collectors.toMap(parts -> parts[0], parts -> parts[1]));
+        Map<String, String> settings = Jobs.settings(args, 2);
         History history = new History(folder.resolve("history"));
         LumenJob job = new LumenJob(settings);
         Recording recording = new Recording(history, Long.parseLong(args[1]), job::types);

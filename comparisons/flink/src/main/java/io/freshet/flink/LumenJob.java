@@ -24,14 +24,7 @@ final class LumenJob {
 
     /** The settings override those in {@code flink.properties}. */
     LumenJob(Map<String, String> settings) throws IOException {
-        Properties properties = new Properties();
-        try (InputStream in = LumenJob.class.getResourceAsStream("/flink.properties")) {
-            properties.load(in);
-        }
-        properties.putAll(settings);
-        Configuration configuration = ConfigurationUtils.createConfiguration(properties);
-        sql = StreamTableEnvironment.create(StreamExecutionEnvironment.createLocalEnvironment(configuration));
-        sql.getConfig().addConfiguration(configuration);
+        sql = Jobs.environment(settings);
         Workload.LUMEN.sourceNames().forEach(source -> sql.executeSql("CREATE DATABASE " + source));
         Workload.LUMEN.createTables().forEach(table -> sql.executeSql(tableInFlinksDialect(table)));
     }
@@ -52,20 +45,14 @@ final class LumenJob {
     }
 
     JobClient start() {
-        sql.executeSql("CREATE DATABASE sinks");
+        
         StatementSet inserts = sql.createStatementSet();
         for (Workload.View view : Workload.LUMEN.views()) {
             sql.executeSql("CREATE TEMPORARY VIEW " + view.name() + " AS " + queryInFlinksDialect(view.query()));
         }
         for (String view : views()) {
             org.apache.flink.table.api.Table rows = sql.from(view);
-            Schema schema = Schema.newBuilder()
-                    .fromRowDataType(rows.getResolvedSchema().toPhysicalRowDataType())
-                    .build();
-            sql.createTemporaryTable(
-                    "sinks." + view,
-                    TableDescriptor.forConnector("lumen").schema(schema).build());
-            inserts.addInsert("sinks." + view, rows);
+            inserts.addInsert(Jobs.sink(sql, view, rows), rows);
         }
         return inserts.execute().getJobClient().orElseThrow();
     }

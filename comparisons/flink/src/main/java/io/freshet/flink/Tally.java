@@ -10,7 +10,7 @@ import org.apache.flink.table.types.logical.LogicalType;
 import org.apache.flink.types.RowKind;
 
 /** A sink that keeps only the signed sum of its rows' hashes. */
-final class Tally implements SinkFunction<RowData> {
+public final class Tally implements SinkFunction<RowData> {
     private static final long serialVersionUID = 1;
     private static final Map<String, Total> TOTALS = new ConcurrentHashMap<>();
 
@@ -27,12 +27,12 @@ final class Tally implements SinkFunction<RowData> {
 
     /** Whether the finished job left the view with these rows. */
     static boolean matches(String view, Bag rows) {
-        Total total = TOTALS.get(view);
-        long[] expected = {0};
-        rows.forEach((line, count) ->
-                expected[0] += count * Values.hash(Values.parse(line.split("\t"), 0, total.types()), total.types()));
-        return expected[0] == total.checksum();
-    }
+    Total total = TOTALS.get(view);
+    return Values.checksum(rows, total.types()) == total.checksum();
+}
+
+/** The checksum that a finished job left a view with. */
+public static long checksum(String view) { return TOTALS.get(view).checksum(); }
 
     @Override
     public void invoke(RowData row, Context context) {

@@ -1,5 +1,7 @@
 package io.freshet.flink;
 
+import io.freshet.bench.verify.Bag;
+
 import it.unimi.dsi.fastutil.HashCommon;
 import java.math.BigDecimal;
 import java.time.LocalDateTime;
@@ -14,7 +16,7 @@ import org.apache.flink.table.types.logical.LogicalType;
 import org.apache.flink.table.types.logical.utils.LogicalTypeChecks;
 
 /** Flink's rows, from the text that the history and the oracle use, and as checksums. */
-final class Values {
+public final class Values {
     private Values() {}
 
     /** Reads the values of one line, from the field at {@code first} on. */
@@ -26,7 +28,14 @@ final class Values {
         return row;
     }
 
-    static long hash(RowData row, List<LogicalType> types) {
+    /** The sum of the rows' hashes. */
+public static long checksum(Bag rows, List<LogicalType> types) {
+    long[] sum = {0};
+    rows.forEach((line, count) -> sum[0] += count * hash(parse(line.split("\t", -1), 0, types), types));
+    return sum[0];
+}
+
+public static long hash(RowData row, List<LogicalType> types) {
         long hash = 1;
         for (int i = 0; i < types.size(); i++) {
             hash = HashCommon.murmurHash3(hash + (row.isNullAt(i) ? Long.MIN_VALUE : word(row, i, types.get(i))));
