@@ -19,6 +19,7 @@ import io.freshet.runtime.Node;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.real.NettyEnv;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -72,6 +73,12 @@ public final class GatewayNode implements Node {
     private static long loopCount(Env env) {
         int cores = Runtime.getRuntime().availableProcessors();
         return Math.max(1, env.config().setting("gateway.loops", Math.min(cores / 2, MAX_DEFAULT_LOOPS)));
+    }
+
+    @Override
+    public Duration windDown() {
+        listeners.forEach(Listener::drain);
+        return meters.connections().get() == 0 ? Duration.ZERO : Listener.DRAIN_TIME;
     }
 
     @Override

@@ -15,4 +15,9 @@ public interface Node {
     default boolean injectReplayLag(Duration lag) {
         return false;
     }
+
+    /** Starts to let clients go before a planned restart, and returns how long that takes. */
+    default Duration windDown() {
+        return Duration.ZERO;
+    }
 }

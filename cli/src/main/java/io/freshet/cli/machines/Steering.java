@@ -16,6 +16,7 @@ import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.config.ShardMap;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -153,13 +154,26 @@ public final class Steering implements AutoCloseable {
 
     private void restart(List<String> names) throws IOException {
         Map<String, AdminClient.Report> earlier = admin.reports(names);
+        admin.client().restart(names);
         if (admin.config().runsInOneFolder()) {
-            cluster.processes().kill(names);
-            cluster.with(admin.config()).startStopped(names);
-        } else {
-            admin.client().restart(names);
+            List<String> ending = new ArrayList<>(names);
+            Poll.until(() -> ending.removeIf(this::startIfEnded) && ending.isEmpty(), REMINDER.multipliedBy(2));
+            cluster.processes().kill(ending);
+            cluster.with(admin.config()).startStopped(ending);
         }
         awaitReady(names, earlier);
+    }
+
+    private boolean startIfEnded(String node) {
+        if (cluster.processes().find(node).isPresent()) {
+            return false;
+        }
+        try {
+            cluster.with(admin.config()).startStopped(List.of(node));
+            return true;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private boolean isReady(List<String> names) {

@@ -27,7 +27,7 @@ public final class Listener {
     /** Every subscriber of a failed gateway may arrive at once. The kernel caps this at its own limit. */
     private static final int BACKLOG = 32_768;
 
-    private static final Duration DRAIN_TIME = Duration.ofSeconds(10);
+    public static final Duration DRAIN_TIME = Duration.ofSeconds(10);
     private static final WriteBufferWaterMark WATER_MARKS = new WriteBufferWaterMark(64 << 10, 256 << 10);
 
     /** A loop, and what adds the handlers of a new connection on it. */
@@ -69,16 +69,23 @@ public final class Listener {
         return bound.isSuccess();
     }
 
-    /** A draining gateway lets its clients go a few at a time, so that they don't all descend on another at once. */
-    private void followMembership() {
-        boolean wasDraining = draining;
-        draining = !env.config().isActive(env.self().name());
-        if (draining && !wasDraining) {
+    /** Refuses new clients, and lets the others go a few at a time, so that they don't all descend on another gateway. */
+    public void drain() {
+        if (!draining) {
+            draining = true;
             for (Channel client : clients) {
                 env.schedule(Duration.ofNanos(env.random().nextLong(DRAIN_TIME.toNanos())), () -> {
                     var _ = client.close();
                 });
             }
+        }
+    }
+
+    private void followMembership() {
+        if (env.config().isActive(env.self().name())) {
+            draining = false;
+        } else {
+            drain();
         }
     }
 

@@ -91,7 +91,7 @@ public final class AdminService {
             case AdminMessages.Pause pause ->
                 answerThen(responder, () -> controls.pause(pause.seconds(), pause.thenDie()));
             case AdminMessages.Crash crash -> answerThen(responder, () -> exit(crash.secondsDown()));
-            case AdminMessages.Restart _ -> answerThen(responder, () -> exit(0));
+            case AdminMessages.Restart _ -> answerThen(responder, () -> nodeLoop.execute(this::restart));
             case AdminMessages.MergeCuts merge -> {
                 learn(merge.cuts());
                 responder.accept(new AdminMessages.KnownCuts(cuts));
@@ -103,6 +103,10 @@ public final class AdminService {
     private void answerThen(Responder<Reply> responder, Runnable action) {
         responder.accept(new AdminMessages.Obeyed());
         env.schedule(GOSSIP_PERIOD, action);
+    }
+
+    private void restart() {
+        nodeLoop.schedule(node == null ? Duration.ZERO : node.windDown(), () -> exit(0));
     }
 
     private static void exit(int secondsDown) {
