@@ -28,6 +28,7 @@
     <module>source</module>
     <module>store</module>
     <module>controller</module>
+    <module>postgres</module>
     <module>worker</module>
     <module>mirror</module>
     <module>gateway</module>

@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>io.freshet</groupId>
-      <artifactId>freshet-controller</artifactId>
+      <artifactId>freshet-postgres</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -13,22 +13,26 @@ import io.freshet.controller.protocol.Watch;
 import io.freshet.controller.protocol.Work;
 import io.freshet.core.Check;
 import io.freshet.core.Moment;
+import io.freshet.plan.SourceDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.NodeStatus;
+import io.freshet.source.SourceProbe;
 import org.jspecify.annotations.Nullable;
 
 /** One voter of the controller. It keeps the replicated state, and runs a {@link Leadership} while it leads. */
 public final class ControllerNode implements Node {
     private final Env env;
     private final ControllerState state;
+    private final FollowedProbes followed;
     private final VoterClocks clocks;
     private final ReplicatedGroup<Effect> group;
     private @Nullable Leadership leadership;
     /** The controller's monotonic clock less this node's. Each leader carries it on from the last logged moment. */
     private long tickOffsetMicros;
 
-    private ControllerNode(Env env) {
+    private ControllerNode(Env env, FollowedProbes followed) {
+        this.followed = followed;
         this.env = env;
         this.state = new ControllerState(env.config().foundingSources(), env.current()::adopt);
         this.clocks = new VoterClocks(env);
@@ -40,8 +44,20 @@ public final class ControllerNode implements Node {
         group.serve(Work.PROTOCOL, link -> leader().dispatcher().accept(link));
     }
 
+    /** Connects to the primaries of the sources that are not built in. */
+    public interface FollowedProbes {
+        SourceProbe connect(Env env, SourceDef source);
+    }
+
+    /** A voter of a cluster whose sources are all built in. */
     public static Node start(Env env) {
-        return new ControllerNode(env);
+        return start(env, (_, source) -> {
+            throw new IllegalStateException("this controller can't follow " + source.name());
+        });
+    }
+
+    public static Node start(Env env, FollowedProbes followed) {
+        return new ControllerNode(env, followed);
     }
 
     @Override
@@ -87,7 +103,7 @@ public final class ControllerNode implements Node {
         @Override
         public void onLeadershipGained(long term) {
             followTick();
-            leadership = new Leadership(env, group, state, clocks, ControllerNode.this::tickMicros);
+            leadership = new Leadership(env, group, state, clocks, ControllerNode.this::tickMicros, followed);
         }
 
         @Override

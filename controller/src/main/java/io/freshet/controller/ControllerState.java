@@ -89,7 +89,8 @@ final class ControllerState {
     Effect apply(Command command) {
         return switch (command) {
             case Command.AddMoment add ->
-                new Effect.MomentAdded(moments.append(add.frontier(), add.timeMicros(), add.tickMicros()));
+                new Effect.MomentAdded(
+                        moments.append(withoutDropped(add.frontier()), add.timeMicros(), add.tickMicros()));
             case Command.ChangeCatalog change -> changeCatalog(change.changes());
             case Command.SetMembership set -> {
                 membership = set.membership().epoch() > membership.epoch() ? set.membership() : membership;
@@ -117,9 +118,20 @@ final class ControllerState {
         return new CatalogChange.SwitchViews(moments.lastSeq(), frontiers);
     }
 
+    /** A moment may have been on its way when one of its sources was dropped. */
+    private Frontier withoutDropped(Frontier frontier) {
+        return frontier.restrict(frontier.sources().stream()
+                .filter(name -> name.equals(Frontier.TIME) || catalog.sources().contains(name))
+                .toList());
+    }
+
     private Effect changeCatalog(List<CatalogChange> changes) {
         try {
+            Catalog before = catalog;
             catalog = catalog.apply(changes);
+            before.sources().stream()
+                    .filter(name -> !catalog.sources().contains(name))
+                    .forEach(moments::forget);
             return new Effect.CatalogChanged(changes, catalog.version());
         } catch (SqlException e) {
             return new Effect.CatalogRefused(e.error());

@@ -15,7 +15,9 @@ import io.freshet.controller.placement.Workers;
 import io.freshet.controller.protocol.Cadence;
 import io.freshet.controller.protocol.ControllerCalls;
 import io.freshet.controller.protocol.ControllerCalls.Reply;
+import io.freshet.core.Check;
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.SourceDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
@@ -31,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -52,6 +55,7 @@ final class Leadership {
     private final ReplicatedGroup<Effect> group;
     private final ControllerState state;
     private final Map<String, SourceProbe> probes = new TreeMap<>();
+    private final Function<SourceDef, SourceProbe> followedProbes;
     private final MomentFinder finder;
     private final ScheduleFeeds schedules;
     private final Workers workers;
@@ -69,11 +73,22 @@ final class Leadership {
     private long declaredVersion = -1;
     private boolean placing;
 
-    Leadership(Env env, ReplicatedGroup<Effect> group, ControllerState state, VoterClocks clocks, LongSupplier tick) {
+    Leadership(
+            Env env,
+            ReplicatedGroup<Effect> group,
+            ControllerState state,
+            VoterClocks clocks,
+            LongSupplier tick,
+            ControllerNode.FollowedProbes followed) {
         this.env = env;
         this.group = group;
         this.state = state;
-        state.catalog().sources().forEach(source -> probes.put(source, SourceProbe.connect(env, source)));
+        this.followedProbes = source -> followed.connect(env, source);
+        for (String name : state.catalog().sources()) {
+            probes.put(
+                    name,
+                    state.catalog().followed(name).map(followedProbes).orElseGet(() -> SourceProbe.connect(env, name)));
+        }
         int standbys = Math.toIntExact(env.config().setting("standbys", 1));
         finder = new MomentFinder(
                 env,
@@ -125,7 +140,10 @@ final class Leadership {
                 finder.logged(added.moment());
                 schedules.logged();
             }
-            case Effect.CatalogChanged changed -> watchers.catalogChanged(changed.changes());
+            case Effect.CatalogChanged changed -> {
+                followSources();
+                watchers.catalogChanged(changed.changes());
+            }
             case Effect.Placed _ -> {
                 placing = false;
                 dispatcher.dispatch(groups(), state.catalog(), state.moments().lastSeq());
@@ -165,6 +183,23 @@ final class Leadership {
         stores.close();
         switchovers.close();
         probes.values().forEach(SourceProbe::close);
+    }
+
+    /** No one change both drops a source and makes another of its name. */
+    private void followSources() {
+        for (String name : List.copyOf(probes.keySet())) {
+            if (!state.catalog().sources().contains(name)) {
+                finder.drop(name);
+                Check.notNull(probes.remove(name), "the probe").close();
+            }
+        }
+        for (SourceDef source : state.catalog().followed()) {
+            if (!probes.containsKey(source.name())) {
+                SourceProbe probe = followedProbes.apply(source);
+                probes.put(source.name(), probe);
+                finder.add(source.name(), probe);
+            }
+        }
     }
 
     private void catalogChanged(Effect effect, Consumer<Reply> reply) {

@@ -20,6 +20,7 @@ class ArchitectureTest {
     private static final String[] SIMULATED = {
         "io.freshet.consensus..",
         "io.freshet.source..",
+ "io.freshet.postgres.log..",
         "io.freshet.store..",
         "io.freshet.controller..",
         "io.freshet.worker..",
@@ -52,7 +53,7 @@ class ArchitectureTest {
                 .resideInAPackage("io.freshet.source.*..")
                 .should()
                 .onlyHaveDependentClassesThat()
-                .resideInAPackage("io.freshet.source..")
+                .resideInAnyPackage("io.freshet.source..", "io.freshet.postgres..")
                 .check(PRODUCT);
     }
 

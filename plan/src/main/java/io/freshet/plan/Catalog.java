@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -33,6 +34,7 @@ public final class Catalog {
 
     private final long version;
     private final SortedSet<String> sources;
+    private final Map<String, SourceDef> followed = new TreeMap<>();
     private final Map<Long, TableDef> tables = new LinkedHashMap<>();
     private final Map<TableName, TableDef> tablesByName = new HashMap<>();
     private final ViewNames views;
@@ -46,6 +48,7 @@ public final class Catalog {
     public record Snapshot(
             long version,
             List<String> sources,
+            List<SourceDef> followed,
             List<TableDef> tables,
             List<ViewDef> views,
             List<RoleDef> roles,
@@ -55,7 +58,8 @@ public final class Catalog {
     private Catalog(long version, Snapshot contents, Roles roles) {
         this.version = version;
         this.roles = roles;
-        this.sources = Collections.unmodifiableSortedSet(new TreeSet<>(contents.sources));
+        this.sources = new TreeSet<>(contents.sources);
+        contents.followed.forEach(source -> followed.put(source.name(), source));
         this.views = new ViewNames(contents.views);
         this.replacements = new Replacements(views, contents.replacements);
         this.indexes = new ArrayList<>(contents.indexes);
@@ -66,6 +70,7 @@ public final class Catalog {
         return of(new Snapshot(
                 0,
                 List.copyOf(sources),
+                List.of(),
                 List.of(),
                 List.of(),
                 List.copyOf(Roles.INITIAL.all()),
@@ -81,6 +86,7 @@ public final class Catalog {
         return new Snapshot(
                 version,
                 List.copyOf(sources),
+                List.copyOf(followed()),
                 List.copyOf(tables()),
                 List.copyOf(views()),
                 List.copyOf(roles.all()),
@@ -96,8 +102,35 @@ public final class Catalog {
         return version;
     }
 
+    /** The names of all sources, built in or not. */
     public SortedSet<String> sources() {
-        return sources;
+        return Collections.unmodifiableSortedSet(sources);
+    }
+
+    /** The PostgreSQL sources. */
+    public Collection<SourceDef> followed() {
+        return Collections.unmodifiableCollection(followed.values());
+    }
+
+    public Optional<SourceDef> followed(String name) {
+        return Optional.ofNullable(followed.get(name));
+    }
+
+    /**
+     * Checks that the name is free.
+     *
+     * @throws SqlException if a source has this name
+     */
+    public void requireNoSource(String name) {
+        if (sources.contains(name)) {
+            throw new SqlException(SqlState.DUPLICATE_OBJECT, "source \"" + name + "\" already exists");
+        }
+    }
+
+    public List<TableDef> tablesOf(String source) {
+        return tables.values().stream()
+                .filter(table -> table.source().equals(source))
+                .toList();
     }
 
     /** In the order of their creation. */
@@ -259,6 +292,10 @@ public final class Catalog {
         List<RoleChange> roleChanges = new ArrayList<>();
         for (CatalogChange change : changes) {
             switch (change) {
+                case CatalogChange.CreateSource(SourceDef source) -> next.create(source);
+                case CatalogChange.AlterSource(SourceDef source) ->
+                    next.followed(source.id()).ifPresent(old -> next.followed.put(old.name(), source));
+                case CatalogChange.DropSource(long id) -> next.followed(id).ifPresent(next::drop);
                 case CatalogChange.CreateTable(TableDef table) -> next.create(table);
                 case CatalogChange.AlterTable(TableDef table) -> next.alter(table);
                 case CatalogChange.DropTable(long id) -> next.table(id).ifPresent(next::drop);
@@ -274,6 +311,24 @@ public final class Catalog {
         next.indexes.removeIf(index -> !next.isIndexable(index));
         next.roles = roles.apply(roleChanges, id -> next.tables.containsKey(id) || next.views.ofRelation(id) != null);
         return next;
+    }
+
+    private Optional<SourceDef> followed(long id) {
+        return followed.values().stream().filter(source -> source.id() == id).findFirst();
+    }
+
+    private void create(SourceDef source) {
+        if (followed(source.id()).isEmpty()) {
+            requireNoSource(source.name());
+            sources.add(source.name());
+            followed.put(source.name(), source);
+        }
+    }
+
+    private void drop(SourceDef source) {
+        tablesOf(source.name()).forEach(this::drop);
+        sources.remove(source.name());
+        followed.remove(source.name());
     }
 
     private void create(TableDef table) {

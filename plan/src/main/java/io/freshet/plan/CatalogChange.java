@@ -8,6 +8,14 @@ import java.util.Map;
 
 /** One step of DDL. A statement's steps are applied together or not at all. */
 public sealed interface CatalogChange {
+    record CreateSource(SourceDef source) implements CatalogChange {}
+
+    /** Makes this the definition of the source with its id. */
+    record AlterSource(SourceDef source) implements CatalogChange {}
+
+    /** Drops a PostgreSQL source with its tables. */
+    record DropSource(long id) implements CatalogChange {}
+
     record CreateTable(TableDef table) implements CatalogChange {}
 
     /** Makes this the table's definition. It must have been derived from the present one. */

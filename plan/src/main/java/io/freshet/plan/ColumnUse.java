@@ -58,10 +58,10 @@ public final class ColumnUse {
                 aggregate.calls().forEach(call -> call.order().forEach(key -> read.set(key.column())));
             }
             case Plan.Expand expand -> {
-    read.and(all(expand.input()));
-    expand.arrays().forEach(array -> read.or(Exprs.columns(array)));
-}
-case Plan.UnionAll _ -> {}
+                read.and(all(expand.input()));
+                expand.arrays().forEach(array -> read.or(Exprs.columns(array)));
+            }
+            case Plan.UnionAll _ -> {}
             case Plan.TopK top -> addOrder(top.input(), top.partition(), top.order(), read);
             case Plan.Window window -> {
                 addOrder(window.input(), window.partition(), window.order(), read);

@@ -21,7 +21,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
 /**
- * A throwaway PostgreSQL server on a free loopback port, with the C collation, UTF-8 and UTC. It doesn't sync, and it
+ * A throwaway PostgreSQL server on a free loopback port, with the C collation, UTF-8 and UTC. Unless a setting says so it doesn't sync, and it
  * is stopped and deleted on {@link #close} or when the JVM exits.
  */
 public final class PostgresServer implements AutoCloseable {
@@ -42,15 +42,18 @@ public final class PostgresServer implements AutoCloseable {
     private final Path folder;
     private final Path data;
     private final int port;
-    private final String password = UUID.randomUUID().toString();
+    private final String password;
     private final AtomicInteger databases = new AtomicInteger();
 
-    private PostgresServer() throws IOException {
+    private PostgresServer(String password) throws IOException {
+        this.password = password;
         folder = Files.createTempDirectory("freshet-postgres");
         data = folder.resolve("data");
         try (ServerSocket probe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             port = probe.getLocalPort();
         }
+        giveAway(folder);
+        Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     }
 
     /** One server for all the tests of this JVM. Don't close it; take a {@link #newDatabase} in it. */
@@ -61,13 +64,64 @@ public final class PostgresServer implements AutoCloseable {
     /** A server of the caller's own, with further lines for {@code postgresql.conf}. */
     public static PostgresServer start(String... settings) {
         try {
-            PostgresServer server = new PostgresServer();
-            Runtime.getRuntime().addShutdownHook(new Thread(server::close));
-            server.initialise(List.of(settings));
-            server.run("pg_ctl", "start", "--wait", "--log=" + server.log());
-            return server;
+            PostgresServer server = new PostgresServer(UUID.randomUUID().toString());
+            server.initialise();
+            return server.startWith(Stream.concat(SETTINGS.stream(), Stream.of(settings)));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    /** A copy of this server that streams from it. The name is its physical slot's, and its {@code application_name}. */
+    public PostgresServer startStandby(String name) {
+        try {
+            PostgresServer standby = new PostgresServer(password);
+            standby.run(
+                    "pg_basebackup",
+                    "--dbname=" + url("postgres") + "?application_name=" + name,
+                    "--slot=" + name,
+                    "--create-slot",
+                    "--write-recovery-conf",
+                    "--checkpoint=fast",
+                    "--no-sync");
+            return standby.startWith(Stream.of("synchronous_standby_names = ''"));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public int port() {
+        return port;
+    }
+
+    /** Stops the server, in {@code pg_ctl}'s mode {@code fast} or {@code immediate}, which is a crash. */
+    public void stop(String mode) {
+        run("pg_ctl", "stop", "--wait", "--mode=" + mode);
+    }
+
+    /** Starts the server after a {@link #stop}. */
+    public void startAgain() {
+        run("pg_ctl", "start", "--wait", "--log=" + log());
+    }
+
+    public void promote() {
+        run("pg_ctl", "promote", "--wait");
+    }
+
+    /** Changes a setting that needs no restart. */
+    public void set(String name, String value) {
+        execute("postgres", "ALTER SYSTEM SET " + name + " = '" + value + "'", "SELECT pg_reload_conf()");
+    }
+
+    /** Runs each text as a transaction of its own, in one session of the superuser's. */
+    public void execute(String database, String... texts) {
+        try (Connection connection = DriverManager.getConnection(jdbcUrl(database));
+                Statement statement = connection.createStatement()) {
+            for (String text : texts) {
+                statement.execute(text);
+            }
+        } catch (SQLException e) {
+            throw new IllegalStateException(e);
         }
     }
 
@@ -103,7 +157,7 @@ public final class PostgresServer implements AutoCloseable {
         }
         try {
             if (Files.exists(data.resolve("postmaster.pid"))) {
-                run("pg_ctl", "stop", "--wait", "--mode=immediate");
+                stop("immediate");
             }
             try (Stream<Path> files = Files.walk(folder)) {
                 for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
@@ -115,13 +169,9 @@ public final class PostgresServer implements AutoCloseable {
         }
     }
 
-    private void initialise(List<String> settings) throws IOException {
+    private void initialise() throws IOException {
         Path passwordFile = Files.writeString(folder.resolve("password"), password);
-        if (IS_ROOT) {
-            var owner = folder.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName(UNPRIVILEGED_USER);
-            Files.setOwner(folder, owner);
-            Files.setOwner(passwordFile, owner);
-        }
+        giveAway(passwordFile);
         run(
                 "initdb",
                 "--username=" + SUPERUSER,
@@ -130,13 +180,33 @@ public final class PostgresServer implements AutoCloseable {
                 "--locale=C",
                 "--encoding=UTF8",
                 "--no-sync");
-        List<String> lines = new ArrayList<>(SETTINGS);
-        lines.add("port = " + port);
-        lines.addAll(settings);
-        Files.write(data.resolve("postgresql.conf"), lines, StandardOpenOption.APPEND);
     }
 
-    private void run(String program, String... arguments) throws IOException {
+    private PostgresServer startWith(Stream<String> settings) throws IOException {
+        List<String> lines =
+                Stream.concat(settings, Stream.of("port = " + port)).toList();
+        Files.write(data.resolve("postgresql.conf"), lines, StandardOpenOption.APPEND);
+        startAgain();
+        return this;
+    }
+
+    private static void giveAway(Path file) throws IOException {
+        if (IS_ROOT) {
+            Files.setOwner(
+                    file,
+                    file.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName(UNPRIVILEGED_USER));
+        }
+    }
+
+    private void run(String program, String... arguments) {
+        try {
+            runOrFail(program, arguments);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void runOrFail(String program, String... arguments) throws IOException {
         List<String> command = new ArrayList<>(IS_ROOT ? List.of("runuser", "-u", UNPRIVILEGED_USER, "--") : List.of());
         command.add(PostgresPrograms.find(program).toString());
         command.add("--pgdata=" + data);

@@ -3,13 +3,12 @@ package io.freshet.cli.cluster;
 import static io.freshet.cli.CommandException.require;
 
 import io.freshet.bench.data.Workload;
-import io.freshet.core.Frontier;
+import io.freshet.plan.SourceDef;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,12 +26,8 @@ public record Layout(List<String> sources, int shards, int workers, int gateways
 
     private static final int VOTERS = 3;
     private static final int REPLICAS = 2;
-    /** A frontier's entry for now(), the schemas that exist already, and names that other nodes have. */
-    private static final Set<String> RESERVED =
-            Set.of(Frontier.TIME, "public", "freshet", "information_schema", "controller", "worker", "gateway");
 
     public Layout {
-        require(!sources.isEmpty(), "a cluster needs at least one source");
         requireSourceNames(sources);
         require(workers >= 1, "a cluster needs at least one worker");
         sources = sources.stream().sorted().toList();
@@ -43,13 +38,8 @@ public record Layout(List<String> sources, int shards, int workers, int gateways
 
     public static void requireSourceNames(List<String> sources) {
         for (String source : sources) {
-            require(
-                    source.matches("[a-z][a-z0-9_]{0,62}"),
-                    "'" + source
-                            + "' can't name a source: use up to 63 lower-case letters, digits and '_', a letter first");
-            require(
-                    !RESERVED.contains(source) && !source.startsWith("pg_"),
-                    "'" + source + "' can't name a source: the name is reserved");
+            String objection = SourceDef.objectionTo(source);
+            require(objection == null, String.valueOf(objection));
             require(sources.indexOf(source) == sources.lastIndexOf(source), "the source " + source + " is named twice");
         }
     }
@@ -80,7 +70,9 @@ public record Layout(List<String> sources, int shards, int workers, int gateways
     /** This layout with the choices that aren't null. */
     public Layout choosing(@Nullable List<String> newSources, @Nullable Integer newWorkers, @Nullable Integer newPort) {
         return new Layout(
-                newSources == null ? sources : newSources,
+                newSources == null
+                        ? sources
+                        : newSources.stream().filter(name -> !name.isEmpty()).toList(),
                 shards,
                 newWorkers == null ? workers : newWorkers,
                 gateways,
@@ -117,16 +109,20 @@ public record Layout(List<String> sources, int shards, int workers, int gateways
         for (int n = 1; n <= gateways; n++) {
             nodes.add(NodeSpec.gateway(n, LOOPBACK, first + nodes.size(), port + 2 * n - 2, port + 2 * n - 1));
         }
+        for (int n = 1; n <= VOTERS; n++) {
+            nodes.add(NodeSpec.capture(n, LOOPBACK, first + nodes.size()));
+        }
         return nodes;
     }
 
     /** The options of {@code up} that make this layout. */
     @Override
     public String toString() {
-        return "--sources " + String.join(",", sources) + " --workers " + workers + " --port " + port;
+        return "--sources " + (sources.isEmpty() ? "''" : String.join(",", sources)) + " --workers " + workers
+                + " --port " + port;
     }
 
     private static long portCount(int sources, int shards, long workers, int gateways) {
-        return (long) sources * (VOTERS + REPLICAS) + VOTERS * (1L + shards) + workers + 3L * gateways;
+        return (long) sources * (VOTERS + REPLICAS) + VOTERS * (2L + shards) + workers + 3L * gateways;
     }
 }

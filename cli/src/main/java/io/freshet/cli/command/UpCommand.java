@@ -23,7 +23,7 @@ final class UpCommand extends ClusterCommand {
             names = "--sources",
             split = ",",
             paramLabel = "NAME",
-            description = "The sources' names. The default is carriers,orders,shipments.")
+            description = "The built-in sources' names, or '' for none. The default is carriers,orders,shipments.")
     private @Nullable List<String> sources;
 
     @Mixin

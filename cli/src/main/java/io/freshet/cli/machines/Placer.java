@@ -68,6 +68,7 @@ public final class Placer {
             placer.addVoters(number -> NodeSpec.sourceVoter(source, number, NOWHERE, 1));
         }
         placer.addVoters(number -> NodeSpec.controller(number, NOWHERE, 1));
+        placer.addVoters(number -> NodeSpec.capture(number, NOWHERE, 1));
 
         ShardMap.shardsOf(listed).forEach(placer::addShard);
         placer.resize();

@@ -2,6 +2,8 @@ package io.freshet.cli.node;
 
 import io.freshet.controller.ControllerNode;
 import io.freshet.gateway.GatewayNode;
+import io.freshet.postgres.CaptureNode;
+import io.freshet.postgres.probe.PostgresProbe;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.config.ClusterConfig;
@@ -57,13 +59,14 @@ public final class NodeMain {
 
     static Node start(Env env) {
         return switch (env.self().role()) {
-            case CONTROLLER -> ControllerNode.start(env);
+            case CONTROLLER -> ControllerNode.start(env, PostgresProbe::connect);
             case STORE -> StoreNode.start(env);
             case WORKER -> WorkerNode.start(env);
             case SOURCE -> SourceVoterNode.start(env);
             case REPLICA -> ReplicaNode.start(env);
             case GATEWAY -> GatewayNode.start(env);
-            case CAPTURE, TOOL -> throw new IllegalArgumentException("a tool is not a node that can be run");
+            case CAPTURE -> CaptureNode.start(env);
+            case TOOL -> throw new IllegalArgumentException("a tool is not a node that can be run");
         };
     }
 

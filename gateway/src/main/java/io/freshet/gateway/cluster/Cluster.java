@@ -10,7 +10,9 @@ import io.freshet.gateway.async.Job;
 import io.freshet.gateway.settings.Settings;
 import io.freshet.mirror.Mirror;
 import io.freshet.plan.Catalog;
+import io.freshet.plan.SourceDef;
 import io.freshet.plan.ViewDef;
+import io.freshet.postgres.log.CaptureClient;
 import io.freshet.runtime.Env;
 import io.freshet.source.SourceProbe;
 import io.freshet.source.SourceReader;
@@ -42,6 +44,7 @@ public final class Cluster {
     private final long historyBase;
     private final Map<String, SourceWriter> writers = new HashMap<>();
     private final Map<String, SourceProbe> probes = new HashMap<>();
+    private final Map<Long, CaptureClient> captures = new HashMap<>();
 
     public Cluster(Env env, ControllerClient controller, Mirror mirror, Meters meters) {
         this.env = env;
@@ -113,9 +116,33 @@ public final class Cluster {
     /** The source at its head, or nothing if its primary doesn't answer in time. */
     public CompletableFuture<Optional<SourceProbe.Summary>> summary(Job job, String source) {
         CompletableFuture<Optional<SourceProbe.Summary>> summary = job.newWait();
-        probes.computeIfAbsent(source, name -> SourceProbe.connect(env, name))
-                .summarize(HEAD_TIMEOUT, summary::complete);
+        catalog()
+                .followed(source)
+                .ifPresentOrElse(
+                        followed -> capture(followed).summarize(HEAD_TIMEOUT, summary::complete),
+                        () -> probes.computeIfAbsent(source, name -> SourceProbe.connect(env, name))
+                                .summarize(HEAD_TIMEOUT, summary::complete));
         return summary;
+    }
+
+    /** The way to a PostgreSQL source's log. */
+    public CaptureClient capture(SourceDef source) {
+        return captures.computeIfAbsent(source.id(), id -> {
+            CaptureClient client = new CaptureClient(env, source);
+            closeWhenDropped(source, client);
+            return client;
+        });
+    }
+
+    private void closeWhenDropped(SourceDef source, CaptureClient client) {
+        env.schedule(HEAD_TIMEOUT, () -> {
+            if (catalog().followed().stream().anyMatch(listed -> listed.id() == source.id())) {
+                closeWhenDropped(source, client);
+            } else {
+                captures.remove(source.id());
+                client.close();
+            }
+        });
     }
 
     /**

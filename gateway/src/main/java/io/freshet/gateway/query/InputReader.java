@@ -77,7 +77,10 @@ final class InputReader {
     private @Nullable String choosePrimary() {
         List<String> sources =
                 tables.stream().map(Input.Table::source).distinct().toList();
-        if (sources.size() == 1 && views.isEmpty() && (scope.writable() || scope.snapshot() == null)) {
+        if (sources.size() == 1
+                && cluster.catalog().followed(sources.getFirst()).isEmpty()
+                && views.isEmpty()
+                && (scope.writable() || scope.snapshot() == null)) {
             return sources.getFirst();
         }
         return sources.stream().filter(scope::writesTo).findFirst().orElse(null);

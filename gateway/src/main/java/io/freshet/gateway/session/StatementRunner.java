@@ -123,6 +123,7 @@ final class StatementRunner {
             case Bound.ModifyEach modify -> writes.modifyEach(job, modify, planned, bindings);
             case Bound.CopyIn copy -> CompletableFuture.completedFuture(writes.copyIn(job, copy));
             case Bound.Define define -> CompletableFuture.completedFuture(writes.define(define));
+            case Bound.ManageSource manage -> new SourceChanges(session).run(job, manage, planned.catalog());
             case Bound.Rows rows -> reads.rows(job, rows, planned, bindings).thenApply(result -> result);
             case Bound.CopyOut copy -> reads.copyOut(job, copy, planned, bindings);
             case Bound.DeclareCursor cursor -> reads.declare(job, cursor, planned, bindings);

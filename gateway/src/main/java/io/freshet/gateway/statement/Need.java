@@ -23,7 +23,7 @@ record Need(Privilege privilege, long relation) {
             case Bound.CopyOut copy -> of(copy.rows());
             case Bound.DeclareCursor cursor -> of(cursor.rows());
             // Only a superuser gets as far as planning one.
-            case Bound.Define _ -> Stream.empty();
+            case Bound.Define _, Bound.ManageSource _ -> Stream.empty();
         };
     }
 

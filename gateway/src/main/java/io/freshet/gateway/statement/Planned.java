@@ -63,7 +63,7 @@ public record Planned(
             case Bound.ModifyEach modify -> modify.rows();
             case Bound.CopyOut copy -> select(copy.rows());
             case Bound.DeclareCursor cursor -> select(cursor.rows());
-            case Bound.Subscribe _, Bound.Modify _, Bound.Define _, Bound.CopyIn _ -> null;
+            case Bound.Subscribe _, Bound.Modify _, Bound.Define _, Bound.ManageSource _, Bound.CopyIn _ -> null;
         };
     }
 }

@@ -1,5 +1,6 @@
 package io.freshet.gateway.transaction;
 
+import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
@@ -13,10 +14,11 @@ import io.freshet.source.Operation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The DDL of one transaction, laid over the cluster's catalog until it commits. */
-final class Definitions {
+public final class Definitions {
     private static final Duration POLL_PERIOD = Duration.ofMillis(5);
 
     private final Cluster cluster;
@@ -52,6 +54,7 @@ final class Definitions {
 
     void add(List<CatalogChange> more) {
         Catalog before = catalog();
+        more.forEach(change -> tableOf(change, before).ifPresent(table -> checkOwn(table, before)));
         overlaid = overlaid.apply(more);
         changes.addAll(more);
         for (CatalogChange change : more) {
@@ -70,6 +73,28 @@ final class Definitions {
         visible = replaced.preview(overlaid);
     }
 
+    /**
+     * Checks that clients may change the table.
+     *
+     * @throws SqlException if the table is a PostgreSQL source's
+     */
+    static void checkOwn(TableDef table, Catalog catalog) {
+        if (catalog.followed(table.source()).isPresent()) {
+            throw new SqlException(
+                    SqlState.READ_ONLY_SQL_TRANSACTION,
+                    "source \"" + table.source() + "\" is read-only: change " + table.name() + " in PostgreSQL");
+        }
+    }
+
+    private static Optional<TableDef> tableOf(CatalogChange change, Catalog catalog) {
+        return switch (change) {
+            case CatalogChange.CreateTable(TableDef table) -> Optional.of(table);
+            case CatalogChange.AlterTable(TableDef table) -> Optional.of(table);
+            case CatalogChange.DropTable(long id) -> catalog.table(id);
+            default -> Optional.empty();
+        };
+    }
+
     /** Whether the transaction itself made the table with this id. */
     boolean created(long id) {
         return changes.stream()
@@ -82,7 +107,7 @@ final class Definitions {
 
     CompletableFuture<Done> commit(Job job) {
         return altered.check(job)
-                .thenCompose(_ -> changeCatalog(job))
+                .thenCompose(_ -> changeCatalog(cluster, job, changes))
                 // This frees a dropped table's rows, and makes its source refuse a gateway that still has the old
                 // catalog.
                 .thenCompose(_ -> Futures.all(droppedTables.stream()
@@ -94,7 +119,8 @@ final class Definitions {
                         job, changes.stream().allMatch(CatalogChange.ReplaceView.class::isInstance)));
     }
 
-    private CompletableFuture<Catalog> changeCatalog(Job job) {
+    /** Commits changes. If the client stops waiting, it is told that the outcome is unknown. */
+    public static CompletableFuture<Catalog> changeCatalog(Cluster cluster, Job job, List<CatalogChange> changes) {
         job.checkpoint();
         return job.await(cluster.controller().changeCatalog(List.copyOf(changes)))
                 .exceptionally(failure -> {

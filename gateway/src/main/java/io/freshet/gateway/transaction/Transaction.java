@@ -128,6 +128,7 @@ public final class Transaction implements ReadScope {
     /** Gets ready to write to a table, if this transaction may. */
     public SourceWork write(TableDef table, String command) {
         checkWritable(command);
+        Definitions.checkOwn(table, cluster.catalog());
         sources.claim(table.source());
         if (definitions == null) {
             wroteExistingTable = true;

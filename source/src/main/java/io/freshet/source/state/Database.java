@@ -71,6 +71,11 @@ public final class Database {
         return staged.get(tableId);
     }
 
+    /** Notes that the big transaction on its way keeps a row as it is. Other copies of the log need not know. */
+    public void stageUnchanged(long tableId, Slice key, Slice row) {
+        staged.computeIfAbsent(tableId, _ -> new Overlay(false)).write(key, true, row);
+    }
+
     /** Whether the log has defined this table. */
     public boolean defines(long tableId) {
         Table table = tables.get(tableId);

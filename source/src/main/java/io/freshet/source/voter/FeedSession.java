@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class FeedSession implements Link.Listener<FeedProtocol.Request> {
     private final Env env;
     private final Link<FeedProtocol.Reply> link;
-    private final ReplicatedGroup<LogPoint> group;
+    private final ReplicatedGroup<?> group;
     private final EntryWindow window;
     private final Supplier<DatabaseImage> images;
     /** Where the replica's log will stand after what has been sent, while it is following. */
@@ -30,7 +30,7 @@ public final class FeedSession implements Link.Listener<FeedProtocol.Request> {
     public FeedSession(
             Env env,
             Link<FeedProtocol.Reply> link,
-            ReplicatedGroup<LogPoint> group,
+            ReplicatedGroup<?> group,
             EntryWindow window,
             Supplier<DatabaseImage> images) {
         this.env = env;

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Statement permits Command, Statement.Unbound {
     /** A statement that names things in the catalog. */
     sealed interface Unbound extends Statement
-            permits Access,
+            permits SourceStatement,
+                    Access,
                     Source,
                     Insert,
                     Update,

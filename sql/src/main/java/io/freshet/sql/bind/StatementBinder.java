@@ -14,6 +14,7 @@ import io.freshet.sql.ast.Access;
 import io.freshet.sql.ast.Name;
 import io.freshet.sql.ast.Parsed;
 import io.freshet.sql.ast.Query;
+import io.freshet.sql.ast.SourceStatement;
 import io.freshet.sql.ast.Statement;
 import io.freshet.sql.bound.Bound;
 import io.freshet.sql.bound.Environment;
@@ -53,6 +54,7 @@ public final class StatementBinder {
             case Statement.DropIndex drop -> new IndexBinder(context).drop(drop);
             case Statement.CreateSchema create -> new DefinitionBinder(context).createSchema(create);
             case Statement.Drop drop -> new DefinitionBinder(context).drop(drop);
+            case SourceStatement source -> new SourceBinder(context).bind(source);
             case Access access -> new AccessBinder(context).bind(access);
             case Statement.CopyIn copy -> {
                 TableDef table = new Relations(context).table(copy.table());

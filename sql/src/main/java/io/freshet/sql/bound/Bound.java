@@ -10,6 +10,7 @@ import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.Write;
 import io.freshet.sql.ast.CopyOption;
+import io.freshet.sql.ast.SourceStatement;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +74,15 @@ public sealed interface Bound {
      * @param notices messages for the client
      */
     record Define(String tag, List<CatalogChange> changes, List<String> notices) implements Bound {}
+
+    /**
+     * A statement about a PostgreSQL source.
+     *
+     * @param id the source's, or a new one for CREATE
+     * @param changes those of a DROP; the others' depend on what the servers say
+     */
+    record ManageSource(SourceStatement statement, long id, List<CatalogChange> changes, List<String> notices)
+            implements Bound {}
 
     /** The data's fields go to these columns of the table, and the others take their defaults. */
     record CopyIn(TableDef table, List<Integer> columns, List<CopyOption> options) implements Bound {}

@@ -85,6 +85,10 @@ public final class Parser {
         if (UNSUPPORTED_STATEMENTS.contains(keyword)) {
             in.refuse(keyword);
         }
+        SourceParser sources = new SourceParser(in);
+        if (sources.seesStatement()) {
+            return sources.statement();
+        }
         if (access.seesStatement()) {
             return access.statement();
         }

@@ -1,0 +1,152 @@
+package io.freshet.postgres;
+
+import io.freshet.controller.client.ControllerClient;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.SourceDef;
+import io.freshet.postgres.feed.PostgresFeeder;
+import io.freshet.postgres.log.Feeder;
+import io.freshet.postgres.log.Intake;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.Node;
+import io.freshet.runtime.NodeStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One of the three nodes that host every PostgreSQL source in the catalog. With no such source it does nothing.
+ *
+ * <p>The setting {@code postgres.data_bytes} is how much memory all their rows may take.
+ */
+public final class CaptureNode implements Node {
+    private static final Logger LOG = LoggerFactory.getLogger(CaptureNode.class);
+    /** A row is in a voter and a replica, in pages half as big again, and twice in the voter during a new snapshot. */
+    private static final int HEAP_PER_ROW_BYTE = 5;
+
+    private static final Duration TIDY_DELAY = Duration.ofSeconds(2);
+
+    /** Makes what feeds a source's log while this node leads it. */
+    public interface Feeders {
+        Feeder start(Env loop, SourceDef source, Intake intake);
+    }
+
+    private final Env env;
+    private final ControllerClient controller;
+    private final Feeders feeders;
+    private final Map<Long, HostedSource> hosted = new ConcurrentSkipListMap<>();
+    private final long maxRowBytes;
+    /** While a dropped source is being stopped, another that may have its name is not started. */
+    private int leaving;
+
+    private boolean untidy = true;
+
+    private CaptureNode(Env env, @Nullable Feeders chosen) {
+        this.env = env;
+        this.controller = new ControllerClient(env, this::onCatalog);
+        this.feeders = chosen != null
+                ? chosen
+                : (loop, source, intake) -> new PostgresFeeder(loop, source, intake, controller, this::shortage);
+        this.maxRowBytes =
+                env.config().setting("postgres.data_bytes", Runtime.getRuntime().maxMemory() / HEAP_PER_ROW_BYTE);
+        // The saved catalog will do until the controller is reached.
+        onCatalog(controller.catalog());
+        env.every(TIDY_DELAY, this::tidy);
+    }
+
+    public static Node start(Env env) {
+        return new CaptureNode(env, null);
+    }
+
+    /** A node whose sources are fed by something other than PostgreSQL, as in the simulator. */
+    public static Node start(Env env, Feeders feeders) {
+        return new CaptureNode(env, feeders);
+    }
+
+    @Override
+    public NodeStatus status() {
+        List<NodeStatus> all =
+                hosted.values().stream().map(HostedSource::status).toList();
+        String detail = hosted.values().stream()
+                .filter(each -> each.status().leader() || !each.status().ready())
+                .map(each -> each.status().ready()
+                        ? "decoding " + each.source().name()
+                        : each.source().name() + ": " + each.status().detail())
+                .collect(Collectors.joining(", "));
+        return new NodeStatus(
+                all.stream().allMatch(NodeStatus::ready), all.stream().anyMatch(NodeStatus::leader), 0, detail);
+    }
+
+    @Override
+    public boolean injectReplayLag(Duration lag) {
+        hosted.values().forEach(each -> each.injectReplayLag(lag));
+        return true;
+    }
+
+    private void onCatalog(Catalog catalog) {
+        for (HostedSource each : List.copyOf(hosted.values())) {
+            SourceDef source = each.source();
+            if (catalog.followed().stream().noneMatch(listed -> listed.id() == source.id())) {
+                LOG.info("Source {} has been dropped", source.name());
+                hosted.remove(source.id());
+                leaving++;
+                each.stop(() -> env.execute(() -> {
+                    leaving--;
+                    onCatalog(controller.catalog());
+                }));
+                untidy = true;
+                if (each.status().leader()) {
+                    env.schedule(TIDY_DELAY, () -> removeFromServers(source));
+                }
+            }
+        }
+        for (SourceDef source : catalog.followed()) {
+            HostedSource known = hosted.get(source.id());
+            if (known != null) {
+                known.redefine(source);
+            } else if (leaving == 0) {
+                hosted.put(source.id(), new HostedSource(env, source, feeders));
+            }
+        }
+    }
+
+    /** The gateway has done this, unless it failed, or a slot was being made just then. */
+    private void removeFromServers(SourceDef source) {
+        whenConfirmed(catalog -> {
+            if (catalog.followed().stream().noneMatch(listed -> listed.id() == source.id())) {
+                env.offload(() -> new PostgresSources(env.config()).remove(source), left -> left.forEach(LOG::warn));
+            }
+        });
+    }
+
+    /** A deposed controller's catalog may lack a new source, so files go only on the word of the quorum. */
+    private void tidy() {
+        if (untidy && controller.isConnected()) {
+            whenConfirmed(_ -> {
+                untidy = false;
+                Guest.deleteFilesExcept(env.disk(), controller.catalog().followed());
+            });
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // If the controller can't be reached, nothing is to be done.
+    private void whenConfirmed(Consumer<Catalog> task) {
+        controller.refreshCatalog().thenAccept(catalog -> env.execute(() -> task.accept(catalog)));
+    }
+
+    private @Nullable String shortage() {
+        long bytes = 0;
+        for (HostedSource each : hosted.values()) {
+            bytes += each.rowBytes();
+        }
+        return bytes <= maxRowBytes
+                ? null
+                : "the capture nodes have no room: the rows of all PostgreSQL sources may take " + (maxRowBytes >> 20)
+                        + " MB. Give those nodes a bigger heap (java_options.capture), or publish less";
+    }
+}

@@ -1,0 +1,192 @@
+package io.freshet.postgres;
+
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.plan.CatalogChange;
+import io.freshet.plan.SourceDef;
+import io.freshet.postgres.decode.Followed;
+import io.freshet.postgres.feed.Schema;
+import io.freshet.postgres.server.Hold;
+import io.freshet.postgres.server.Prerequisites;
+import io.freshet.postgres.server.Publication;
+import io.freshet.postgres.server.Session;
+import io.freshet.postgres.server.Sessions;
+import io.freshet.postgres.server.Slot;
+import io.freshet.postgres.server.Urls;
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.Role;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What the statements about a source do on its servers. Every method blocks, and refuses with a {@link SqlException}. */
+public final class PostgresSources {
+    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration REMOVAL_TIMEOUT = Duration.ofSeconds(3);
+
+    /** What the catalog is to do, and what the user is to be told. */
+    public record Outcome(List<CatalogChange> changes, List<String> notices) {}
+
+    private interface Work {
+        void run(Session session) throws SQLException, InterruptedException;
+    }
+
+    private final ClusterConfig config;
+
+    public PostgresSources(ClusterConfig config) {
+        this.config = config;
+    }
+
+    /** Checks the servers, and describes the publication's tables. It changes nothing on them. */
+    public Outcome create(long id, String name, String primary, List<String> standbys, String publication) {
+        if (config.names(Role.CAPTURE).isEmpty()) {
+            throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "a PostgreSQL source needs three nodes with the role \"capture\", and this cluster has none");
+        }
+        SourceDef source = new SourceDef(id, name, servers(primary, standbys), publication, 0);
+        try (Sessions sessions = new Sessions(config)) {
+            Prerequisites.Passed passed = Prerequisites.check(sessions, source, true);
+            List<CatalogChange> changes = new ArrayList<>(List.of(new CatalogChange.CreateSource(source)));
+            List<String> notices = new ArrayList<>(passed.notices());
+            for (Followed each : Schema.follow(source, passed.publication().layout(), Map.of())) {
+                changes.add(new CatalogChange.CreateTable(each.table()));
+                if (!each.table().name().equals(each.published().name())) {
+                    notices.add("table " + each.published() + " appears as "
+                            + each.table().qualifiedName());
+                }
+            }
+            return new Outcome(changes, notices);
+        }
+    }
+
+    /** Checks other servers for the source. */
+    public Outcome move(SourceDef source, String primary, List<String> standbys) {
+        SourceDef moved = new SourceDef(
+                source.id(), source.name(), servers(primary, standbys), source.publication(), source.resyncs());
+        try (Sessions sessions = new Sessions(config)) {
+            return new Outcome(
+                    List.of(new CatalogChange.AlterSource(moved)),
+                    Prerequisites.check(sessions, moved, false).notices());
+        }
+    }
+
+    /** Drops the slots on the servers that the source has left, and says which could not be dropped. */
+    public List<String> leave(SourceDef before, SourceDef after) {
+        List<String> kept =
+                after.servers().stream().map(SourceDef.Server::toString).toList();
+        return clean(
+                before,
+                before.servers().stream()
+                        .filter(server -> !kept.contains(server.toString()))
+                        .toList(),
+                false);
+    }
+
+    /** Drops a dropped source's slots and its hold, and says what could not be. */
+    public List<String> remove(SourceDef source) {
+        return clean(source, source.servers(), true);
+    }
+
+    /**
+     * Installs or removes the hold on the primary.
+     *
+     * @param owner the URL of a role that may make triggers, for this once; null for the source's own
+     */
+    public void setHold(SourceDef source, @Nullable String owner, boolean installed) {
+        SourceDef.Server server = owner == null ? primaryOf(source) : Urls.parse("USING", owner, config);
+        Hold hold = new Hold(source);
+        try {
+            on(server, TIMEOUT, session -> {
+                if (installed) {
+                    hold.install(
+                            session,
+                            Publication.describe(session, source.publication()).layout());
+                } else {
+                    hold.remove(session);
+                }
+            });
+        } catch (SQLException e) {
+            boolean denied = SqlState.INSUFFICIENT_PRIVILEGE.code().equals(e.getSQLState());
+            throw new SqlException(new SqlError(
+                    denied ? SqlState.INSUFFICIENT_PRIVILEGE : SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "could not " + (installed ? "install" : "remove") + " the hold on " + server + ": "
+                            + Sessions.describe(e),
+                    denied
+                            ? "It needs CREATE on the database and TRIGGER on the tables. Grant those, or add USING and the URL of a role that has them."
+                            : null));
+        }
+    }
+
+    private SourceDef.Server primaryOf(SourceDef source) {
+        List<String> silences = new ArrayList<>();
+        for (SourceDef.Server server : source.servers()) {
+            try (Sessions sessions = new Sessions(config)) {
+                if (sessions.open(server, TIMEOUT).one("SELECT NOT pg_is_in_recovery()", row -> row.getBoolean(1))) {
+                    return server;
+                }
+            } catch (SQLException e) {
+                silences.add("; " + server + ": " + Sessions.describe(e));
+            }
+        }
+        throw new SqlException(
+                SqlState.CONNECTION_FAILURE,
+                "no server of source \"" + source.name() + "\" answers as a primary" + String.join("", silences));
+    }
+
+    private List<SourceDef.Server> servers(String primary, List<String> standbys) {
+        List<SourceDef.Server> servers = new ArrayList<>(List.of(Urls.parse("primary", primary, config)));
+        standbys.forEach(url -> servers.add(Urls.parse("standby", url, config)));
+        if (servers.stream().map(SourceDef.Server::toString).distinct().count() < servers.size()) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "a server is named twice. To decode on the primary, name no standby");
+        }
+        return servers;
+    }
+
+    private List<String> clean(SourceDef source, List<SourceDef.Server> servers, boolean withHold) {
+        Slot slot = Slot.of(source, config);
+        Hold hold = new Hold(source);
+        List<String> left = new ArrayList<>();
+        for (SourceDef.Server server : servers) {
+            if (tryOn(server, slot::drop, "SELECT pg_drop_replication_slot('" + slot.name() + "')", left) && withHold) {
+                tryOn(
+                        server,
+                        session -> {
+                            if (session.one(
+                                    "SELECT NOT pg_is_in_recovery() AND " + hold.isInstalled(),
+                                    row -> row.getBoolean(1))) {
+                                hold.remove(session);
+                            }
+                        },
+                        hold.removal(),
+                        left);
+            }
+        }
+        return left;
+    }
+
+    private boolean tryOn(SourceDef.Server server, Work work, String byHand, List<String> left) {
+        try {
+            on(server, REMOVAL_TIMEOUT, work);
+            return true;
+        } catch (SQLException e) {
+            left.add("could not clean up " + server + " (" + Sessions.describe(e) + "): run " + byHand + " there");
+            return false;
+        }
+    }
+
+    private void on(SourceDef.Server server, Duration timeout, Work work) throws SQLException {
+        try (Sessions sessions = new Sessions(config)) {
+            work.run(sessions.open(server, timeout));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new SQLException("interrupted", e);
+        }
+    }
+}

@@ -1,0 +1,129 @@
+package io.freshet.postgres.decode;
+
+import io.freshet.postgres.server.Session;
+import io.freshet.postgres.server.Slot;
+import io.freshet.runtime.disk.Disk;
+import java.nio.ByteBuffer;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.copy.CopyDual;
+
+/**
+ * Reads a slot on a thread of its own, and confirms to it only what the log has committed. The driver's own stream hides
+ * keepalives, which are how an idle source proves its progress, so this speaks the protocol beneath it.
+ */
+public final class ChangeStream implements AutoCloseable {
+    /** The server pings after half of this, which wakes the reader, and frees the slot of a silent one after all of it. */
+    private static final String SENDER_TIMEOUT = "SET wal_sender_timeout = '8s'";
+
+    private static final Duration SILENCE = Duration.ofSeconds(15);
+    private static final Duration STATUS_PERIOD = Duration.ofMillis(250);
+    private static final int STATUS_BYTES = 34;
+    private static final int DATA_HEADER_BYTES = 25;
+    private static final int REPLY_WANTED_AT = 17;
+
+    private final Session session;
+    private final CopyDual copy;
+    private final Outbox outbox;
+    private final LongSupplier logged;
+    private final Thread thread;
+    private volatile @Nullable Exception failure;
+    private long statusAtNanos = System.nanoTime();
+
+    /**
+     * Starts after the position that the outbox was restarted at, or later if the slot is: the caller must check.
+     *
+     * @param session opened for replication; the stream closes it
+     * @param logged gives the log's committed head
+     */
+    public ChangeStream(
+            Session session,
+            Slot slot,
+            String publication,
+            List<Followed> tables,
+            Outbox outbox,
+            Disk disk,
+            LongSupplier logged)
+            throws SQLException {
+        this.session = session;
+        this.outbox = outbox;
+        this.logged = logged;
+        session.execute(SENDER_TIMEOUT);
+        session.setTimeout(SILENCE);
+        this.copy = session.copies()
+                .copyDual(
+                        "START_REPLICATION SLOT %s LOGICAL %s (proto_version '2', streaming 'on', publication_names %s)"
+                                .formatted(
+                                        slot.name(),
+                                        Session.lsn(outbox.decoded()),
+                                        Session.literal(Session.identifier(publication))));
+        this.thread = Thread.ofPlatform()
+                .daemon()
+                .name(Thread.currentThread().getName() + "-decode")
+                .start(() -> {
+                    try (Decoder decoder = new Decoder(tables, outbox, disk, this::awaitRoom)) {
+                        read(decoder);
+                    } catch (SQLException | InterruptedException | RuntimeException e) {
+                        failure = e;
+                    }
+                });
+    }
+
+    /** Throws whatever has ended the stream. */
+    public void check() throws SQLException {
+        switch (failure) {
+            case null -> {}
+            case SQLException broken -> throw broken;
+            case Exception other -> throw new SQLException(other.toString(), other);
+        }
+    }
+
+    /** Returns once nothing more will be put into the outbox, unless this thread is interrupted. */
+    @Override
+    public void close() {
+        session.abort();
+        thread.interrupt();
+        try {
+            thread.join();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void read(Decoder decoder) throws SQLException, InterruptedException {
+        for (byte[] frame = copy.readFromCopy(); frame != null; frame = copy.readFromCopy()) {
+            ByteBuffer message = ByteBuffer.wrap(frame);
+            if (frame[0] == 'w') {
+                decoder.onMessage(message.position(DATA_HEADER_BYTES));
+            } else {
+                decoder.onProgress(message.getLong(1));
+            }
+            sendStatus(frame[0] == 'k' && frame[REPLY_WANTED_AT] != 0);
+        }
+        throw new SQLException("the server ended the stream");
+    }
+
+    private void awaitRoom() throws SQLException, InterruptedException {
+        do {
+            sendStatus(false);
+        } while (!outbox.awaitRoom(STATUS_PERIOD));
+    }
+
+    private void sendStatus(boolean asked) throws SQLException {
+        if (asked || System.nanoTime() - statusAtNanos >= STATUS_PERIOD.toNanos()) {
+            statusAtNanos = System.nanoTime();
+            long safe = logged.getAsLong();
+            byte[] status = ByteBuffer.allocate(STATUS_BYTES)
+                    .put((byte) 'r')
+                    .putLong(safe)
+                    .putLong(safe)
+                    .putLong(safe)
+                    .array();
+            copy.writeToCopy(status, 0, status.length);
+            copy.flushCopy();
+        }
+    }
+}

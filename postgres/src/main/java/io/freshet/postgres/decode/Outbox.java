@@ -1,0 +1,143 @@
+package io.freshet.postgres.decode;
+
+import io.freshet.core.row.RowBuilder;
+import io.freshet.postgres.log.Command;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * What has been decoded and not yet logged, between the thread that reads the server and the one that feeds the log.
+ * Only a verdict is ever in a hurry, so batches are taken when one can be given, and otherwise at leisure.
+ */
+public final class Outbox {
+    private static final int BATCH_BYTES = 256 << 10;
+    private static final int MOST_BYTES = 4 << 20;
+
+    public sealed interface Item {}
+
+    public record Ready(Command command) implements Item {}
+
+    /** The big transaction on its way deletes all of a table's rows. */
+    public record Truncation(long tableId) implements Item {}
+
+    /**
+     * What is to be appended next.
+     *
+     * @param upto with these items the log is complete up to here
+     * @param ticket the latest that had been given out when they were taken
+     */
+    public record Batch(List<Item> items, long upto, long ticket) {}
+
+    private final List<Item> items = new ArrayList<>();
+    private final LongArrayList positions = new LongArrayList();
+    private final IntArrayList xids = new IntArrayList();
+    private final IntArrayList ends = new IntArrayList();
+    private final RowBuilder edits = new RowBuilder();
+    private final PriorityQueue<Long> wanted = new PriorityQueue<>();
+    private long ticket;
+    private long decoded;
+    /** How far {@link #items} and the batches before them go. */
+    private long itemised;
+
+    private long bytes;
+
+    /** Forgets what was decoded. Decoding starts again after this position. */
+    public synchronized void restart(long head) {
+        closeCommits();
+        items.clear();
+        bytes = 0;
+        decoded = head;
+        itemised = head;
+    }
+
+    public synchronized void want(long latestTicket, long position) {
+        ticket = latestTicket;
+        wanted.add(position);
+        wakeIfDue();
+    }
+
+    /** Waits until a verdict or the size of the batch calls for it, but no longer than this. */
+    public synchronized Batch take(Duration patience) throws InterruptedException {
+        long deadline = System.nanoTime() + patience.toNanos();
+        for (long left = patience.toNanos(); left > 0 && !isDue(); left = deadline - System.nanoTime()) {
+            TimeUnit.NANOSECONDS.timedWait(this, left);
+        }
+        closeCommits();
+        wanted.removeIf(position -> position <= decoded);
+        Batch batch = new Batch(List.copyOf(items), decoded, ticket);
+        items.clear();
+        bytes = 0;
+        notifyAll();
+        return batch;
+    }
+
+    /** Returns false if there is still no room after this long. */
+    synchronized boolean awaitRoom(Duration patience) throws InterruptedException {
+        if (bytes >= MOST_BYTES) {
+            TimeUnit.NANOSECONDS.timedWait(this, patience.toNanos());
+        }
+        return bytes < MOST_BYTES;
+    }
+
+    synchronized long decoded() {
+        return decoded;
+    }
+
+    /** Every commit up to this position has been added. */
+    synchronized void reach(long position) {
+        decoded = Math.max(decoded, position);
+        wakeIfDue();
+    }
+
+    synchronized void commit(long position, int xid, RowBuilder transaction) {
+        positions.add(position);
+        xids.add(xid);
+        ends.add(edits.addEncoded(transaction.data(), 0, transaction.length()).length());
+        bytes += transaction.length();
+        reach(position);
+        if (edits.length() >= BATCH_BYTES) {
+            closeCommits();
+        }
+    }
+
+    /** Adds a part of a big transaction. */
+    synchronized void add(Item item, int size) {
+        closeCommits();
+        items.add(item);
+        bytes += size;
+        wakeIfDue();
+    }
+
+    synchronized void seal(long position, int xid) {
+        add(new Ready(new Command.Seal(position, xid)), 0);
+        itemised = position;
+        reach(position);
+    }
+
+    private void closeCommits() {
+        if (decoded > itemised) {
+            items.add(new Ready(new Command.Commits(
+                    positions.toLongArray(), xids.toIntArray(), ends.toIntArray(), edits.toBytes(), decoded)));
+            itemised = decoded;
+            positions.clear();
+            xids.clear();
+            ends.clear();
+            edits.clear();
+        }
+    }
+
+    private boolean isDue() {
+        return bytes >= BATCH_BYTES || (!wanted.isEmpty() && wanted.element() <= decoded);
+    }
+
+    private void wakeIfDue() {
+        if (isDue()) {
+            notifyAll();
+        }
+    }
+}

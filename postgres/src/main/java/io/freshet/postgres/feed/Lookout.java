@@ -1,0 +1,133 @@
+package io.freshet.postgres.feed;
+
+import io.freshet.plan.SourceDef;
+import io.freshet.postgres.log.Timeline;
+import io.freshet.postgres.server.Hold;
+import io.freshet.postgres.server.Session;
+import io.freshet.postgres.server.Sessions;
+import io.freshet.postgres.server.Slot;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Watches one server, on a thread of its own, so that a silent one holds nothing else up. */
+final class Lookout {
+    static final String POSITION =
+            "CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END - '0/0'";
+
+    private static final Duration PERIOD = Duration.ofMillis(250);
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    private final SourceDef.Server server;
+    private final Sessions sessions;
+    private final Slot slot;
+    private final Hold hold;
+    private final Runnable onLost;
+    private final Semaphore pokes = new Semaphore(0);
+    private @Nullable Sighting latest;
+    private @Nullable String failure;
+    private long finishedNanos = System.nanoTime();
+
+    /** @param onLost called when the server closes the session, or stays silent for long */
+    Lookout(SourceDef.Server server, Sessions sessions, Slot slot, Hold hold, Runnable onLost) {
+        this.server = server;
+        this.sessions = sessions;
+        this.slot = slot;
+        this.hold = hold;
+        this.onLost = onLost;
+    }
+
+    /** Returns only when the thread is interrupted. */
+    void watch() throws InterruptedException {
+        while (true) {
+            try (Session session = sessions.openForReplication(server, TIMEOUT)) {
+                for (Sighting last = null; ; rest()) {
+                    last = look(session, last);
+                    finish(last, null, last.atNanos());
+                }
+            } catch (SQLException e) {
+                finish(latest(), Sessions.describe(e), System.nanoTime());
+                onLost.run();
+                rest();
+            }
+        }
+    }
+
+    /** The last that was heard, however old. */
+    synchronized @Nullable Sighting latest() {
+        return latest;
+    }
+
+    /** What the server has said since this instant, if anything. */
+    synchronized @Nullable Sighting since(long nanos) {
+        return failure == null && latest != null && latest.atNanos() - nanos >= 0 ? latest : null;
+    }
+
+    /** Why the server was not heard. */
+    synchronized String silence() {
+        return server + " does not answer" + (failure == null ? "" : " (" + failure + ")");
+    }
+
+    /** Has the server asked at once. */
+    void poke() {
+        pokes.release();
+    }
+
+    /** Waits until the server has answered or refused a question asked after {@code nanos}, or the deadline passes. */
+    synchronized void await(long nanos, long deadline) throws InterruptedException {
+        while (finishedNanos - nanos < 0 && deadline - System.nanoTime() > 0) {
+            TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
+        }
+    }
+
+    /** Where the server's history left each earlier timeline. */
+    static Map<Integer, Long> forks(Session session, Timeline timeline) throws SQLException {
+        String history = timeline.number() == 1
+                ? ""
+                : session.one("TIMELINE_HISTORY " + timeline.number(), row -> row.getString(2));
+        return history.lines()
+                .map(line -> line.strip().split("\\s+", -1))
+                .filter(words -> words.length > 1 && !words[0].startsWith("#"))
+                .collect(Collectors.toMap(words -> Integer.parseInt(words[0]), words -> Session.position(words[1])));
+    }
+
+    private Sighting look(Session session, @Nullable Sighting last) throws SQLException {
+        long askedAt = System.nanoTime();
+        Timeline timeline = session.timeline();
+        Map<Integer, Long> forks =
+                last != null && last.timeline().equals(timeline) ? last.forks() : forks(session, timeline);
+        Slot.State state = slot.state(session).orElse(null);
+        Sighting seen = session.one(
+                "SELECT pg_is_in_recovery(), " + POSITION + ", " + hold.isInstalled()
+                        + ", current_setting('synchronous_standby_names') LIKE '%*%'",
+                row -> new Sighting(
+                        server,
+                        timeline,
+                        forks,
+                        row.getBoolean(1),
+                        row.getLong(2),
+                        state,
+                        row.getBoolean(3),
+                        row.getBoolean(4),
+                        askedAt));
+        // A promotion in between would pair a primary with its old timeline.
+        return session.timeline().equals(timeline) ? seen : look(session, null);
+    }
+
+    private synchronized void finish(@Nullable Sighting seen, @Nullable String failed, long askedAt) {
+        latest = seen;
+        failure = failed;
+        finishedNanos = askedAt;
+        notifyAll();
+    }
+
+    private void rest() throws InterruptedException {
+        if (pokes.tryAcquire(PERIOD.toNanos(), TimeUnit.NANOSECONDS)) {
+            pokes.drainPermits();
+        }
+    }
+}

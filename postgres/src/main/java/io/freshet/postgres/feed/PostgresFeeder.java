@@ -1,0 +1,196 @@
+package io.freshet.postgres.feed;
+
+import io.freshet.controller.client.ControllerClient;
+import io.freshet.core.Check;
+import io.freshet.plan.SourceDef;
+import io.freshet.postgres.decode.Outbox;
+import io.freshet.postgres.log.Command;
+import io.freshet.postgres.log.Feeder;
+import io.freshet.postgres.log.Intake;
+import io.freshet.postgres.log.SourceStatus;
+import io.freshet.postgres.log.Standing;
+import io.freshet.postgres.server.Sessions;
+import io.freshet.postgres.server.Slot;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.Timer;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Feeds a source's log from its servers for one leadership, trying again whatever goes wrong. */
+public final class PostgresFeeder implements Feeder {
+    private static final Logger LOG = LoggerFactory.getLogger(PostgresFeeder.class);
+    private static final Duration REPORT_PERIOD = Duration.ofMillis(100);
+    private static final Duration SURVEY_PATIENCE = Duration.ofMillis(700);
+    private static final Duration RETRY = Duration.ofMillis(200);
+    private static final Duration LONGEST_RETRY = Duration.ofSeconds(2);
+    /** A snapshot is heavy on the server, so one that fails is not repeated at once. */
+    private static final Duration LONGEST_SNAPSHOT_RETRY = Duration.ofMinutes(1);
+
+    private static final long DEFAULT_SLOT_PATIENCE_SECONDS = 60;
+
+    private interface Task {
+        void run() throws InterruptedException;
+    }
+
+    /** The server that is being followed, and the sessions with it. */
+    private record Try(SourceDef.Server server, Sessions sessions) {}
+
+    private final Env env;
+    private final Intake intake;
+    private final Workbench bench;
+    private final Sessions watching;
+    private final SourceMeters meters;
+    private final Timer reporter;
+    private final List<Thread> threads = new ArrayList<>();
+    private volatile Progress progress = Progress.STARTING;
+    private volatile List<String> leftOut = List.of();
+    private volatile @Nullable Try current;
+    private long followedAtNanos = System.nanoTime();
+
+    /** @param shortage says, on any thread, why the node has no room for more rows, or gives null */
+    public PostgresFeeder(
+            Env env,
+            SourceDef source,
+            Intake intake,
+            ControllerClient controller,
+            Supplier<@Nullable String> shortage) {
+        this.env = env;
+        this.intake = intake;
+        this.watching = new Sessions(env.config());
+        Slot slot = Slot.of(source, env.config());
+        LogWriter log = new LogWriter(env, intake);
+        Servers servers = new Servers(source, watching, slot, log::standing, this::onLost);
+        Hastener hastener = new Hastener(watching, servers);
+        this.bench = new Workbench(
+                env,
+                source,
+                slot,
+                log,
+                new Outbox(),
+                servers,
+                hastener,
+                new CatalogSync(source, controller),
+                shortage,
+                latest -> progress = latest,
+                latest -> leftOut = latest);
+        this.meters = new SourceMeters(env.metrics(), source.name());
+        this.reporter = env.every(REPORT_PERIOD, this::report);
+        servers.lookouts().forEach(lookout -> start("lookout", lookout::watch));
+        start(
+                "spares",
+                () -> new SpareSlots(watching, slot, servers, hastener)
+                        .keep(this::streamingFrom, () -> log.standing().head()));
+        start("feed", this::feed);
+    }
+
+    @Override
+    public void want(long ticket, long position) {
+        bench.outbox().want(ticket, position);
+    }
+
+    @Override
+    public void stop() {
+        bench.log().stop();
+        reporter.cancel();
+        meters.close();
+        threads.forEach(Thread::interrupt);
+        watching.close();
+        Try last = current;
+        if (last != null) {
+            last.sessions().close();
+        }
+    }
+
+    private void start(String job, Task task) {
+        String name = env.self().name() + "/" + bench.source().name() + "-" + job;
+        threads.add(Thread.ofPlatform().daemon().name(name).start(() -> {
+            try {
+                task.run();
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+            } catch (RuntimeException e) {
+                bench.log().post(_ -> {
+                    throw e;
+                });
+            }
+        }));
+    }
+
+    private void feed() throws InterruptedException {
+        for (Duration pause = RETRY; ; ) {
+            Stall stall;
+            try {
+                LOG.info(
+                        "Looking at source {} afresh, because {}",
+                        bench.source().name(),
+                        follow());
+                continue;
+            } catch (Stall e) {
+                stall = e;
+            } catch (SQLException e) {
+                stall = Stall.waiting("reading "
+                        + Check.notNull(current, "the try").server() + " failed (" + Sessions.describe(e) + ")");
+            }
+            boolean copied = progress.copier() != null;
+            pause = progress.state() == SourceStatus.State.STREAMING ? RETRY : pause;
+            if (!Objects.equals(stall.getMessage(), progress.activity())) {
+                LOG.warn("Source {} can't go on: {}", bench.source().name(), stall.getMessage());
+            }
+            progress = Progress.stalled(stall);
+            bench.log().append(new Command.Discard());
+            Thread.sleep(copied && stall.needsOperator() ? LONGEST_SNAPSHOT_RETRY : pause);
+            pause = Collections.min(List.of(
+                    pause.multipliedBy(2),
+                    copied ? LONGEST_SNAPSHOT_RETRY : stall.needsOperator() ? LONGEST_RETRY : RETRY));
+        }
+    }
+
+    private String follow() throws SQLException, Stall, InterruptedException {
+        if (progress.state() == SourceStatus.State.STREAMING) {
+            followedAtNanos = System.nanoTime();
+        }
+        bench.log().append(new Command.Discard());
+        Standing log = bench.log().flush();
+        long patience = TimeUnit.SECONDS.toNanos(
+                env.config().setting("postgres.slot_patience_seconds", DEFAULT_SLOT_PATIENCE_SECONDS));
+        Survey.Choice choice =
+                bench.servers().ask(SURVEY_PATIENCE).choose(log, System.nanoTime() - followedAtNanos < patience);
+        try (Sessions sessions = new Sessions(env.config())) {
+            current = new Try(choice.from().server(), sessions);
+            if (Thread.interrupted()) {
+                throw new InterruptedException();
+            }
+            return new Follower(bench, sessions, choice.from().server()).run(choice.snapshotReason(), this::report);
+        } finally {
+            followedAtNanos = progress.state() == SourceStatus.State.STREAMING ? System.nanoTime() : followedAtNanos;
+        }
+    }
+
+    private SourceDef.@Nullable Server streamingFrom() {
+        Progress now = progress;
+        return now.state() == SourceStatus.State.STREAMING ? now.server() : null;
+    }
+
+    private void onLost(SourceDef.Server server) {
+        Try last = current;
+        if (last != null && last.server().equals(server)) {
+            last.sessions().close();
+        }
+    }
+
+    private void report() {
+        SourceStatus status = progress.toStatus(
+                bench.servers().within(LONGEST_RETRY), bench.servers().latest(), leftOut);
+        meters.show(status, intake.standing().head());
+        intake.report(status);
+    }
+}

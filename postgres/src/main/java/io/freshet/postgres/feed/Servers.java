@@ -1,0 +1,90 @@
+package io.freshet.postgres.feed;
+
+import io.freshet.plan.SourceDef;
+import io.freshet.postgres.log.Origin;
+import io.freshet.postgres.log.Standing;
+import io.freshet.postgres.log.Timeline;
+import io.freshet.postgres.server.Hold;
+import io.freshet.postgres.server.Sessions;
+import io.freshet.postgres.server.Slot;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** The lookouts of all of a source's servers. Any thread may ask them. */
+final class Servers {
+    private final SourceDef source;
+    private final Map<SourceDef.Server, Lookout> lookouts = new LinkedHashMap<>();
+    private final Supplier<Standing> log;
+
+    Servers(SourceDef source, Sessions sessions, Slot slot, Supplier<Standing> log, Consumer<SourceDef.Server> onLost) {
+        this.source = source;
+        this.log = log;
+        for (SourceDef.Server server : source.servers()) {
+            lookouts.put(server, new Lookout(server, sessions, slot, new Hold(source), () -> onLost.accept(server)));
+        }
+    }
+
+    Collection<Lookout> lookouts() {
+        return lookouts.values();
+    }
+
+    /** Asks every server now, and waits this long for them. */
+    Survey ask(Duration patience) throws InterruptedException {
+        return since(ask(lookouts(), patience));
+    }
+
+    /** What has been heard within this time. */
+    Survey within(Duration age) {
+        return since(System.nanoTime() - age.toNanos());
+    }
+
+    /** Asks these servers now, and waits this long for them. */
+    void askAgain(List<Sighting> some, Duration patience) throws InterruptedException {
+        ask(
+                some.stream()
+                        .map(seen -> Objects.requireNonNull(lookouts.get(seen.server())))
+                        .toList(),
+                patience);
+    }
+
+    /** The last that was heard from each server that has ever answered. */
+    List<Sighting> latest() {
+        return lookouts().stream().map(Lookout::latest).filter(Objects::nonNull).toList();
+    }
+
+    private static long ask(Collection<Lookout> some, Duration patience) throws InterruptedException {
+        long now = System.nanoTime();
+        some.forEach(Lookout::poke);
+        for (Lookout lookout : some) {
+            lookout.await(now, now + patience.toNanos());
+        }
+        return now;
+    }
+
+    private Survey since(long nanos) {
+        List<Sighting> answering = new ArrayList<>();
+        List<Sighting> heard = new ArrayList<>();
+        List<String> silences = new ArrayList<>();
+        for (Lookout lookout : lookouts()) {
+            Sighting seen = lookout.since(nanos);
+            if (seen == null) {
+                silences.add(lookout.silence());
+                Optional.ofNullable(lookout.latest()).ifPresent(heard::add);
+            } else {
+                answering.add(seen);
+                heard.add(seen);
+            }
+        }
+        Origin origin = log.get().origin();
+        Timeline logged = origin != null && origin.resyncs() == source.resyncs() ? origin.timeline() : null;
+        return new Survey(source, answering, silences, Survey.primaryOf(heard, logged));
+    }
+}

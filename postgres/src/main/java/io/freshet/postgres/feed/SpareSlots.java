@@ -1,0 +1,82 @@
+package io.freshet.postgres.feed;
+
+import io.freshet.plan.SourceDef;
+import io.freshet.postgres.server.Session;
+import io.freshet.postgres.server.Sessions;
+import io.freshet.postgres.server.Slot;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a slot just behind the log's head on each standby that is not being read, so that changing to one needs no new
+ * snapshot, and keeps none on a primary that is not being read.
+ */
+final class SpareSlots {
+    private static final Logger LOG = LoggerFactory.getLogger(SpareSlots.class);
+    private static final Duration PERIOD = Duration.ofSeconds(1);
+    /** Each advance reads the log again from the slot's restart point, which moves only every 15 s. */
+    private static final int PERIODS_BETWEEN_ADVANCES = 10;
+
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+    private final Sessions sessions;
+    private final Slot slot;
+    private final Servers servers;
+    private final Hastener hastener;
+
+    SpareSlots(Sessions sessions, Slot slot, Servers servers, Hastener hastener) {
+        this.sessions = sessions;
+        this.slot = slot;
+        this.servers = servers;
+        this.hastener = hastener;
+    }
+
+    /**
+     * Returns only when the thread is interrupted.
+     *
+     * @param streaming gives the server that changes are coming from, or null while they are not
+     */
+    void keep(Supplier<SourceDef.@Nullable Server> streaming, LongSupplier head) throws InterruptedException {
+        for (int round = 0; ; round++) {
+            Thread.sleep(PERIOD);
+            for (Sighting seen : servers.within(PERIOD).answering()) {
+                SourceDef.Server read = streaming.get();
+                try {
+                    if (read != null && !read.equals(seen.server())) {
+                        keep(seen, head.getAsLong(), round % PERIODS_BETWEEN_ADVANCES == 0);
+                    }
+                } catch (SQLException e) {
+                    LOG.warn(
+                            "Could not keep the spare slot {} on {}: {}",
+                            slot.name(),
+                            seen.server(),
+                            Sessions.describe(e));
+                    Thread.sleep(PERIOD.multipliedBy(PERIODS_BETWEEN_ADVANCES));
+                }
+            }
+        }
+    }
+
+    private void keep(Sighting seen, long head, boolean advance) throws SQLException, InterruptedException {
+        Slot.State state = seen.slot();
+        boolean usable = state != null && !state.lost();
+        boolean behind = state != null && state.confirmed() < Math.min(head, seen.position());
+        if (seen.standby() ? usable && !(advance && behind) : state == null) {
+            return;
+        }
+        try (Session session = sessions.openForReplication(seen.server(), TIMEOUT)) {
+            if (!seen.standby()) {
+                slot.drop(session);
+            } else if (usable) {
+                slot.advance(session, head);
+            } else {
+                hastener.create(slot, session, false);
+            }
+        }
+    }
+}

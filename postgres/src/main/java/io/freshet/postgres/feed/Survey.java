@@ -1,0 +1,129 @@
+package io.freshet.postgres.feed;
+
+import io.freshet.plan.SourceDef;
+import io.freshet.postgres.log.Origin;
+import io.freshet.postgres.log.Standing;
+import io.freshet.postgres.log.Timeline;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a source's servers have lately said, and what follows from it.
+ *
+ * @param answering in the order in which the source lists them
+ * @param silences why each of the others was not heard
+ * @param primary the last primary heard of that no promotion is known to have deposed, whether or not it answers
+ */
+record Survey(
+        SourceDef source,
+        List<Sighting> answering,
+        List<String> silences,
+        @Nullable Sighting primary) {
+    /** @param snapshotReason why the log can't be continued from this server, or null if it can */
+    record Choice(Sighting from, @Nullable String snapshotReason) {}
+
+    /** Of the last that was heard from each server, the primary's. */
+    static @Nullable Sighting primaryOf(List<Sighting> latest, @Nullable Timeline logged) {
+        return latest.stream()
+                .filter(seen -> !seen.standby() && (logged == null || !logged.isAfter(seen.timeline())))
+                .filter(seen ->
+                        latest.stream().noneMatch(other -> other.timeline().isAfter(seen.timeline())))
+                .max(Comparator.comparingLong(Sighting::atNanos))
+                .orElse(null);
+    }
+
+    /**
+     * Chooses the server to read.
+     *
+     * @param log must have been read before the servers were asked
+     * @param patient whether a silent server, which may have the slot, is still worth waiting for
+     */
+    Choice choose(Standing log, boolean patient) throws Stall {
+        Origin origin = log.origin();
+        if (origin == null || origin.resyncs() != source.resyncs()) {
+            return new Choice(forSnapshot(), origin == null ? "it is new" : "an operator asked for one");
+        }
+        if (keptOf(log, origin.timeline()) < log.head()) {
+            return new Choice(forSnapshot(), "a failover took the server's log back, though no commit was lost");
+        }
+        Sighting best = withSlot(log.head()).findFirst().orElse(null);
+        if (best != null && (best.position() < log.head() || origin.timeline().isAfter(best.timeline()))) {
+            throw Stall.waiting(best + " has yet to replay what Freshet already has");
+        }
+        if (best != null) {
+            return new Choice(allowed(best), log.invalid());
+        }
+        if (patient && !silences.isEmpty()) {
+            throw Stall.waiting(String.join(", and ", silences));
+        }
+        return new Choice(forSnapshot(), "its replication slot is lost");
+    }
+
+    /** The servers that could continue a log from here, standbys first and the furthest first. */
+    Stream<Sighting> withSlot(long head) {
+        return candidates().filter(seen -> seen.hasSlotFor(head));
+    }
+
+    /** Whether a log that comes this far on this timeline would still be part of the primary's history. */
+    boolean survives(Timeline timeline, long position) {
+        return primary == null || timeline.isAfter(primary.timeline()) || primary.shares(timeline) >= position;
+    }
+
+    /** How much of the log's history the servers have kept. */
+    private long keptOf(Standing log, Timeline logged) throws Stall {
+        long kept = Long.MAX_VALUE;
+        for (Sighting seen : answering) {
+            if (seen.timeline().systemId() != logged.systemId()) {
+                throw Stall.stopped(
+                        seen.server() + " is now another PostgreSQL cluster. To follow that one, run " + resync());
+            }
+            if (seen.timeline().isAfter(logged) || isPrimary(seen)) {
+                kept = Math.min(kept, Math.min(seen.shares(logged), seen.standby() ? Long.MAX_VALUE : seen.position()));
+            }
+        }
+        if (kept < log.lastCommit()) {
+            throw Stall.stopped("a failover or restore erased commits that views have shown, up to position "
+                    + log.lastCommit() + ". To accept that they are lost, run " + resync());
+        }
+        return kept;
+    }
+
+    /** A primary is read only when the source has no standby, or it was one until it was promoted. */
+    private Sighting forSnapshot() throws Stall {
+        Sighting best = candidates()
+                .filter(seen -> seen.standby()
+                        || source.servers().size() == 1
+                        || !seen.server().equals(source.servers().getFirst()))
+                .findFirst()
+                .orElseThrow(() -> Stall.waiting(
+                        silences.isEmpty() ? "no standby follows the primary" : String.join(", and ", silences)));
+        return allowed(best);
+    }
+
+    private static Sighting allowed(Sighting seen) throws Stall {
+        if (!seen.standby() && seen.takesAnyStandby()) {
+            throw Stall.stopped(
+                    seen
+                            + " would take Freshet for a synchronous standby: replace the * in its synchronous_standby_names with names");
+        }
+        return seen;
+    }
+
+    private Stream<Sighting> candidates() {
+        return answering.stream()
+                .filter(seen -> seen.standby() ? survives(seen.timeline(), seen.position()) : isPrimary(seen))
+                .sorted(Comparator.comparing(Sighting::standby)
+                        .thenComparingLong(Sighting::position)
+                        .reversed());
+    }
+
+    private boolean isPrimary(Sighting seen) {
+        return primary != null && !seen.standby() && primary.server().equals(seen.server());
+    }
+
+    private String resync() {
+        return "ALTER SOURCE " + source.name() + " RESYNC";
+    }
+}

@@ -1,0 +1,36 @@
+package io.freshet.postgres.feed;
+
+import io.freshet.plan.SourceDef;
+import io.freshet.postgres.decode.Outbox;
+import io.freshet.postgres.server.Slot;
+import io.freshet.runtime.Env;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What lasts as long as a feeder does, for each of its tries to use.
+ *
+ * @param shortage says why the node has no room for more rows, or gives null
+ */
+record Workbench(
+        Env env,
+        SourceDef source,
+        Slot slot,
+        LogWriter log,
+        Outbox outbox,
+        Servers servers,
+        Hastener hastener,
+        CatalogSync catalog,
+        Supplier<@Nullable String> shortage,
+        Consumer<Progress> progress,
+        Consumer<List<String>> leftOut) {
+
+    void checkRoom() throws Stall {
+        String reason = shortage.get();
+        if (reason != null) {
+            throw Stall.stopped(reason);
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package io.freshet.postgres.log;
+
+import io.freshet.consensus.Checkpoint;
+import io.freshet.consensus.ReplicatedGroup;
+import io.freshet.consensus.Restore;
+import io.freshet.consensus.StateMachine;
+import io.freshet.core.Check;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.NodeStatus;
+import io.freshet.source.log.LogEntry;
+import io.freshet.source.state.Overlay;
+import io.freshet.source.state.Table;
+import io.freshet.source.wire.FeedProtocol;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A voter of one PostgreSQL source's log. While it leads, it has a {@link Feeder}. */
+public final class CaptureVoter implements StateMachine<Boolean> {
+    private final Env env;
+    private final CapturedTables tables;
+    private final ReplicatedGroup<Boolean> group;
+    private Function<Intake, Feeder> feeders;
+    private @Nullable Intake intake;
+
+    /** Joins the group. The loop must have files and protocols that no other source's voter shares. */
+    public CaptureVoter(Env env, Function<Intake, Feeder> feeders) {
+        this.env = env;
+        this.feeders = feeders;
+        this.tables = new CapturedTables(env);
+        this.group = ReplicatedGroup.start(env, this);
+        group.serve(FeedProtocol.PROTOCOL, link -> intake().acceptReplica(link));
+        group.serve(CaptureProtocol.served(), link -> intake().acceptClient(link));
+    }
+
+    public NodeStatus status() {
+        return group.status(tables.standing().head());
+    }
+
+    /** About how much memory the rows take, or will once the snapshot in progress has replaced them. */
+    public long rowBytes() {
+        long bytes = 0;
+        for (Table table : tables.database().tables()) {
+            Overlay staged = tables.database().staged(table.id());
+            bytes += Math.max(
+                    table.byteSize(), staged == null ? 0 : staged.entries().byteSize());
+        }
+        return bytes;
+    }
+
+    /** Replaces the feeder, now and in later leaderships. */
+    public void feedFrom(Function<Intake, Feeder> others) {
+        feeders = others;
+        if (intake != null) {
+            intake.feedFrom(others);
+        }
+    }
+
+    @Override
+    public Boolean apply(byte[] encoded) {
+        Command command = Command.CODEC.decode(encoded);
+        LogEntry entry = tables.apply(command, encoded);
+        if (intake != null) {
+            intake.onApplied(command, entry);
+        }
+        return true;
+    }
+
+    @Override
+    public Checkpoint checkpoint() {
+        return tables.checkpoint();
+    }
+
+    @Override
+    public Restore restore() {
+        return tables.restore();
+    }
+
+    @Override
+    public void onLeadershipGained(long term) {
+        intake = new Intake(env, group, tables);
+        intake.feedFrom(feeders);
+    }
+
+    @Override
+    public void onLeadershipLost() {
+        if (intake != null) {
+            intake.stop();
+            intake = null;
+        }
+    }
+
+    private Intake intake() {
+        return Check.notNull(intake, "the leadership");
+    }
+}

@@ -1,0 +1,163 @@
+package io.freshet.postgres.log;
+
+import io.freshet.consensus.Checkpoint;
+import io.freshet.consensus.Restore;
+import io.freshet.core.Check;
+import io.freshet.core.codec.Codec;
+import io.freshet.runtime.Env;
+import io.freshet.source.log.CommittedEntry;
+import io.freshet.source.log.EntryWindow;
+import io.freshet.source.log.LogEntry;
+import io.freshet.source.log.LogPoint;
+import io.freshet.source.state.Database;
+import io.freshet.source.state.DatabaseImage;
+import io.freshet.source.state.DatabaseLoader;
+import io.freshet.source.state.Housekeeper;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The state that the voters replicate: a copy of the published tables, and the latest entries that led to it. */
+final class CapturedTables {
+    /** A checkpoint's first piece. The others are a {@link DatabaseImage}. Each version is a case of its own. */
+    private sealed interface Preface {
+        Codec<Preface> CODEC = Codec.of(Preface.class);
+
+        record V1(Standing standing) implements Preface {}
+    }
+
+    private static final LogPoint START = new LogPoint(0, 0, 0);
+
+    private final EntryWindow window;
+    private final Housekeeper housekeeper;
+    private Database database = new Database(Database.Use.REPLICA, START);
+    private Resolver resolver = new Resolver(database);
+    private long lastCommit;
+    private @Nullable Origin origin;
+    private @Nullable String invalid;
+
+    CapturedTables(Env env) {
+        this.window = new EntryWindow(env);
+        this.housekeeper = new Housekeeper(env, () -> database);
+    }
+
+    Database database() {
+        return database;
+    }
+
+    EntryWindow window() {
+        return window;
+    }
+
+    Standing standing() {
+        return new Standing(database.point().head(), lastCommit, origin, invalid);
+    }
+
+    /** Applies a command, and gives the entry that replicas get for it, if any. */
+    @Nullable
+    LogEntry apply(Command command, byte[] encoded) {
+        LogEntry entry = entryOf(command);
+        if (entry != null) {
+            LogPoint before = database.point();
+            CommittedEntry committed = new CommittedEntry(before.lineage(), before.after(entry, encoded), entry);
+            Check.that(committed.point().head() >= before.head(), "the head went back from %d", before.head());
+            window.add(committed);
+            database.applyOwn(committed);
+            housekeeper.onApplied(entry);
+        }
+        return entry;
+    }
+
+    Checkpoint checkpoint() {
+        DatabaseImage image = new DatabaseImage(database);
+        Deque<byte[]> preface = new ArrayDeque<>(List.of(Preface.CODEC.encode(new Preface.V1(standing()))));
+        return new Checkpoint() {
+            @Override
+            public byte @Nullable [] nextPiece() {
+                return preface.isEmpty() ? image.nextPiece() : preface.remove();
+            }
+
+            @Override
+            public boolean isThreadSafe() {
+                return true;
+            }
+        };
+    }
+
+    Restore restore() {
+        // The old tables go first, so that the heap need not hold both.
+        install(new Database(Database.Use.REPLICA, START), Standing.EMPTY);
+        DatabaseLoader loader = new DatabaseLoader(Database.Use.REPLICA);
+        return new Restore() {
+            private @Nullable Standing standing;
+
+            @Override
+            public void accept(byte[] piece) {
+                if (standing != null) {
+                    loader.accept(piece);
+                } else if (Preface.CODEC.decode(piece) instanceof Preface.V1(Standing saved)) {
+                    standing = saved;
+                }
+            }
+
+            @Override
+            public void finish() {
+                install(loader.finish(), Check.notNull(standing, "the checkpoint's preface"));
+            }
+        };
+    }
+
+    private @Nullable LogEntry entryOf(Command command) {
+        return switch (command) {
+            case Command.Commits _, Command.Piece _, Command.Seal _, Command.Follow _ when invalid != null -> null;
+            case Command.Commits commits -> {
+                LogEntry.SparseCommits entry = resolver.commit(commits);
+                int count = entry.positions().length;
+                lastCommit = count == 0 ? lastCommit : entry.positions()[count - 1];
+                invalid = resolver.misfit();
+                yield entry;
+            }
+            case Command.Piece piece -> {
+                LogEntry entry = resolver.piece(piece.edits());
+                invalid = resolver.misfit();
+                yield entry;
+            }
+            case Command.Load load -> resolver.load(load.edits());
+            case Command.Sweep sweep -> resolver.sweep(sweep);
+            case Command.Seal seal -> seal(seal.position());
+            case Command.Replace replace -> {
+                origin = replace.origin();
+                invalid = null;
+                yield seal(replace.position());
+            }
+            case Command.Discard _ -> new LogEntry.Discard();
+            case Command.Define define -> new LogEntry.Define(define.table());
+            case Command.Follow follow -> {
+                origin = follow.origin();
+                yield null;
+            }
+            case Command.Invalidate invalidate -> {
+                invalid = invalidate.reason();
+                yield null;
+            }
+        };
+    }
+
+    private LogEntry seal(long position) {
+        lastCommit = position;
+        return database.firstPiece() == 0
+                ? new LogEntry.SparseCommits(new long[0], new int[0], new byte[0], position)
+                : new LogEntry.SparseSeal(database.firstPiece(), position);
+    }
+
+    private void install(Database restored, Standing standing) {
+        database = restored;
+        resolver = new Resolver(restored);
+        lastCommit = standing.lastCommit();
+        origin = standing.origin();
+        invalid = standing.invalid();
+        window.reset(restored.point());
+        housekeeper.wake();
+    }
+}

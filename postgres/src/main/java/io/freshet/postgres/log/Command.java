@@ -1,0 +1,47 @@
+package io.freshet.postgres.log;
+
+import io.freshet.core.codec.Codec;
+import io.freshet.plan.TableDef;
+
+/** What the voters agree on. The edits are in the format of {@link Edits}. */
+public sealed interface Command {
+    Codec<Command> CODEC = Codec.of(Command.class);
+
+    /**
+     * Whole transactions.
+     *
+     * @param positions where each one's commit record ends
+     * @param upto there is no other up to here
+     */
+    record Commits(long[] positions, int[] xids, int[] ends, byte[] edits, long upto) implements Command {}
+
+    /** Part of a big transaction. */
+    record Piece(byte[] edits) implements Command {}
+
+    /** Commits the pieces and sweeps since the last seal or discard. */
+    record Seal(long position, int xid) implements Command {}
+
+    /** Rows of a snapshot, as inserts. Only those that differ from the stored ones become changes. */
+    record Load(byte[] edits) implements Command {}
+
+    /**
+     * Deletes the rows whose keys' places are in {@code [from, to)}, as part of a big transaction or a snapshot.
+     *
+     * @param sparesLoaded whether the rows that the snapshot has loaded stay
+     */
+    record Sweep(long tableId, long from, long to, boolean sparesLoaded) implements Command {}
+
+    /** Makes the snapshot the tables' contents, in one step. */
+    record Replace(long position, Origin origin) implements Command {}
+
+    /** Forgets a big transaction or snapshot that was never finished. */
+    record Discard() implements Command {}
+
+    record Define(TableDef table) implements Command {}
+
+    /** What follows comes from this origin, which continues the last. */
+    record Follow(Origin origin) implements Command {}
+
+    /** The changes can't say what became of the tables, so nothing more is taken until a new snapshot. */
+    record Invalidate(String reason) implements Command {}
+}

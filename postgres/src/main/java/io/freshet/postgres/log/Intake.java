@@ -1,0 +1,177 @@
+package io.freshet.postgres.log;
+
+import io.freshet.consensus.ReplicatedGroup;
+import io.freshet.core.Check;
+import io.freshet.plan.TableDef;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.net.Link;
+import io.freshet.source.SourceProbe;
+import io.freshet.source.log.LogEntry;
+import io.freshet.source.state.DatabaseImage;
+import io.freshet.source.state.Overlay;
+import io.freshet.source.state.Table;
+import io.freshet.source.voter.FeedSession;
+import io.freshet.source.voter.Feeds;
+import io.freshet.source.wire.FeedProtocol;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One leadership of a source's log: it takes the feeder's commands, feeds the replicas and answers probes. */
+public final class Intake {
+    private final Env env;
+    private final ReplicatedGroup<Boolean> group;
+    private final CapturedTables tables;
+    private final Feeds feeds;
+    private final Verdicts verdicts;
+    private final Set<Link<CaptureProtocol.Reply>> clients = new LinkedHashSet<>();
+    /** What is to be done once the commands proposed so far have been applied, by their count. */
+    private final Deque<Map.Entry<Long, Runnable>> afterApplying = new ArrayDeque<>();
+
+    private @Nullable Feeder feeder;
+    private SourceStatus status = SourceStatus.STARTING;
+    private long proposed;
+    private long applied;
+    private boolean stopped;
+
+    Intake(Env env, ReplicatedGroup<Boolean> group, CapturedTables tables) {
+        this.env = env;
+        this.group = group;
+        this.tables = tables;
+        this.feeds = new Feeds(env);
+        this.verdicts = new Verdicts(tables.standing().head());
+    }
+
+    /** Proposes an encoded {@link Command}. Commands are applied in order, for as long as the leadership lasts. */
+    public void append(byte[] command) {
+        if (!stopped) {
+            proposed++;
+            group.propose(command, _ -> {});
+        }
+    }
+
+    /** Runs the task when all that has been appended is committed and applied; never, if the lead is lost first. */
+    public void whenApplied(Runnable task) {
+        if (applied == proposed && !stopped) {
+            task.run();
+        } else {
+            afterApplying.add(Map.entry(proposed, task));
+        }
+    }
+
+    /** The decoding server was on the timeline last appended, at an instant after this ticket was given out. */
+    public void witnessed(long ticket) {
+        whenApplied(() -> {
+            verdicts.onWitnessed(ticket);
+            judge();
+        });
+    }
+
+    public void report(SourceStatus latest) {
+        if (!stopped && !latest.equals(status)) {
+            status = latest;
+            clients.stream().filter(Link::isWritable).forEach(link -> link.send(new CaptureProtocol.Reported(latest)));
+            judge();
+        }
+    }
+
+    /** Calls back if the quorum confirms that this leadership still holds. */
+    public void whenConfirmed(Runnable task) {
+        group.readBarrier(leading -> {
+            if (leading && !stopped) {
+                task.run();
+            }
+        });
+    }
+
+    public Standing standing() {
+        return tables.standing();
+    }
+
+    /** The tables that the log has defined, also those that are no longer published. */
+    public List<TableDef> definitions() {
+        return tables.database().tables().stream()
+                .map(Table::definition)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** The most rows that a sweep of this table can meet. */
+    public long rowsOf(long tableId) {
+        Overlay staged = tables.database().staged(tableId);
+        return tables.database().table(tableId).rowCount()
+                + (staged == null ? 0 : staged.entries().size());
+    }
+
+    void feedFrom(Function<Intake, Feeder> feeders) {
+        if (feeder != null) {
+            feeder.stop();
+        }
+        feeder = feeders.apply(this);
+    }
+
+    void onApplied(Command command, @Nullable LogEntry entry) {
+        applied++;
+        verdicts.onApplied(command, tables.standing().head());
+        if (entry != null) {
+            feeds.sendNow();
+        }
+        while (!afterApplying.isEmpty() && afterApplying.getFirst().getKey() <= applied) {
+            afterApplying.removeFirst().getValue().run();
+        }
+        judge();
+    }
+
+    Link.Listener<FeedProtocol.Request> acceptReplica(Link<FeedProtocol.Reply> link) {
+        FeedSession session =
+                new FeedSession(env, link, group, tables.window(), () -> new DatabaseImage(tables.database()));
+        feeds.add(session);
+        return session;
+    }
+
+    Link.Listener<CaptureProtocol.Request> acceptClient(Link<CaptureProtocol.Reply> link) {
+        clients.add(link);
+        link.send(new CaptureProtocol.Reported(status));
+        return new Link.Listener<>() {
+            @Override
+            public void onMessage(CaptureProtocol.Request request) {
+                switch (request) {
+                    case CaptureProtocol.Readings readings ->
+                        Check.notNull(feeder, "the feeder").want(verdicts.ask(readings, link), readings.second());
+                    case CaptureProtocol.Summarize(long id) ->
+                        whenConfirmed(() -> link.send(new CaptureProtocol.Summarized(id, summary())));
+                }
+            }
+
+            @Override
+            public void onClosed() {
+                clients.remove(link);
+            }
+        };
+    }
+
+    void stop() {
+        stopped = true;
+        feeds.stop();
+        Check.notNull(feeder, "the feeder").stop();
+    }
+
+    private void judge() {
+        verdicts.judge(
+                tables.standing(),
+                status.primary() == null ? null : status.primary().timeline());
+    }
+
+    private SourceProbe.Summary summary() {
+        Map<Long, Long> rowCounts = new TreeMap<>();
+        tables.database().tables().forEach(table -> rowCounts.put(table.id(), table.rowCount()));
+        return new SourceProbe.Summary(tables.standing().head(), rowCounts);
+    }
+}

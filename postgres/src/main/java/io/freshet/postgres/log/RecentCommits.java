@@ -1,0 +1,43 @@
+package io.freshet.postgres.log;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/** The positions and transaction ids of the latest commits, in the order of the log. */
+final class RecentCommits {
+    /** Questions come before the commits that they are about, or just after. */
+    private static final int KEPT = 1 << 16;
+
+    private final LongArrayList positions = new LongArrayList();
+    private final IntArrayList xids = new IntArrayList();
+    private long knownAfter;
+
+    RecentCommits(long head) {
+        this.knownAfter = head;
+    }
+
+    /** Every commit after this position is here, and every position from it on is a state that the tables had. */
+    long knownAfter() {
+        return knownAfter;
+    }
+
+    void add(long position, int xid) {
+        positions.add(position);
+        xids.add(xid);
+        if (positions.size() == 2 * KEPT) {
+            knownAfter = positions.getLong(KEPT - 1);
+            positions.removeElements(0, KEPT);
+            xids.removeElements(0, KEPT);
+        }
+    }
+
+    /** Whether a commit in {@code (after, upto]} had ended. */
+    boolean anyEnded(long after, long upto, Visibility visibility) {
+        for (int i = positions.size() - 1; i >= 0 && positions.getLong(i) > after; i--) {
+            if (positions.getLong(i) <= upto && visibility.hadEnded(xids.getInt(i))) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,172 @@
+package io.freshet.postgres.log;
+
+import io.freshet.core.Check;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.core.storage.Slice;
+import io.freshet.source.log.Changes;
+import io.freshet.source.log.LogEntry;
+import io.freshet.source.state.Database;
+import io.freshet.source.state.Overlay;
+import io.freshet.source.state.Table;
+import io.freshet.source.state.TableView;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns edits into changes, by looking up the rows that they replace. An edit that does not fit the stored rows means
+ * that the server changed a table without saying so. Then nothing of its transaction takes effect.
+ */
+final class Resolver {
+    /** The rows as the edits so far have left them. */
+    private interface Rows {
+        @Nullable
+        Slice get(long tableId, Slice key);
+
+        void write(long tableId, Slice key, @Nullable Slice oldRow, @Nullable Slice newRow);
+    }
+
+    private final Database database;
+    private final RowBuilder changes = new RowBuilder();
+    private final RowBuilder scratch = new RowBuilder();
+    private @Nullable String misfit;
+
+    Resolver(Database database) {
+        this.database = database;
+    }
+
+    /** What did not fit in the last call, if anything. */
+    @Nullable
+    String misfit() {
+        return misfit;
+    }
+
+    /** Makes the transactions' changes in the tables, as far as they fit, and gives the entry that says so. */
+    LogEntry.SparseCommits commit(Command.Commits commits) {
+        Rows rows = new Rows() {
+            @Override
+            public @Nullable Slice get(long tableId, Slice key) {
+                return database.table(tableId).get(key);
+            }
+
+            @Override
+            public void write(long tableId, Slice key, @Nullable Slice oldRow, @Nullable Slice newRow) {
+                database.write(tableId, key, oldRow, newRow);
+            }
+        };
+        start();
+        int[] ends = new int[commits.ends().length];
+        for (int i = 0; i < ends.length; i++) {
+            int before = changes.length();
+            if (!resolve(new Changes(commits.edits(), i == 0 ? 0 : commits.ends()[i - 1], commits.ends()[i]), rows)) {
+                new Changes(changes.data(), before, changes.length()).forEachInverse(database::write);
+                return new LogEntry.SparseCommits(
+                        Arrays.copyOf(commits.positions(), i),
+                        Arrays.copyOf(ends, i),
+                        Arrays.copyOf(changes.data(), before),
+                        i == 0 ? database.point().head() : commits.positions()[i - 1]);
+            }
+            ends[i] = changes.length();
+        }
+        return new LogEntry.SparseCommits(commits.positions(), ends, changes.toBytes(), commits.upto());
+    }
+
+    LogEntry.Piece piece(byte[] edits) {
+        Long2ObjectMap<Overlay> own = new Long2ObjectOpenHashMap<>();
+        start();
+        resolve(Changes.of(edits), new Rows() {
+            @Override
+            public @Nullable Slice get(long tableId, Slice key) {
+                Overlay written = own.get(tableId);
+                Overlay top = written != null && written.covers(key) ? written : database.staged(tableId);
+                Table table = database.table(tableId);
+                return top == null ? table.get(key) : top.get(key, table);
+            }
+
+            @Override
+            public void write(long tableId, Slice key, @Nullable Slice oldRow, @Nullable Slice newRow) {
+                own.computeIfAbsent(tableId, _ -> new Overlay(false)).write(key, oldRow != null, newRow);
+            }
+        });
+        return finishPiece(own.keySet().longStream().sorted().toArray());
+    }
+
+    /** A snapshot's rows are all of one table, and each key comes once. */
+    LogEntry.Piece load(byte[] edits) {
+        start();
+        long[] tables = {};
+        for (Changes edit = Changes.of(edits); edit.next(); ) {
+            Slice key = edit.key();
+            Slice row = Check.notNull(edit.newRow(), "a snapshot's row");
+            Slice stored = database.table(edit.tableId()).get(key);
+            if (row.equals(stored)) {
+                database.stageUnchanged(edit.tableId(), key, row);
+            } else {
+                Changes.append(changes, edit.tableId(), key, stored, row);
+            }
+            tables = tables.length == 0 ? new long[] {edit.tableId()} : tables;
+        }
+        return finishPiece(tables);
+    }
+
+    LogEntry.Piece sweep(Command.Sweep sweep) {
+        start();
+        Overlay staged = database.staged(sweep.tableId());
+        TableView stored = database.table(sweep.tableId()).view();
+        TableView rows = staged == null ? stored : stored.under(staged);
+        for (long place = sweep.from(); place < sweep.to(); ) {
+            place = rows.scanPage(place, sweep.to(), (key, row) -> {
+                if (!sweep.sparesLoaded() || staged == null || !staged.covers(key)) {
+                    Changes.append(changes, sweep.tableId(), key, row, null);
+                }
+            });
+        }
+        return finishPiece(new long[0]);
+    }
+
+    private void start() {
+        changes.clear();
+        misfit = null;
+    }
+
+    /** An overlay on an empty table becomes that table, so it must be one that keeps no tombstones. */
+    private LogEntry.Piece finishPiece(long[] tables) {
+        long[] empty = Arrays.stream(tables)
+                .filter(id -> database.staged(id) == null && database.table(id).rowCount() == 0)
+                .toArray();
+        return new LogEntry.Piece(empty, changes.toBytes());
+    }
+
+    private boolean resolve(Changes edits, Rows rows) {
+        while (edits.next()) {
+            if (!resolve(edits.tableId(), edits.oldRow(), edits.key(), edits.newRow(), rows)) {
+                misfit = "a change to " + database.table(edits.tableId()) + " does not fit the rows that were copied";
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean resolve(long table, @Nullable Slice oldKey, Slice key, @Nullable Slice sent, Rows rows) {
+        Slice stored = oldKey == null ? null : rows.get(table, oldKey);
+        boolean keepsKey = key.equals(oldKey);
+        if ((oldKey != null && stored == null)
+                || (!keepsKey && rows.get(table, key) != null)
+                || (sent != null && !Edits.canComplete(sent, stored))) {
+            return false;
+        }
+        Slice oldRow = stored == null ? null : stored.copy();
+        Slice newRow = sent == null || oldRow == null ? sent : Edits.complete(sent, oldRow, scratch);
+        if (oldKey != null && !keepsKey) {
+            change(table, oldKey, oldRow, null, rows);
+        }
+        change(table, key, keepsKey ? oldRow : null, newRow, rows);
+        return true;
+    }
+
+    private void change(long table, Slice key, @Nullable Slice oldRow, @Nullable Slice newRow, Rows rows) {
+        Changes.append(changes, table, key, oldRow, newRow);
+        rows.write(table, key, oldRow, newRow);
+    }
+}

@@ -1,0 +1,51 @@
+package io.freshet.postgres.log;
+
+import io.freshet.plan.SourceDef;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a source's leader knows of its servers.
+ *
+ * @param trouble why it is not {@link State#STREAMING}, as a clause that can follow "where"
+ * @param primary null while no listed server is known to be the primary
+ * @param decoding the server that is read, if any
+ * @param replayed how far that server has come
+ * @param slotBytes the most log that any server keeps for the source's slot
+ * @param snapshotRows how many rows the snapshot in progress has copied
+ * @param leftOut the published tables and columns that can't be followed, and why
+ */
+public record SourceStatus(
+        State state,
+        @Nullable String trouble,
+        @Nullable Primary primary,
+        @Nullable String decoding,
+        long replayed,
+        long slotBytes,
+        long snapshotRows,
+        int snapshotPercent,
+        List<String> leftOut) {
+    public static final SourceStatus STARTING =
+            new SourceStatus(State.WAITING, "capture is starting", null, null, 0, 0, 0, 0, List.of());
+
+    public enum State {
+        WAITING,
+        SNAPSHOTTING,
+        STREAMING,
+        /** It will not go on until an operator acts. */
+        STOPPED;
+
+        public String label() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    /**
+     * The server that takes the commits.
+     *
+     * @param position how far it had flushed its log when it last answered
+     */
+    public record Primary(
+            SourceDef.Server server, Timeline timeline, long position, boolean hasHold, boolean answers) {}
+}

@@ -1,0 +1,85 @@
+package io.freshet.postgres.log;
+
+import io.freshet.runtime.net.Link;
+import io.freshet.source.SourceProbe.Verdict;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Judges the probe's pairs of readings against the log. The first reading was real at the instant between the rounds if
+ * no later commit had ended by the second, and no promotion had happened: see {@code journal/postgres-moments.md}.
+ */
+final class Verdicts {
+    private record Question(long ticket, CaptureProtocol.Readings readings, Link<CaptureProtocol.Reply> link) {}
+
+    private final List<Question> open = new ArrayList<>();
+    private RecentCommits recent;
+    private long tickets;
+    /** The decoding server has been asked for its timeline since the questions up to this one came. */
+    private long witnessed;
+
+    Verdicts(long head) {
+        this.recent = new RecentCommits(head);
+    }
+
+    /** Takes a question, and gives its ticket. */
+    long ask(CaptureProtocol.Readings readings, Link<CaptureProtocol.Reply> link) {
+        open.add(new Question(++tickets, readings, link));
+        return tickets;
+    }
+
+    void onApplied(Command command, long head) {
+        switch (command) {
+            case Command.Commits commits -> {
+                for (int i = 0; i < commits.positions().length && commits.positions()[i] <= head; i++) {
+                    recent.add(commits.positions()[i], commits.xids()[i]);
+                }
+            }
+            case Command.Seal seal when seal.position() <= head -> recent.add(seal.position(), seal.xid());
+            case Command.Replace _ -> recent = new RecentCommits(head);
+            default -> {}
+        }
+    }
+
+    /** The log must already have whatever change of timeline the witness showed. */
+    void onWitnessed(long ticket) {
+        witnessed = Math.max(witnessed, ticket);
+    }
+
+    /**
+     * Answers what can be answered.
+     *
+     * @param latest the latest timeline that any server has been seen on
+     */
+    void judge(Standing log, @Nullable Timeline latest) {
+        open.removeIf(question -> {
+            Verdict verdict = verdictOn(question, log, latest);
+            if (verdict != null) {
+                question.link()
+                        .send(new CaptureProtocol.Judged(question.readings().id(), verdict));
+            }
+            return verdict != null || !question.link().isOpen();
+        });
+    }
+
+    private @Nullable Verdict verdictOn(Question question, Standing log, @Nullable Timeline latest) {
+        CaptureProtocol.Readings readings = question.readings();
+        Origin origin = log.origin();
+        if (origin == null
+                || origin.timeline().isAfter(readings.timeline())
+                || (latest != null && latest.isAfter(readings.timeline()))) {
+            return new Verdict.Moved();
+        }
+        if (question.ticket() > witnessed || log.head() < readings.second()) {
+            return null;
+        }
+        if (!origin.timeline().equals(readings.timeline()) || readings.second() < recent.knownAfter()) {
+            return new Verdict.Moved();
+        }
+        return readings.first() < recent.knownAfter()
+                        || recent.anyEnded(readings.first(), readings.second(), readings.visibility())
+                ? new Verdict.MovedTo(readings.second())
+                : new Verdict.Stood();
+    }
+}

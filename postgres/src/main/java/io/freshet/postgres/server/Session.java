@@ -1,0 +1,116 @@
+package io.freshet.postgres.server;
+
+import io.freshet.postgres.log.Timeline;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
+import org.postgresql.replication.LogSequenceNumber;
+
+/** One connection, for one thread at a time. Any thread may close it. */
+public final class Session implements AutoCloseable {
+    /** Reads the row that a result stands on. */
+    public interface RowReader<T> {
+        T read(ResultSet row) throws SQLException;
+    }
+
+    private final Connection connection;
+    private final Consumer<Session> onClosed;
+    private final Thread owner = Thread.currentThread();
+
+    Session(Connection connection, Consumer<Session> onClosed) {
+        this.connection = connection;
+        this.onClosed = onClosed;
+    }
+
+    /** A string as SQL writes it. Sessions have {@code standard_conforming_strings} on. */
+    public static String literal(String text) {
+        return "'" + text.replace("'", "''") + "'";
+    }
+
+    public static String identifier(String name) {
+        return '"' + name.replace("\"", "\"\"") + '"';
+    }
+
+    /** A position as PostgreSQL writes it. */
+    public static String lsn(long position) {
+        return "%X/%X".formatted(position >>> Integer.SIZE, (int) position);
+    }
+
+    public static long position(String lsn) {
+        return LogSequenceNumber.valueOf(lsn).asLong();
+    }
+
+    public void execute(String sql) throws SQLException {
+        all(sql, _ -> true);
+    }
+
+    /** Runs the statements as one message, and reads the rows of all of them. */
+    public <T> List<T> all(String sql, RowReader<T> reader) throws SQLException {
+        List<T> rows = new ArrayList<>();
+        try (Statement statement = connection.createStatement()) {
+            statement.setEscapeProcessing(false);
+            for (boolean hasRows = statement.execute(sql);
+                    hasRows || statement.getUpdateCount() >= 0;
+                    hasRows = statement.getMoreResults()) {
+                for (ResultSet row = statement.getResultSet(); hasRows && row.next(); ) {
+                    rows.add(reader.read(row));
+                }
+            }
+        }
+        return rows;
+    }
+
+    public <T> T one(String sql, RowReader<T> reader) throws SQLException {
+        return all(sql, reader).getFirst();
+    }
+
+    /** Asks a session that was opened for replication which timeline its server is writing or replaying. */
+    public Timeline timeline() throws SQLException {
+        return one("IDENTIFY_SYSTEM", row -> new Timeline(Long.parseUnsignedLong(row.getString(1)), row.getInt(2)));
+    }
+
+    public CopyManager copies() throws SQLException {
+        return connection.unwrap(PGConnection.class).getCopyAPI();
+    }
+
+    /**
+     * Sets how long the server may stay silent when it owes an answer.
+     *
+     * @param timeout zero for none
+     */
+    public void setTimeout(Duration timeout) throws SQLException {
+        connection.setNetworkTimeout(Runnable::run, Math.toIntExact(timeout.toMillis()));
+    }
+
+    /** Breaks the connection without waiting for the thread that uses it, which may be blocked in the driver. */
+    public void abort() {
+        onClosed.accept(this);
+        try {
+            connection.abort(Thread::startVirtualThread);
+        } catch (SQLException e) {
+            // A connection that fails to close is gone all the same.
+        }
+    }
+
+    /** Says goodbye, which spares the server's log a line, unless this is not the thread that opened the session. */
+    @Override
+    public void close() {
+        if (!owner.equals(Thread.currentThread())) {
+            abort();
+            return;
+        }
+        onClosed.accept(this);
+        try {
+            connection.close();
+        } catch (SQLException e) {
+            abort();
+        }
+    }
+}

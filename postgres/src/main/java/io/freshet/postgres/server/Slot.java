@@ -1,0 +1,90 @@
+package io.freshet.postgres.server;
+
+import io.freshet.plan.SourceDef;
+import io.freshet.runtime.config.ClusterConfig;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.Optional;
+
+/** A source's logical replication slot, which has the same name on each server that has one. */
+public record Slot(String name) {
+    /** Commits a message that no publication carries, and so flushes the primary's log. It touches no table. */
+    public static final String FLUSH_LOG = "SELECT pg_logical_emit_message(true, 'freshet', '')";
+
+    private static final int NAME_PART = 36;
+    private static final Duration RELEASE_WAIT = Duration.ofSeconds(5);
+    private static final Duration RELEASE_POLL = Duration.ofMillis(10);
+
+    /**
+     * A slot as its server describes it.
+     *
+     * @param lost whether the server has given up the log or the catalog rows that it needs
+     * @param confirmed decoding can't start before this
+     * @param keptBytes how much log the server keeps for it
+     */
+    public record State(boolean lost, long confirmed, long keptBytes) {
+        /** Whether decoding can go on from this position without a gap. */
+        public boolean reaches(long position) {
+            return !lost && confirmed > 0 && confirmed <= position;
+        }
+    }
+
+    /**
+     * Where a new slot starts.
+     *
+     * @param snapshot names the snapshot that sees exactly the commits up to {@code position}
+     */
+    public record Start(long position, String snapshot) {}
+
+    /** A cluster that was restored from a backup must not take the slot of the one that was backed up. */
+    public static Slot of(SourceDef source, ClusterConfig config) {
+        long unique = source.id() ^ config.setting("history.base", 0);
+        String name = source.name().substring(0, Math.min(source.name().length(), NAME_PART));
+        return new Slot("freshet_" + name + "_" + HexFormat.of().toHexDigits(unique));
+    }
+
+    public Optional<State> state(Session session) throws SQLException {
+        return session.all("""
+                SELECT wal_status = 'lost' OR conflicting, confirmed_flush_lsn - '0/0',
+                       CASE WHEN pg_is_in_recovery() THEN greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn())
+                            ELSE pg_current_wal_lsn() END - restart_lsn
+                """ + row(), row -> new State(row.getBoolean(1), row.getLong(2), row.getLong(3))).stream()
+                .findFirst();
+    }
+
+    /**
+     * Makes the slot afresh, which waits for the transactions that are running. The snapshot lasts until the session's
+     * next command.
+     */
+    public Start create(Session session, boolean withSnapshot) throws SQLException, InterruptedException {
+        drop(session);
+        return session.one(
+                "CREATE_REPLICATION_SLOT " + name + " LOGICAL pgoutput (SNAPSHOT '"
+                        + (withSnapshot ? "export" : "nothing") + "')",
+                row -> new Start(Session.position(row.getString(2)), String.valueOf(row.getString(3))));
+    }
+
+    public void advance(Session session, long position) throws SQLException {
+        session.execute("SELECT pg_replication_slot_advance(slot_name, '" + Session.lsn(position) + "') " + row());
+    }
+
+    /** Drops the slot, if the server has it. */
+    public void drop(Session session) throws SQLException, InterruptedException {
+        release(session);
+        session.execute("SELECT pg_drop_replication_slot(slot_name) " + row());
+    }
+
+    /** Ends the session that is using the slot, which may be a paused or cut-off leader's. */
+    public void release(Session session) throws SQLException, InterruptedException {
+        String terminate = "SELECT pg_terminate_backend(active_pid) " + row() + " AND active_pid IS NOT NULL";
+        long polls = RELEASE_WAIT.dividedBy(RELEASE_POLL);
+        while (!session.all(terminate, _ -> true).isEmpty() && polls-- > 0) {
+            Thread.sleep(RELEASE_POLL);
+        }
+    }
+
+    private String row() {
+        return "FROM pg_replication_slots WHERE slot_name = '" + name + "'";
+    }
+}

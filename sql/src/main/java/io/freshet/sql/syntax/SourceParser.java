@@ -1,0 +1,85 @@
+package io.freshet.sql.syntax;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.sql.ast.SourceStatement;
+import io.freshet.sql.syntax.Token.Kind;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** CREATE, ALTER and DROP SOURCE. */
+final class SourceParser {
+    private final Tokens in;
+
+    SourceParser(Tokens in) {
+        this.in = in;
+    }
+
+    boolean seesStatement() {
+        return in.sees("create", "source") || in.sees("alter", "source") || in.sees("drop", "source");
+    }
+
+    SourceStatement statement() {
+        if (in.accept("create", "source")) {
+            boolean ifNotExists = in.accept("if", "not", "exists");
+            String name = in.name();
+            in.expect("from", "postgres");
+            Map<String, List<String>> options = options("primary", "standby", "publication");
+            return new SourceStatement(
+                    name, new SourceStatement.Create(ifNotExists, servers(options), only(options, "publication")));
+        }
+        if (in.accept("drop", "source")) {
+            boolean ifExists = in.accept("if", "exists");
+            return new SourceStatement(
+                    in.name(), new SourceStatement.Drop(ifExists, !in.accept("restrict") && in.accept("cascade")));
+        }
+        in.expect("alter", "source");
+        return new SourceStatement(in.name(), alteration());
+    }
+
+    private SourceStatement.Action alteration() {
+        if (in.accept("set")) {
+            return new SourceStatement.Move(servers(options("primary", "standby")));
+        }
+        if (in.accept("resync")) {
+            return new SourceStatement.Resync();
+        }
+        boolean installed = !in.accept("remove");
+        if (installed) {
+            in.expect("install");
+        }
+        in.expect("hold");
+        return new SourceStatement.SetHold(installed, in.accept("using") ? in.expect(Kind.STRING) : null);
+    }
+
+    private Map<String, List<String>> options(String... known) {
+        Map<String, List<String>> options = new HashMap<>();
+        in.expect("(");
+        do {
+            String option = in.label();
+            if (!List.of(known).contains(option)) {
+                throw new SqlException(
+                        SqlState.SYNTAX_ERROR,
+                        "unknown option \"" + option + "\": the options are " + String.join(", ", known));
+            }
+            in.accept("=");
+            options.computeIfAbsent(option, _ -> new ArrayList<>()).add(in.expect(Kind.STRING));
+        } while (in.accept(","));
+        in.expect(")");
+        return options;
+    }
+
+    private static SourceStatement.Servers servers(Map<String, List<String>> options) {
+        return new SourceStatement.Servers(only(options, "primary"), options.getOrDefault("standby", List.of()));
+    }
+
+    private static String only(Map<String, List<String>> options, String name) {
+        List<String> values = options.getOrDefault(name, List.of());
+        if (values.size() != 1) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "the option \"" + name + "\" must be given once");
+        }
+        return values.getFirst();
+    }
+}
