@@ -67,12 +67,11 @@ final class JvmOptions {
         // Where a machine has only some of the nodes, its few workers can't be given half of it.
         int workers = config.runsInOneFolder() ? config.names(Role.WORKER).size() : WORKERS_FOR_A_FAIR_SHARE;
         double memoryMb = machine.memoryMb() * (config.runsInOneFolder() ? 1 : HEAPS_PART_OF_MEMORY);
-        // Capture nodes are idle until there is a PostgreSQL source, so they take no room from built-in sources.
         double all = neighbours.stream()
-                .filter(each -> each.role() != Role.CAPTURE || config.sources().isEmpty())
-                .mapToDouble(each -> share(each.role(), workers))
+                .mapToDouble(each -> share(each.role(), workers, config))
                 .sum();
-        return Math.clamp((long) (memoryMb * Math.min(1, share(node.role(), workers) / all)), MIN_HEAP_MB, MAX_HEAP_MB);
+        return Math.clamp(
+                (long) (memoryMb * Math.min(1, share(node.role(), workers, config) / all)), MIN_HEAP_MB, MAX_HEAP_MB);
     }
 
     /** Workers that outnumber their machine's cores get no threads that collect or optimise in the background. */
@@ -90,11 +89,11 @@ final class JvmOptions {
                 .toList();
     }
 
-    private static double share(Role role, int workers) {
+    private static double share(Role role, int workers, ClusterConfig config) {
         return switch (role) {
             case SOURCE, REPLICA, STORE -> 3;
             case GATEWAY -> 5;
-            case CAPTURE -> 12;
+            case CAPTURE -> config.sources().isEmpty() ? 15 : 2;
             case WORKER -> ALL_WORKERS_SHARE / workers;
             case CONTROLLER, TOOL -> 1;
         };
