@@ -3,6 +3,7 @@ package io.freshet.bench;
 import io.freshet.bench.drive.Gateways;
 import io.freshet.bench.drive.OtherCopies;
 import io.freshet.bench.drive.Parallel;
+import io.freshet.bench.drive.Primaries;
 import io.freshet.bench.drive.Progress;
 import io.freshet.bench.drive.Run;
 import io.freshet.bench.measure.Clock;
@@ -23,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /** One run of the benchmark: load, warm up, measure through a scenario, and check every answer that was sampled. */
 public final class Bench {
@@ -48,12 +50,12 @@ public final class Bench {
     private final Gateways gateways;
     private final SplittableRandom random;
 
-    /** Progress is written to {@code out}. */
-    public Bench(Cluster cluster, Options options, PrintWriter out) {
+    /** Progress is written to {@code out}. The primaries are null if the sources are built in. */
+    public Bench(Cluster cluster, Options options, @Nullable Primaries primaries, PrintWriter out) {
         this.cluster = cluster;
         this.options = options;
         this.out = out;
-        this.gateways = options.scenario().route(cluster);
+        this.gateways = options.scenario().route(cluster).writingTo(primaries);
         this.random = new SplittableRandom(options.load().seed());
     }
 
@@ -62,7 +64,12 @@ public final class Bench {
         History history = new History(scratch);
         Lumen lumen = Lumen.prepare(gateways, options.load(), history, out);
         Timeline timeline;
-        try (lumen) {
+        Primaries primaries = gateways.primaries();
+        try (lumen;
+                primaries) {
+            if (primaries != null) {
+                primaries.startMarking(lumen.run());
+            }
             lagReplicas();
             lumen.start(random, options.length(), out);
             timeline = new Timeline(lumen.run(), cluster, out);
@@ -73,8 +80,11 @@ public final class Bench {
             }
         }
         beforeRecomputing.run();
+        if (primaries != null) {
+            primaries.findPositions(lumen.run(), history, options.load().workload());
+        }
         verify(history, lumen.run().findings());
-        return new Report(options, lumen, timeline);
+        return new Report(options, lumen, timeline, primaries);
     }
 
     private OtherCopies others(Lumen lumen) {

@@ -47,7 +47,12 @@ public record Lumen(Run run, Commits traffic, Writers writers, Dispatchers dispa
         double fillSeconds = filling.finish();
         others.meetAt("filled");
 
-        Run run = new Run(supervisor, new Meters(loaded, load.rate()), new Findings(), history, load.copy());
+        Run run = new Run(
+                supervisor,
+                new Meters(loaded, load.rate(), gateways.primaries() != null),
+                new Findings(),
+                history,
+                load.copy());
         Commits traffic = Commits.on(data);
         int subscribers = load.dispatchers(views.size());
         return new Lumen(

@@ -3,6 +3,7 @@ package io.freshet.bench;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import io.freshet.bench.drive.Primaries;
 import io.freshet.bench.measure.Cost;
 import io.freshet.bench.measure.Freshness;
 import io.freshet.bench.measure.Insides;
@@ -25,11 +26,12 @@ public final class Report {
     private final List<String> wrongAnswers;
     private final Timeline timeline;
 
-    Report(Bench.Options options, Lumen lumen, Timeline timeline) {
+    Report(Bench.Options options, Lumen lumen, Timeline timeline, @Nullable Primaries primaries) {
         this.wrongAnswers = new ArrayList<>(lumen.run().findings().examples());
         this.timeline = timeline;
         Meters meters = lumen.run().meters();
         addSetup(options, lumen.preparation(), meters.window().seconds());
+        values.put("postgres", primaries == null ? null : primaries.withHold() ? "with the hold" : "read twice");
         addChecks(lumen.run().findings());
         figure("load_s", lumen.preparation().loadSeconds());
         figure("fill_s", lumen.preparation().fillSeconds());

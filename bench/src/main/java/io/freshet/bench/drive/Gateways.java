@@ -17,6 +17,7 @@ public final class Gateways {
     private final List<Endpoint> shared;
     private final Map<Source, Endpoint> dedicated;
     private final @Nullable Duration silence;
+    private final @Nullable Primaries primaries;
     private final Set<Endpoint> failed = ConcurrentHashMap.newKeySet();
 
     /** Everyone uses the shared gateways, except the writers of a source that has one dedicated to it. */
@@ -26,9 +27,28 @@ public final class Gateways {
 
     /** The same, and subscribers leave a gateway that has been silent for this long. */
     public Gateways(List<Endpoint> shared, Map<Source, Endpoint> dedicated, @Nullable Duration silence) {
+        this(shared, dedicated, silence, null);
+    }
+
+    private Gateways(
+            List<Endpoint> shared,
+            Map<Source, Endpoint> dedicated,
+            @Nullable Duration silence,
+            @Nullable Primaries primaries) {
+        this.primaries = primaries;
         this.silence = silence;
         this.shared = List.copyOf(shared);
         this.dedicated = Map.copyOf(dedicated);
+    }
+
+    /** These gateways for the readers, and PostgreSQL for the writers if {@code theirs} is not null. */
+    public Gateways writingTo(@Nullable Primaries theirs) {
+        return new Gateways(shared, dedicated, silence, theirs);
+    }
+
+    /** Null if the sources are built in. */
+    public @Nullable Primaries primaries() {
+        return primaries;
     }
 
     public List<Endpoint> shared() {
@@ -57,7 +77,7 @@ public final class Gateways {
     }
 
     List<Endpoint> forWriters(Source source) {
-        Endpoint own = dedicated.get(source);
+        Endpoint own = primaries == null ? dedicated.get(source) : primaries.endpoint(source);
         return own == null ? shared : List.of(own);
     }
 

@@ -7,6 +7,7 @@ import io.freshet.bench.data.Table;
 import io.freshet.bench.data.Workload;
 import io.freshet.bench.measure.Clock;
 import io.freshet.bench.verify.History;
+import io.freshet.bench.wire.Endpoint;
 import io.freshet.core.Frontier;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -41,19 +42,35 @@ public final class Setup {
 
     /** Returns the sources' positions after the load. */
     public Frontier load(Dataset data, @Nullable History history, Progress progress) throws SQLException {
+        Primaries primaries = gateways.primaries();
+        if (primaries == null) {
+            createTables(data.workload());
+            return copyRows(data, history, progress);
+        }
+        primaries.createTables(data.workload());
+        copyRows(data, history, progress);
+        return primaries.follow(gateways.pick(0));
+    }
+
+    private void createTables(Workload workload) throws SQLException {
         try (Connection connection = gateways.pick(0).connect();
                 Statement sql = connection.createStatement()) {
-            for (String table : data.workload().createTables()) {
+            for (String table : workload.createTables()) {
                 sql.execute(copy.sql(table));
             }
         }
+    }
+
+    private Frontier copyRows(Dataset data, @Nullable History history, Progress progress) {
+        Primaries primaries = gateways.primaries();
         return Parallel.map(pieces(data), Parallel.clientThreads(), (turn, piece) -> {
                     Table table = piece.rows().table();
                     String lines = piece.rows().copyText(piece.from(), piece.to());
                     if (history != null) {
                         history.loaded(table, lines);
                     }
-                    try (Connection connection = gateways.pick(turn).connect()) {
+                    Endpoint server = primaries == null ? gateways.pick(turn) : primaries.endpoint(table.source());
+                    try (Connection connection = server.connect()) {
                         Frontier position = copy(connection, copy.table(table), lines);
                         progress.advance(piece.to() - piece.from());
                         return position;

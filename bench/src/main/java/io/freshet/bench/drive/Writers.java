@@ -16,6 +16,7 @@ import io.freshet.bench.wire.Pool;
 import io.freshet.bench.wire.ServerError;
 import io.freshet.core.Check;
 import io.freshet.core.Frontier;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.sql.Connection;
@@ -54,6 +55,7 @@ public final class Writers implements AutoCloseable {
     private final Commits traffic;
     private final Gateways gateways;
     private final int rate;
+    private final boolean toPostgres;
     private final ToLongBiFunction<PgConnection, Source> positionOfLastCommit;
     private final Loops loops;
     private final List<Lane> lanes = new ArrayList<>();
@@ -72,6 +74,7 @@ public final class Writers implements AutoCloseable {
         this.traffic = traffic;
         this.gateways = gateways;
         this.rate = rate;
+        this.toPostgres = gateways.primaries() != null;
         this.positionOfLastCommit = positions;
         this.settler = new Settler(run, gateways, traffic.workload().sources());
         this.loops = new Loops("writer", Math.ceilDiv(rate, RATE_PER_LOOP));
@@ -151,7 +154,9 @@ public final class Writers implements AutoCloseable {
     }
 
     private void notePosition(Source source, long position, long now) {
-        if (!run.acks(source).record(position, now)) {
+        if (toPostgres) {
+            run.acks(source).recordNext(now);
+        } else if (!run.acks(source).record(position, now)) {
             run.findings().wrong("two commits were given position " + source.sqlName() + ":" + position);
         }
     }
@@ -176,9 +181,10 @@ public final class Writers implements AutoCloseable {
             this.loop = loop;
             this.pacer = new Pacer(loop, random, this, run.supervisor());
             traffic.workload().sources().forEach(source -> {
-                int size = Math.max(4, (int) (Math.min(rate * ROOM_SECONDS, MAX_CONNECTIONS)
-                        * source.share()
-                        / loops.all().size()));
+                int size = Math.max(4, (int)
+                        (Math.min(rate * ROOM_SECONDS, toPostgres ? Primaries.MOST_CONNECTIONS : MAX_CONNECTIONS)
+                                * source.share()
+                                / loops.all().size()));
                 pools.put(source, new Pool(loop, gateways.forWriters(source), size, run.supervisor()::fail));
             });
         }
@@ -204,9 +210,8 @@ public final class Writers implements AutoCloseable {
         }
 
         String sql(Statement statement) {
-            return run.copy().isAlone()
-                    ? statement.sql()
-                    : statements.computeIfAbsent(statement, plain -> run.copy().sql(plain.sql()));
+            return statements.computeIfAbsent(
+                    statement, plain -> run.copy().sql(plain.sql()) + (toPostgres ? Primaries.RETURNING_XID : ""));
         }
 
         void submit(Commit commit, long due) {
@@ -231,6 +236,7 @@ public final class Writers implements AutoCloseable {
         private final Commit commit;
         private final long due;
         private int rowsChanged;
+        private long xid;
         private boolean wasInDoubt;
         private String commitBefore = "";
 
@@ -266,6 +272,11 @@ public final class Writers implements AutoCloseable {
         }
 
         @Override
+        public void dataRow(ByteBuf message) {
+            xid = Long.parseLong(PgConnection.rowText(message));
+        }
+
+        @Override
         public void commandComplete(String tag) {
             rowsChanged += tag.endsWith(" 1") ? 1 : 0;
         }
@@ -275,7 +286,7 @@ public final class Writers implements AutoCloseable {
             if (wasInDoubt && hasLandedMeanwhile(connection, error)) {
                 settler.settle(this);
             } else if (error == null && rowsChanged == commit.changes().size()) {
-                saved(positionOfLastCommit.applyAsLong(connection, commit.source()));
+                saved(toPostgres ? xid : positionOfLastCommit.applyAsLong(connection, commit.source()));
             } else if (error == null || !error.isTransient()) {
                 String problem = error == null ? "a row that was saved is missing" : error.toString();
                 run.supervisor().fail(commit.changes().getLast().statement().sql() + " failed: " + problem);
@@ -309,6 +320,10 @@ public final class Writers implements AutoCloseable {
         }
 
         private void doubt(String trouble) {
+            if (toPostgres) {
+                run.supervisor().fail("a commit to PostgreSQL has no known outcome: " + trouble);
+                return;
+            }
             lastTrouble = trouble;
             wasInDoubt = true;
             settler.settle(this);

@@ -1,22 +1,32 @@
 package io.freshet.bench.measure;
 
+import io.freshet.core.Check;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
 
-/** When each commit of one source was acknowledged, by position. Only the latest positions are kept. */
+/** When each commit of one source was acknowledged, by position, or for a PostgreSQL source by its number in
+ * the order of acknowledgement. Only the latest positions are kept. */
 public final class Acks {
     private static final int PAGE_SIZE = 1 << 13;
 
     private record Page(long number, AtomicLongArray times) {}
 
     private final long loaded;
+    private final @Nullable LogMarks marks;
+    private final AtomicLong numbered = new AtomicLong();
     private final AtomicReferenceArray<Page> ring;
     private final AtomicLong highest;
     private final AtomicLong count = new AtomicLong();
 
     /** Times the commits after position {@code loaded}, and keeps at least the last {@code capacity} of them. */
     public Acks(long loaded, long capacity) {
+        this(loaded, capacity, null);
+    }
+
+    Acks(long loaded, long capacity, @Nullable LogMarks marks) {
+        this.marks = marks;
         this.loaded = loaded;
         this.ring = new AtomicReferenceArray<>(Math.toIntExact(capacity / PAGE_SIZE + 2));
         this.highest = new AtomicLong(loaded);
@@ -34,6 +44,26 @@ public final class Acks {
         highest.accumulateAndGet(position, Math::max);
         count.incrementAndGet();
         return true;
+    }
+
+    /** Records the next commit of a PostgreSQL source. */
+    public void recordNext(long time) {
+        record(numbered.incrementAndGet(), time);
+    }
+
+    /** Those of a PostgreSQL source. */
+    public LogMarks marks() {
+        return Check.notNull(marks, "the marks");
+    }
+
+    /** The last commit that a frontier with this position holds. */
+    long lastWithin(long position) {
+        return marks == null ? position : marks.countWithin(position);
+    }
+
+    /** A position that holds the commits acknowledged so far. */
+    long head() {
+        return marks == null ? highest() : marks.latestPosition();
     }
 
     /** The time of a position's acknowledgement, or {@link Clock#NEVER}. */

@@ -34,7 +34,15 @@ public final class Meters {
 
     /** Times the commits that come after {@code loaded}, at about {@code rate} a second. */
     public Meters(Frontier loaded, int rate) {
-        loaded.toMap().forEach((source, position) -> acks.put(source, new Acks(position, (long) rate * KEPT_SECONDS)));
+        this(loaded, rate, false);
+    }
+
+    /** The same, for sources whose positions may be places in PostgreSQL's log. */
+    public Meters(Frontier loaded, int rate, boolean inLog) {
+        long kept = (long) rate * KEPT_SECONDS;
+        loaded.toMap()
+                .forEach((source, position) ->
+                        acks.put(source, inLog ? new Acks(0, kept, new LogMarks(position)) : new Acks(position, kept)));
         stride = Math.max(1, rate / 1000);
     }
 
@@ -62,7 +70,7 @@ public final class Meters {
     /** The highest position acknowledged on each source. */
     public Frontier heads() {
         Map<String, Long> heads = new HashMap<>();
-        acks.forEach((source, times) -> heads.put(source, times.highest()));
+        acks.forEach((source, times) -> heads.put(source, times.head()));
         return Frontier.of(heads);
     }
 
@@ -147,8 +155,9 @@ public final class Meters {
             if (times == null) {
                 continue;
             }
-            for (long position = from.positions()[i] + 1;
-                    position <= to.positions()[i];
+            long last = times.lastWithin(to.positions()[i]);
+            for (long position = times.lastWithin(from.positions()[i]) + 1;
+                    position <= last;
                     position += step - position % step) {
                 long acknowledged = acknowledgedBy(times, position, now);
                 if (window.contains(acknowledged)) {
@@ -166,8 +175,9 @@ public final class Meters {
             if (times == null) {
                 continue;
             }
-            for (long position = (from.positions()[i] / step + 1) * step;
-                    position <= to.positions()[i];
+            long last = times.lastWithin(to.positions()[i]);
+            for (long position = (times.lastWithin(from.positions()[i]) / step + 1) * step;
+                    position <= last;
                     position += step) {
                 recentFreshness.recordValue(now - acknowledgedBy(times, position, now));
             }
@@ -178,9 +188,12 @@ public final class Meters {
     long longestWait(Frontier from, Frontier to, long now) {
         long longest = 0;
         for (String source : from.sources()) {
-            long upTo = to.has(source) ? to.position(source) : Long.MAX_VALUE;
             Acks times = acks.get(source);
-            long acknowledged = times == null ? Clock.NEVER : times.firstTimeAfter(from.position(source), upTo);
+            long acknowledged = times == null
+                    ? Clock.NEVER
+                    : times.firstTimeAfter(
+                            times.lastWithin(from.position(source)),
+                            to.has(source) ? times.lastWithin(to.position(source)) : Long.MAX_VALUE);
             longest = acknowledged == Clock.NEVER ? longest : Math.max(longest, now - acknowledged);
         }
         return longest;

@@ -12,6 +12,8 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * The driver's record of every row that it wrote, in two files for each table: the loaded rows, and the changed rows,
@@ -56,6 +58,24 @@ public final class History {
             }
         }
         lines.forEach((table, text) -> append(changedFile(table), text));
+    }
+
+    /** Gives a table's recorded commits other positions. */
+    public void renumber(Table table, LongUnaryOperator position) throws IOException {
+        flush();
+        Path file = changedFile(table);
+        if (!Files.exists(file)) {
+            return;
+        }
+        Path before = Files.move(file, file.resolveSibling(file.getFileName() + ".before"));
+        try (Stream<String> lines = Files.lines(before)) {
+            Stream<String> renumbered = lines.map(line -> {
+                int tab = line.indexOf('\t');
+                return position.applyAsLong(Long.parseLong(line, 0, tab, 10)) + line.substring(tab);
+            });
+            Files.write(file, renumbered.toList());
+        }
+        Files.delete(before);
     }
 
     Path directory() {

@@ -29,6 +29,7 @@ import java.util.concurrent.Phaser;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -95,6 +96,9 @@ final class BenchCommand extends LumenCommand {
             description = "Recompute only one sampled answer in N, where all would take too long.")
     private int checkEvery = 1;
 
+    @Mixin
+    private final PostgresOptions postgres = new PostgresOptions();
+
     @Option(names = "--json", description = "End with one line of JSON.")
     private boolean json;
 
@@ -106,7 +110,10 @@ final class BenchCommand extends LumenCommand {
                         scenario,
                         drivers.getFirst().load().scale(),
                         drivers.getFirst().load().seed());
-        Report report = on == null ? measureOnOwnCluster(drivers) : measureOn(LocalCluster.open(on), drivers);
+        Report report;
+        try (postgres) {
+            report = on == null ? measureOnOwnCluster(drivers) : measureOn(LocalCluster.open(on), drivers);
+        }
         out().println(json ? report.json() : report.text());
         if (!report.wrongAnswers().isEmpty()) {
             throw new CommandException("the run has no figures, because of wrong answers such as: "
@@ -131,6 +138,9 @@ final class BenchCommand extends LumenCommand {
                 scenario != Scenario.MACHINE_LOSS || on != null,
                 scenario + " needs a cluster on several machines, with --on");
         require(workload == Workload.LUMEN || !scenario.needsLumen(), scenario + " needs the lumen workload");
+        require(
+                !postgres.isUsed() || (scenario == Scenario.STEADY && copies == 1),
+                "PostgreSQL sources need the steady scenario and one copy");
         Duration length = seconds == null ? scenario.usualLength() : Duration.ofSeconds(seconds);
         Duration lag = replayLag == null ? scenario.usualReplayLag() : Duration.ofMillis(replayLag);
         require(length.isPositive(), "--seconds must be at least 1");
@@ -143,7 +153,11 @@ final class BenchCommand extends LumenCommand {
                 .toList();
     }
 
+    /** The built-in sources that the cluster needs. */
     private List<String> sources() {
+        if (postgres.isUsed()) {
+            return List.of();
+        }
         return IntStream.rangeClosed(1, copies)
                 .mapToObj(number -> new Copy(number, copies))
                 .flatMap(copy -> workload.sources().stream().map(copy::source))
@@ -194,7 +208,7 @@ final class BenchCommand extends LumenCommand {
         return Parallel.map(drivers, drivers.size(), (index, driver) -> {
                     try (BenchCluster controls = new BenchCluster(cluster)) {
                         PrintWriter progress = index == 0 ? err() : new PrintWriter(Writer.nullWriter());
-                        return new Bench(controls, driver, progress)
+                        return new Bench(controls, driver, postgres.isUsed() ? postgres.open(workload) : null, progress)
                                 .run(
                                         scratch.resolve("bench-history" + (index == 0 ? "" : "-" + (index + 1))),
                                         loadEnded::arriveAndAwaitAdvance);
