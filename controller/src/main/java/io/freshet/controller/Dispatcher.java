@@ -97,7 +97,7 @@ final class Dispatcher {
                 report.ranges().stream().map(RangeReport::run).forEach(built::add);
             }
             worker = report.worker();
-            workers.heard(worker, report.ranges(), report.loads());
+            workers.heard(worker, report.rangeLimitBytes(), report.ranges(), report.loads());
         }
 
         @Override

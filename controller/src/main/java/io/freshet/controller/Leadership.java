@@ -47,6 +47,8 @@ import org.slf4j.LoggerFactory;
 final class Leadership {
     private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
     private static final Duration TICK = Duration.ofMillis(50);
+    /** A bigger cluster is reconciled less often, so that doing so never takes much of the leader's loop. */
+    private static final int SIZE_A_TICK = 2500;
     /** With a standby, a silent worker costs no freshness, so it gets longer to come back. */
     private static final Duration PATIENCE_WITH_STANDBY = Duration.ofSeconds(3);
 
@@ -71,6 +73,7 @@ final class Leadership {
     private final Env env;
     private final Timer ticker;
     private long declaredVersion = -1;
+    private int ticksWaited;
     private boolean placing;
 
     Leadership(
@@ -112,10 +115,13 @@ final class Leadership {
         moves = new ShardMoves(env, stores);
         switchovers = new Switchovers(env, state, (command, then) -> propose(command, _ -> then.run()));
         ticker = env.every(TICK, () -> {
-            admissions.removeDrained(this::hasWork);
             workers.tick(TICK);
             planner.tick(TICK);
-            reconcile();
+            if (++ticksWaited > size() / SIZE_A_TICK) {
+                admissions.removeDrained(this::hasWork);
+                reconcile(TICK.multipliedBy(ticksWaited));
+                ticksWaited = 0;
+            }
         });
         // The last leader may have created views and been lost before it had a moment for them.
         awaitBirth(state.catalog().runningViews(), () -> {});
@@ -238,7 +244,14 @@ final class Leadership {
         });
     }
 
-    private void reconcile() {
+    /** The views and key ranges that a round of reconciling looks at. */
+    private int size() {
+        return state.placement().runs().stream()
+                .mapToInt(run -> run.views().size() + run.workers().size())
+                .sum();
+    }
+
+    private void reconcile(Duration elapsed) {
         if (declaredVersion != state.catalog().version()) {
             declaredVersion = state.catalog().version();
             stores.declare(
@@ -250,7 +263,7 @@ final class Leadership {
             return;
         }
         List<Group> groups = groups();
-        succession.tick(groups, TICK);
+        succession.tick(groups, elapsed);
         dispatcher.dispatch(groups, state.catalog(), state.moments().lastSeq());
         watchers.describe(groups);
         switchovers.advance(groups);
@@ -260,7 +273,13 @@ final class Leadership {
             return;
         }
         Placement.Change change = planner.plan(new Planner.Situation(
-                state.catalog(), groups, state.placement().nextGroup(), workers.live(), env.config(), sizes.rows()));
+                state.catalog(),
+                groups,
+                state.placement().nextGroup(),
+                workers.live(),
+                workers.rangeLimitBytes(),
+                env.config(),
+                sizes.rows()));
         if (!change.isEmpty()) {
             change.stopped().forEach(run -> LOG.info("Stopping run {}", run));
             change.started()

@@ -20,7 +20,7 @@ class ArchitectureTest {
     private static final String[] SIMULATED = {
         "io.freshet.consensus..",
         "io.freshet.source..",
- "io.freshet.postgres.log..",
+        "io.freshet.postgres.log..",
         "io.freshet.store..",
         "io.freshet.controller..",
         "io.freshet.worker..",

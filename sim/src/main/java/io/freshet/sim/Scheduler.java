@@ -6,10 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Simulated time, and the events that are due in it. */
 final class Scheduler {
-    // Code that keeps rescheduling itself must not stop the clock.
-    private static final long NANOS_PER_EVENT = 1000;
-
     private final PriorityQueue<Event> events = new PriorityQueue<>();
+    // Code that keeps rescheduling itself must not stop the clock.
+    private long nanosPerEvent = 1000;
     private long now;
     private long added;
     private long fingerprint;
@@ -43,6 +42,10 @@ final class Scheduler {
         return now;
     }
 
+    void setNanosPerEvent(long nanos) {
+        nanosPerEvent = nanos;
+    }
+
     Timer add(long delayNanos, Runnable task) {
         Event event = new Event(now + Math.max(0, delayNanos), added++, task);
         events.add(event);
@@ -54,7 +57,7 @@ final class Scheduler {
         while (!events.isEmpty() && events.element().due <= deadline) {
             Event event = events.remove();
             if (event.task != null) {
-                now = Math.max(now + NANOS_PER_EVENT, event.due);
+                now = Math.max(now + nanosPerEvent, event.due);
                 observe(now);
                 event.task.run();
                 return true;

@@ -101,6 +101,7 @@ final class SimProcess {
         if (LOG.isDebugEnabled()) {
             MDC.put("node", "%.4f %s".formatted(simulation.scheduler().now() / 1e9, thread));
         }
+        long start = System.nanoTime();
         simulation.scheduler().runAs(thread, () -> {
             try {
                 code.run();
@@ -109,5 +110,6 @@ final class SimProcess {
                 node.kill();
             }
         });
+        node.usage().ran(System.nanoTime() - start);
     }
 }

@@ -81,6 +81,11 @@ public final class Simulation {
         return Duration.ofNanos(scheduler.now());
     }
 
+    /** Sets the least time between any two events. It starts at a microsecond, which thousands of nodes would use up. */
+    public void setEventSpacing(Duration spacing) {
+        scheduler.setNanosPerEvent(spacing.toNanos());
+    }
+
     /** Runs a step of the test itself after a delay, whatever happens to the nodes. */
     public void after(Duration delay, Runnable step) {
         scheduler.add(delay.toNanos(), step);

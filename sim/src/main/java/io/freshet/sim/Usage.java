@@ -8,15 +8,21 @@ public final class Usage {
         public static final Prices USUAL = new Prices(5_000, 10_000, 1, 1);
     }
 
-    /** Totals, or the difference between two of them. */
-    public record Counts(long timers, long sent, long received, long sentBytes, long receivedBytes) {
+    /**
+     * Totals, or the difference between two of them.
+     *
+     * @param hostNanos the real time that a node's code took in the simulator. It differs from run to run, so nothing
+     *     that is simulated may depend on it.
+     */
+    public record Counts(long timers, long sent, long received, long sentBytes, long receivedBytes, long hostNanos) {
         public Counts minus(Counts earlier) {
             return new Counts(
                     timers - earlier.timers,
                     sent - earlier.sent,
                     received - earlier.received,
                     sentBytes - earlier.sentBytes,
-                    receivedBytes - earlier.receivedBytes);
+                    receivedBytes - earlier.receivedBytes,
+                    hostNanos - earlier.hostNanos);
         }
 
         public long cpuNanos(Prices prices) {
@@ -32,9 +38,14 @@ public final class Usage {
     private long received;
     private long sentBytes;
     private long receivedBytes;
+    private long hostNanos;
 
     public Counts counts() {
-        return new Counts(timers, sent, received, sentBytes, receivedBytes);
+        return new Counts(timers, sent, received, sentBytes, receivedBytes, hostNanos);
+    }
+
+    void ran(long nanos) {
+        hostNanos += nanos;
     }
 
     void timerSet() {

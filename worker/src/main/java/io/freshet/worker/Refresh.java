@@ -93,10 +93,14 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
     }
 
     /** A join that explodes must fail its own run before it takes the worker, and every other run there, with it. */
+    static long stateLimitBytes(Env env) {
+        return env.config()
+                        .setting("worker.range_memory_mb", (Runtime.getRuntime().maxMemory() >> 20) * 2 / 5)
+                << 20;
+    }
+
     private static Limits limits(Env env, Ending ending) {
-        long megabytes = env.config()
-                .setting("worker.range_memory_mb", (Runtime.getRuntime().maxMemory() >> 20) * 2 / 5);
-        return new Limits(megabytes << 20, () -> {
+        return new Limits(stateLimitBytes(env), () -> {
             if (ending.isStopping()) {
                 throw new CancellationException("its run was stopped");
             }

@@ -58,7 +58,10 @@ public final class WorkerNode implements Node {
             loadReportedAt = now;
         }
         controller.send(new Work.Report(
-                id, tasks.values().stream().map(RangeTask::report).toList(), loads));
+                id,
+                Refresh.stateLimitBytes(env),
+                tasks.values().stream().map(RangeTask::report).toList(),
+                loads));
     }
 
     private void obeyPending() {

@@ -18,6 +18,9 @@ final class JvmOptions {
     /** Most workers of a crowd use a fraction of this, but the few that gather a run's first fill need it. */
     private static final long CROWDED_HEAP_MB = 640;
 
+    /** With more nodes than this, the controller has enough to do to repay the optimising compiler. */
+    private static final int QUIET_CONTROLLER_NODES = 100;
+
     private static final List<String> SERIAL_COLLECTOR = List.of("-XX:+UseSerialGC", "-Xms48m", "-Xmn24m");
     private static final List<String> FIRST_COMPILER = List.of("-XX:TieredStopAtLevel=1", "-XX:CICompilerCount=1");
 
@@ -45,7 +48,7 @@ final class JvmOptions {
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow"));
         options.addAll(crowded ? SERIAL_COLLECTOR : collector(node.role(), heapMb, machine));
-        options.addAll(crowded ? FIRST_COMPILER : compiler(node.role(), machine));
+        options.addAll(crowded ? FIRST_COMPILER : compiler(node.role(), config, machine));
         if (crowded) {
             options.add("-XX:ActiveProcessorCount=1");
         }
@@ -138,8 +141,8 @@ final class JvmOptions {
     }
 
     /** Where cores are few, two dozen optimising compilers take them from the load for a minute or more. */
-    private static List<String> compiler(Role role, Machine machine) {
-        if (machine.isSmall() || role == Role.CONTROLLER) {
+    private static List<String> compiler(Role role, ClusterConfig config, Machine machine) {
+        if (machine.isSmall() || (role == Role.CONTROLLER && config.nodes().size() <= QUIET_CONTROLLER_NODES)) {
             return FIRST_COMPILER;
         }
         return machine.hasSpareCores()

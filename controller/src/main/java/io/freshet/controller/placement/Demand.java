@@ -6,7 +6,7 @@ import io.freshet.controller.load.RunLoad;
  * What one copy of a group needs, as measured or, before that, as guessed.
  *
  * @param rows the rows of the tables that it reads
- * @param stateLimits its state, as a multiple of what one range may hold; 0 if that is not known
+ * @param stateLimits its state, as a multiple of what one range may hold
  */
 record Demand(long rows, int views, double cores, long stateBytes, double stateLimits) {
     /** Lumen's groups, whose every row changes about once in four minutes, cost about this for each unit of size. */
@@ -18,8 +18,9 @@ record Demand(long rows, int views, double cores, long stateBytes, double stateL
     /** What a range costs however little it has to do. */
     private static final double RANGE_CORES = 0.01;
 
-    static Demand guessed(long rows, int views) {
-        return new Demand(rows, views, CORES_A_SIZE * size(rows, views), BYTES_A_ROW * rows, 0);
+    static Demand guessed(long rows, int views, long rangeLimitBytes) {
+        long bytes = BYTES_A_ROW * rows;
+        return new Demand(rows, views, CORES_A_SIZE * size(rows, views), bytes, (double) bytes / rangeLimitBytes);
     }
 
     static Demand measured(long rows, RunLoad load) {

@@ -45,6 +45,7 @@ public final class Planner {
      *
      * @param nextGroup the least id for a new group; ids order groups by age
      * @param workers those that are live
+     * @param rangeLimitBytes the most state that a range may hold on the smallest of them
      * @param config says where each worker is, and which are draining
      * @param tableRows the rows of each table, by its id
      */
@@ -53,6 +54,7 @@ public final class Planner {
             List<Group> groups,
             long nextGroup,
             List<WorkerId> workers,
+            long rangeLimitBytes,
             ClusterConfig config,
             Map<Long, Long> tableRows) {}
 

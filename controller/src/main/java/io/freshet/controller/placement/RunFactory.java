@@ -50,11 +50,12 @@ final class RunFactory {
                         shortage.group(),
                         Demand.guessed(
                                 total(rowsRead(shortage.views())),
-                                shortage.views().size()));
+                                shortage.views().size(),
+                                situation.rangeLimitBytes()));
             }
         }
         List<Group> lasting = situation.groups().stream()
-                .filter(group -> !group.superseded() && !regrouped.containsAll(group.views()))
+                .filter(group -> !group.superseded() && (regrouped.isEmpty() || !regrouped.containsAll(group.views())))
                 .toList();
         lasting.forEach(group -> demands.put(group.id(), demandOf(group)));
         this.sizing = new Sizing(situation.config(), demands, seating.openWorkers(), seating.mostRanges());
@@ -160,7 +161,7 @@ final class RunFactory {
                 .sum();
         return speaker.isMeasured()
                 ? Demand.measured(rows, speaker.load())
-                : Demand.guessed(rows, group.views().size());
+                : Demand.guessed(rows, group.views().size(), situation.rangeLimitBytes());
     }
 
     private Map<Long, Long> rowsRead(Collection<Long> views) {

@@ -1,5 +1,6 @@
 package io.freshet.controller.placement;
 
+import io.freshet.core.Check;
 import io.freshet.runtime.config.ClusterConfig;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -59,7 +60,7 @@ final class Sizing {
     }
 
     Demand demand(long group) {
-        return demands.getOrDefault(group, Demand.guessed(0, 1));
+        return Check.notNull(demands.get(group), "the demand of a group");
     }
 
     /** The ranges of a new run of the group. */

@@ -31,6 +31,7 @@ public final class Workers {
         final Map<Long, RangeLoad> loads = new HashMap<>();
         Duration silentAt = Duration.ZERO;
         boolean connected = true;
+        long rangeLimitBytes;
 
         Worker(WorkerId id) {
             this.id = id;
@@ -56,13 +57,14 @@ public final class Workers {
     }
 
     /** Files a report. A range whose load isn't given keeps the last. */
-    public void heard(WorkerId id, Collection<RangeReport> reports, Map<Long, RangeLoad> loads) {
+    public void heard(WorkerId id, long rangeLimitBytes, Collection<RangeReport> reports, Map<Long, RangeLoad> loads) {
         if (!allCalled() && !byName.containsKey(id.name())) {
             lastNewcomerAt = now;
         }
         Worker worker = byName.compute(id.name(), (_, old) -> old != null && old.id.equals(id) ? old : new Worker(id));
         worker.silentAt = now.plus(patience);
         worker.connected = true;
+        worker.rangeLimitBytes = rangeLimitBytes;
         worker.ranges.clear();
         reports.forEach(report -> worker.ranges.put(report.run(), report));
         worker.loads.putAll(loads);
@@ -91,6 +93,15 @@ public final class Workers {
                 .filter(worker -> worker.connected && isLive(worker))
                 .map(worker -> worker.id)
                 .toList();
+    }
+
+    /** The most state that a range may hold on the smallest live worker. */
+    public long rangeLimitBytes() {
+        return byName.values().stream()
+                .filter(this::isLive)
+                .mapToLong(worker -> worker.rangeLimitBytes)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     public RunHealth health(Run run) {

@@ -12,10 +12,10 @@ import java.time.Duration;
  */
 public record Cadence(int slowness) {
     private static final int WORKERS_A_STEP = 50;
-    private static final int SLOWEST = 8;
+    private static final int SLOWEST = 32;
     private static final Duration LOOK = Duration.ofMillis(100);
     private static final Duration KEEP_ALIVE = Duration.ofMillis(250);
-    private static final Duration LONGEST_KEEP_ALIVE = Duration.ofSeconds(1);
+    private static final Duration LONGEST_KEEP_ALIVE = Duration.ofSeconds(2);
 
     /** Without standbys, freshness depends on how soon the leader misses a worker, so it never slows down. */
     public static Cadence of(ClusterConfig config) {

@@ -21,9 +21,10 @@ public final class Work {
     /**
      * Every key range that the worker has, the failed ones too.
      *
+     * @param rangeLimitBytes the most state that it lets one range hold
      * @param loads by run; most reports have none
      */
-    public record Report(WorkerId worker, List<RangeReport> ranges, Map<Long, RangeLoad> loads) {}
+    public record Report(WorkerId worker, long rangeLimitBytes, List<RangeReport> ranges, Map<Long, RangeLoad> loads) {}
 
     /**
      * Sent at the start of a session and whenever it changes.

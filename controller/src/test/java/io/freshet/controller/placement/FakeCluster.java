@@ -41,6 +41,7 @@ final class FakeCluster {
     ClusterConfig config = ClusterConfig.of(List.of(NodeSpec.controller(1, "controller", 1)));
     Catalog catalog = Catalog.empty(SOURCES);
     Placement placement = Placement.EMPTY;
+    long rangeLimitBytes = Long.MAX_VALUE;
     long brokenView;
     int runsStarted;
 
@@ -95,8 +96,14 @@ final class FakeCluster {
             List<Group> groups = groups();
             succession.tick(groups, TICK);
             groups.forEach(group -> succession.heir(group).ifPresent(run -> holderOfGroup.put(group.id(), run.id())));
-            Placement.Change change = planner.plan(
-                    new Planner.Situation(catalog, groups, placement.nextGroup(), workers.live(), config, tableRows));
+            Placement.Change change = planner.plan(new Planner.Situation(
+                    catalog,
+                    groups,
+                    placement.nextGroup(),
+                    workers.live(),
+                    workers.rangeLimitBytes(),
+                    config,
+                    tableRows));
             runsStarted += change.started().size();
             placement = placement.apply(change);
         }
@@ -122,7 +129,7 @@ final class FakeCluster {
                     / run.workers().size();
             loads.put(run.id(), new RangeLoad(share, 0, 0, Long.MAX_VALUE, 0, List.of(), isFilled(run)));
         }
-        alive.forEach(worker -> workers.heard(worker, reports, loads));
+        alive.forEach(worker -> workers.heard(worker, rangeLimitBytes, reports, loads));
     }
 
     private RangeReport reportOf(Run run) {

@@ -133,6 +133,16 @@ class RebalancingTest {
     }
 
     @Test
+    void smallWorkersGetSmallRangesFromTheStart() {
+        addMachines(8, 1, 1);
+        cluster.rangeLimitBytes = 200_000_000;
+        cluster.tableRows.put(0L, 2_000_000L);
+        cluster.createView(10, 0);
+        cluster.run(3);
+        assertThat(widths()).containsExactly(3, 3);
+    }
+
+    @Test
     void rangesSplitUnderLastingLoadAndMergeWhenItHasGone() {
         addMachines(8, 1, 1);
         cluster.createView(10, 0);

@@ -1,9 +1,8 @@
 package io.freshet.e2e.differential;
 
-import io.freshet.sql.rel.Lists;
-
 import io.freshet.expr.SqlType;
 import io.freshet.expr.value.ValueType;
+import io.freshet.sql.rel.Lists;
 import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
@@ -27,15 +26,19 @@ record Answer(List<String> rows, Set<String> errors) {
         return row.toString();
     }
 
-    static Answer of(List<List<String>> rows, List<Type> types) { return of(Lists.map(rows, values -> row(values, types))); }
+    static Answer of(List<List<String>> rows, List<Type> types) {
+        return of(Lists.map(rows, values -> row(values, types)));
+    }
 
-static Answer of(List<String> rows) {
+    static Answer of(List<String> rows) {
         return new Answer(rows.stream().sorted().toList(), Set.of());
     }
 
-    boolean isEmpty() { return rows.isEmpty() && errors.isEmpty(); }
+    boolean isEmpty() {
+        return rows.isEmpty() && errors.isEmpty();
+    }
 
-/** PostgreSQL stops at the first error, which may be any of those that there are. */
+    /** PostgreSQL stops at the first error, which may be any of those that there are. */
     boolean agreesWith(Answer postgres) {
         return postgres.errors.isEmpty() ? equals(postgres) : errors.containsAll(postgres.errors);
     }

@@ -1,10 +1,9 @@
 package io.freshet.e2e.differential;
 
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
-
 import io.freshet.sql.rel.Lists;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.StringJoiner;
 
 /**
@@ -25,13 +24,13 @@ record Case(Aim aim, List<String> tables, List<View> views, List<List<String>> t
     }
 
     /** The types of every variant of every view, by name. */
-SequencedMap<String, List<Type>> types() {
-    SequencedMap<String, List<Type>> types = new LinkedHashMap<>();
-    views.forEach(view -> view.variants.forEach(variant -> types.put(view.name(variant), view.types)));
-    return types;
-}
+    SequencedMap<String, List<Type>> types() {
+        SequencedMap<String, List<Type>> types = new LinkedHashMap<>();
+        views.forEach(view -> view.variants.forEach(variant -> types.put(view.name(variant), view.types)));
+        return types;
+    }
 
-Case withViews(List<View> changed) {
+    Case withViews(List<View> changed) {
         return new Case(aim, tables, changed, transactions, ranges, tuning);
     }
 

@@ -1,9 +1,5 @@
 package io.freshet.e2e.differential;
 
-import java.util.Iterator;
-import java.util.Map;
-import java.util.SequencedMap;
-
 import io.freshet.sql.rel.Lists;
 import io.freshet.testkit.PostgresServer;
 import java.io.IOException;
@@ -14,7 +10,10 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import org.postgresql.PGConnection;
 
@@ -31,7 +30,7 @@ final class Oracle implements AutoCloseable {
 
     void reset() throws SQLException {
         execute("DEALLOCATE ALL; DROP SCHEMA IF EXISTS s CASCADE; CREATE SCHEMA s;"
-+ "CREATE FUNCTION s.now() RETURNS timestamptz STABLE RETURN current_setting('test.now')::timestamptz");
+                + "CREATE FUNCTION s.now() RETURNS timestamptz STABLE RETURN current_setting('test.now')::timestamptz");
     }
 
     /** Sets what {@code now()} gives, which here is a function that hides PostgreSQL's own. */
@@ -46,33 +45,41 @@ final class Oracle implements AutoCloseable {
     }
 
     /** Making files is most of what a small table costs, and one whose values stay in their rows needs half as many. */
-void defineTable(String sql) throws SQLException {
-    execute(sql.replaceAll("\\b(text|varchar\\(20\\)|numeric(\\(30, 2\\))?|bytea|jsonb|bigint\\[])(?=[ ,])", "$1 STORAGE PLAIN"));
-}
-
-/**
- * Runs a write, and gives the table's rows after it. One that a constraint refuses changes nothing, like any other write
- * that matches no row.
- */
-List<List<String>> write(String sql, String table) throws SQLException {
-    try {
-        return queries(sql.replace("TRUNCATE", "DELETE FROM") + "; TABLE " + table).getLast();
-    } catch (SQLException refusal) {
-        if (!refusal.getSQLState().startsWith("23")) { throw refusal; }
-        return query("TABLE " + table);
+    void defineTable(String sql) throws SQLException {
+        execute(sql.replaceAll(
+                "\\b(text|varchar\\(20\\)|numeric(\\(30, 2\\))?|bytea|jsonb|bigint\\[])(?=[ ,])", "$1 STORAGE PLAIN"));
     }
-}
 
-/** The rows of each statement that has some, in one round trip. */
-private List<List<List<String>>> queries(String sql) throws SQLException {
-    List<List<List<String>>> results = new ArrayList<>();
-    try (Statement statement = connection.createStatement()) {
-        for (boolean rows = statement.execute(sql); rows || statement.getUpdateCount() >= 0; rows = statement.getMoreResults()) {
-            if (rows) { results.add(rows(statement.getResultSet())); }
+    /**
+     * Runs a write, and gives the table's rows after it. One that a constraint refuses changes nothing, like any other write
+     * that matches no row.
+     */
+    List<List<String>> write(String sql, String table) throws SQLException {
+        try {
+            return queries(sql.replace("TRUNCATE", "DELETE FROM") + "; TABLE " + table)
+                    .getLast();
+        } catch (SQLException refusal) {
+            if (!refusal.getSQLState().startsWith("23")) {
+                throw refusal;
+            }
+            return query("TABLE " + table);
         }
     }
-    return results;
-}
+
+    /** The rows of each statement that has some, in one round trip. */
+    private List<List<List<String>>> queries(String sql) throws SQLException {
+        List<List<List<String>>> results = new ArrayList<>();
+        try (Statement statement = connection.createStatement()) {
+            for (boolean rows = statement.execute(sql);
+                    rows || statement.getUpdateCount() >= 0;
+                    rows = statement.getMoreResults()) {
+                if (rows) {
+                    results.add(rows(statement.getResultSet()));
+                }
+            }
+        }
+        return results;
+    }
 
     void copy(String sql, String data) throws SQLException, IOException {
         connection.unwrap(PGConnection.class).getCopyAPI().copyIn(sql, new StringReader(data));
@@ -116,18 +123,21 @@ private List<List<List<String>>> queries(String sql) throws SQLException {
     }
 
     /** Reads views with their types, all at once unless one fails. */
-List<Answer> read(SequencedMap<String, List<Type>> views) throws SQLException {
-    List<Answer> answers = new ArrayList<>();
-    try {
-        Iterator<List<List<String>>> results = queries("EXECUTE " + String.join("; EXECUTE ", views.keySet())).iterator();
-        views.values().forEach(types -> answers.add(Answer.of(results.next(), types)));
-    } catch (SQLException _) {
-        for (Map.Entry<String, List<Type>> view : views.entrySet()) { answers.add(read(view.getKey(), view.getValue())); }
+    List<Answer> read(SequencedMap<String, List<Type>> views) throws SQLException {
+        List<Answer> answers = new ArrayList<>();
+        try {
+            Iterator<List<List<String>>> results = queries("EXECUTE " + String.join("; EXECUTE ", views.keySet()))
+                    .iterator();
+            views.values().forEach(types -> answers.add(Answer.of(results.next(), types)));
+        } catch (SQLException _) {
+            for (Map.Entry<String, List<Type>> view : views.entrySet()) {
+                answers.add(read(view.getKey(), view.getValue()));
+            }
+        }
+        return answers;
     }
-    return answers;
-}
 
-/** Throws if PostgreSQL can't even plan the view, as when it folds a constant that fails. */
+    /** Throws if PostgreSQL can't even plan the view, as when it folds a constant that fails. */
     Answer read(String view, List<Type> types) throws SQLException {
         try {
             return Answer.of(query("EXECUTE " + view), types);

@@ -10,9 +10,11 @@ sealed interface Outcome {
 
     /** Failures of the same {@code kind} are taken for the same fault while shrinking. */
     record Failed(String kind, String detail) implements Outcome {
-static Failed of(String view, int step, Answer actual, Answer expected) {
-    return new Failed(expected.errors().equals(actual.errors()) ? "rows" : "errors",
-        "%s after transaction %d:%n  Freshet    %s%n  PostgreSQL %s".formatted(view, step + 1, actual, expected));
-}
-}
+        static Failed of(String view, int step, Answer actual, Answer expected) {
+            return new Failed(
+                    expected.errors().equals(actual.errors()) ? "rows" : "errors",
+                    "%s after transaction %d:%n  Freshet    %s%n  PostgreSQL %s"
+                            .formatted(view, step + 1, actual, expected));
+        }
+    }
 }

@@ -1,7 +1,5 @@
 package io.freshet.e2e.differential;
 
-import java.util.Iterator;
-
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.plan.Catalog;
@@ -13,6 +11,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,7 +21,7 @@ import java.util.stream.Stream;
 /** Runs one case on both sides, and compares every view after every transaction. */
 final class Trial {
     /** @param first whether it is its query's first variant, which is also computed in one go */
-private record Watched(ViewDef view, List<Type> types, boolean first) {}
+    private record Watched(ViewDef view, List<Type> types, boolean first) {}
 
     /** Time passes through the dates that rows have, and often lands exactly on one. */
     private static final Instant START = Instant.parse("2024-02-28T00:00:00Z");
@@ -77,7 +76,8 @@ private record Watched(ViewDef view, List<Type> types, boolean first) {}
                 oracle.defineView(view.name(variant), view.query().render(variant));
                 database.define(view.definition(variant));
                 ViewDef defined = database.catalog().view(view.name(variant)).orElseThrow();
-                views.add(new Watched(defined, view.types(), variant == view.variants().getFirst()));
+                views.add(new Watched(
+                        defined, view.types(), variant == view.variants().getFirst()));
                 List<String> columns = Lists.map(defined.columns(), column -> column.name() + " " + column.type());
                 if (views.getLast().first && !columns.equals(oracle.columns(defined.name()))) {
                     return new Outcome.Failed(
@@ -108,7 +108,8 @@ private record Watched(ViewDef view, List<Type> types, boolean first) {}
             }
             engine.finishStep();
             Iterator<Answer> expected = oracle.read(subject.types()).iterator();
-for (Watched watched : views) { Optional<Outcome> failure = compare(engine, watched, expected.next(), step);
+            for (Watched watched : views) {
+                Optional<Outcome> failure = compare(engine, watched, expected.next(), step);
                 if (failure.isPresent()) {
                     return failure.get();
                 }
@@ -118,24 +119,28 @@ for (Watched watched : views) { Optional<Outcome> failure = compare(engine, watc
     }
 
     private Optional<Outcome> compare(Engine engine, Watched watched, Answer expected, int step) {
-Answer actual = engine.read(watched.view, watched.types);
-checks++;
-nonEmpty += expected.isEmpty() ? 0 : 1;
-if (!actual.agreesWith(expected)) {
-    return Optional.of(Outcome.Failed.of(watched.view.name(), step, actual, expected));
-}
-// Which of the rows that tie are shown is not PostgreSQL's to say, but must not depend on the history.
-List<Type> untied = watched.types.stream().takeWhile(type -> type != Type.TIED).toList();
-if (!watched.first || (step < subject.transactions().size() - 1 && untied.equals(watched.types))) {
-    return Optional.empty();
-}
-Answer kept = engine.read(watched.view, untied);
-Answer once = engine.recompute(watched.view, untied, database::contents);
-return kept.agreesWith(once) ? Optional.empty()
-    : Optional.of(new Outcome.Failed("one-shot rows", watched.view.name() + " has " + kept + ", but in one go " + once));
-}
+        Answer actual = engine.read(watched.view, watched.types);
+        checks++;
+        nonEmpty += expected.isEmpty() ? 0 : 1;
+        if (!actual.agreesWith(expected)) {
+            return Optional.of(Outcome.Failed.of(watched.view.name(), step, actual, expected));
+        }
+        // Which of the rows that tie are shown is not PostgreSQL's to say, but must not depend on the history.
+        List<Type> untied =
+                watched.types.stream().takeWhile(type -> type != Type.TIED).toList();
+        if (!watched.first || (step < subject.transactions().size() - 1 && untied.equals(watched.types))) {
+            return Optional.empty();
+        }
+        Answer kept = engine.read(watched.view, untied);
+        Answer once = engine.recompute(watched.view, untied, database::contents);
+        return kept.agreesWith(once)
+                ? Optional.empty()
+                : Optional.of(new Outcome.Failed(
+                        "one-shot rows", watched.view.name() + " has " + kept + ", but in one go " + once));
+    }
 
-    /** Runs a write in PostgreSQL, and gives what it changed. */ private List<Engine.Change> apply(String write) throws SQLException {
+    /** Runs a write in PostgreSQL, and gives what it changed. */
+    private List<Engine.Change> apply(String write) throws SQLException {
         TableDef table = database.catalog().tables().stream()
                 .filter(t -> write.startsWith(t.qualifiedName(), write.indexOf("s.t")))
                 .findFirst()
