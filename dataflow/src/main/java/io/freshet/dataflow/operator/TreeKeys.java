@@ -15,7 +15,9 @@ import java.util.Arrays;
 public final class TreeKeys {
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
-    private TreeKeys() {}
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+private TreeKeys() {}
 
     /** Replaces the contents with the least key of a group. */
     public static ByteArrayList start(ByteArrayList key, int group) {
@@ -52,7 +54,14 @@ public final class TreeKeys {
         return cursor.seekBefore(start(scratch, group + 1)) && cursor.prefix() == group;
     }
 
-    public static void appendInt(ByteArrayList key, int value) {
+    /** Whether any entry starts with these bytes. It overwrites {@code scratch}. */
+public static boolean hasStart(SortedBag.Cursor cursor, ByteArrayList start, ByteArrayList scratch) {
+    if (!cursor.seek(start)) { return false; }
+    cursor.copyKey(scratch);
+    return compareStarts(scratch, 0, start) == 0;
+}
+
+public static void appendInt(ByteArrayList key, int value) {
         int at = key.size();
 
         key.size(at + Integer.BYTES);
@@ -61,8 +70,9 @@ public final class TreeKeys {
 
     /** Appends bytes that sort as signed numbers do. */
     public static void appendLong(ByteArrayList key, long value) {
-        appendInt(key, (int) (value >> Integer.SIZE) ^ Integer.MIN_VALUE);
-        appendInt(key, (int) value);
+        int at = key.size();
+key.size(at + Long.BYTES);
+LONGS.set(key.elements(), at, value ^ Long.MIN_VALUE);
     }
 
     /** Compares two strings, the first from {@code at} on, as far as the shorter goes. That orders the sort keys that they start with. */

@@ -21,7 +21,8 @@ public final class Optimizer {
         List<Node> reshaped = Graph.rewrite(Bands.find(graph, views), (node, inputs) -> switch (node.op()) {
             case Op.Join join
             when techniques.contains(Technique.SHARED_INDEXES) -> LateFilters.join(graph, estimates, join, inputs);
-            case Op.Aggregate aggregate -> {
+            case Op.TopK top -> LateColumns.topK(graph, top, inputs.getFirst());
+case Op.Aggregate aggregate -> {
                 Node result = techniques.contains(Technique.EARLY_AGGREGATION)
                         ? early.belowJoins(aggregate, inputs.getFirst())
                         : graph.add(aggregate, inputs);

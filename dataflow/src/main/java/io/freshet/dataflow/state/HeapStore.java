@@ -29,6 +29,8 @@ final class HeapStore implements StateStore {
         return new PagedBlobs(this);
     }
 
+@Override public WordLists wordLists() { return new PagedWordLists(this); }
+
     @Override
     public long bytes() {
         return bytes;

@@ -20,6 +20,8 @@ public interface StateStore {
 
     Blobs blobs();
 
+WordLists wordLists();
+
     /** The memory that all the structures take. */
     long bytes();
 }

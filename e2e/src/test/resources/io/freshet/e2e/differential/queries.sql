@@ -135,5 +135,15 @@ SELECT id, (ARRAY[a, b, id])[a:b], (ARRAY[c, 'x'])[:1] AS p, (ARRAY[a, b])[2:] A
 -- Joins on inequalities, some with bounds that fail
 SELECT x.id, y.id AS other FROM s.t0 x JOIN s.t1 y ON x.c BETWEEN y.c AND y.c || 'b'
 SELECT x.id, y.id AS other FROM s.t0 x JOIN s.t1 y ON x.b = y.b AND x.d >= y.a AND x.d < y.a + y.id
-SELECT x.id, y.id AS other FROM s.t0 x JOIN s.t1 y ON x.id < 12 / y.a
+SELECT x.id, y.id AS other FROM (VALUES (1), (5)) x (id) JOIN s.t1 y ON x.id < 12 / y.a
 SELECT x.id, y.id AS other FROM s.t0 x JOIN (VALUES (1), (5)) y (id) ON 12 / x.a BETWEEN y.id AND y.id + 4
+
+-- A top-k for each row of a join's side, whose other columns are looked up afterwards
+SELECT * FROM (SELECT x.*, y.id AS other, row_number() OVER (PARTITION BY x.id ORDER BY y.b, y.id) AS n FROM s.t0 x JOIN s.t1 y ON y.a = x.id AND y.id <> x.b) z WHERE n <= 2
+SELECT DISTINCT ON (y.a) y.a, y.id, x.c, x.d, y.c AS own FROM s.t1 y JOIN s.t0 x ON y.a = x.id ORDER BY y.a, x.c, y.id DESC
+
+-- Comparisons with an aggregate of each key
+SELECT id FROM s.t0 x WHERE b >= (SELECT avg(b) FROM s.t1 y WHERE y.a = x.a) OR b = (SELECT max(id) FROM s.t1 y WHERE y.a = x.a)
+SELECT id FROM s.t0 x WHERE b < (SELECT count(*) + 1 FROM s.t1 y WHERE y.d = x.d AND y.c IS NOT DISTINCT FROM x.c)
+SELECT id, mean FROM (SELECT id, b, avg(b) OVER (PARTITION BY a) AS mean FROM s.t0) x WHERE b > mean
+SELECT x.id FROM s.t0 x JOIN (SELECT a, min(c) AS first FROM s.t1 GROUP BY a) y ON y.a = x.a AND x.c <> y.first

@@ -1,5 +1,9 @@
 package io.freshet.expr.value;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+
 import static io.freshet.expr.value.Times.MICROS_PER_DAY;
 import static io.freshet.expr.value.Times.MICROS_PER_SECOND;
 
@@ -17,6 +21,11 @@ public record Interval(int months, int days, long micros) {
     public static final Interval NEGATIVE_INFINITY = new Interval(Integer.MIN_VALUE, Integer.MIN_VALUE, Long.MIN_VALUE);
     public static final int DAYS_PER_MONTH = 30;
 
+private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+private static final int DAYS_AT = Long.BYTES;
+private static final int MONTHS_AT = DAYS_AT + Integer.BYTES;
+
     /** A finite interval; 22008 if the fields don't make one. */
     public static Interval of(long months, long days, long micros) {
         Interval interval = new Interval((int) months, (int) days, micros);
@@ -32,10 +41,7 @@ public record Interval(int months, int days, long micros) {
 
     /** The interval whose bytes start at {@code offset}. */
     public static Interval at(byte[] bytes, int offset) {
-        ByteBuffer in = ByteBuffer.wrap(bytes, offset, TypeKind.INTERVAL.length());
-        long micros = in.getLong();
-        int days = in.getInt();
-        return new Interval(in.getInt(), days, micros);
+        return new Interval((int) INTS.get(bytes, offset + MONTHS_AT), (int) INTS.get(bytes, offset + DAYS_AT), (long) LONGS.get(bytes, offset));
     }
 
     public static Interval infinity(int sign) {
@@ -47,11 +53,11 @@ public record Interval(int months, int days, long micros) {
     }
 
     public Datum toDatum() {
-        return Datum.of(ByteBuffer.allocate(TypeKind.INTERVAL.length())
-                .putLong(micros)
-                .putInt(days)
-                .putInt(months)
-                .array());
+        byte[] bytes = new byte[TypeKind.INTERVAL.length()];
+LONGS.set(bytes, 0, micros);
+INTS.set(bytes, DAYS_AT, days);
+INTS.set(bytes, MONTHS_AT, months);
+return Datum.of(bytes);
     }
 
     public boolean isFinite() {
@@ -106,7 +112,10 @@ public record Interval(int months, int days, long micros) {
         if (!isFinite() || Double.isInfinite(factor)) {
             return infinity(signum() * (int) Math.signum(factor));
         }
-        return ofFractions(months * factor, days * factor, (double) micros * factor);
+        if (months == 0 && days == 0 && Math.abs((double) micros * factor) < 0x1p62) {
+    return new Interval(0, 0, (long) Math.rint((double) micros * factor));
+}
+return ofFractions(months * factor, days * factor, (double) micros * factor);
     }
 
     public Interval dividedBy(double divisor) {

@@ -23,8 +23,11 @@ import org.apache.flink.table.data.TimestampData;
  * read is NULL.
  */
 final class Events {
-    /** The events in one of Freshet's steps, which is also the size of Flink's mini-batches. */
-    static final int STEP = 50_000;
+    /** About the rows in one of Freshet's steps, which is also the size of Flink's mini-batches. */
+private static final int STEP = 50_000;
+
+/** A query that reads no bids has rows for a twelfth of the events, so it is given this many times more. */
+private static final int WITHOUT_BIDS = 12;
 
     private static final int EPOCH = GeneratorConfig.PROPORTION_DENOMINATOR;
     private static final long START = Instant.parse("2024-01-01T00:00:00Z").toEpochMilli();
@@ -34,13 +37,18 @@ final class Events {
     /** For each step and input, the rows. */
     private final List<List<List<GenericRowData>>> steps;
 
-    Events(List<TableInput> inputs, int steps) {
-        this.inputs = inputs;
-        GeneratorConfig config = new GeneratorConfig(NexmarkConfiguration.DEFAULT, START, 0, (long) steps * STEP, 0);
+    private final int eventsInStep;
+
+/** Enough events for about this many million rows. */
+Events(List<TableInput> inputs, int millions) {
+this.inputs = inputs;
+this.eventsInStep = STEP * (hasBids(inputs) ? 1 : WITHOUT_BIDS);
+int steps = millions * (1_000_000 / STEP);
+GeneratorConfig config = new GeneratorConfig(NexmarkConfiguration.DEFAULT, START, 0, (long) steps * eventsInStep, 0);
         this.steps = IntStream.range(0, steps).parallel().mapToObj(step -> generate(config, step)).toList();
     }
 
-    static boolean hasBids(List<TableInput> inputs) { return place(inputs, "bid") >= 0; }
+    private static boolean hasBids(List<TableInput> inputs) { return place(inputs, "bid") >= 0; }
 
     List<TableInput> inputs() { return inputs; }
 
@@ -48,7 +56,7 @@ final class Events {
 
     int warmUpSteps() { return steps() / 3; }
 
-    long timedEvents() { return (long) (steps() - warmUpSteps()) * STEP; }
+    long timedEvents() { return (long) (steps() - warmUpSteps()) * eventsInStep; }
 
     /** One of some equal shares of a table's rows in a step. */
     List<GenericRowData> rows(int step, String table, int share, int shares) {
@@ -60,7 +68,7 @@ final class Events {
     private List<List<GenericRowData>> generate(GeneratorConfig config, int step) {
         List<List<GenericRowData>> rows = inputs.stream().<List<GenericRowData>>map(_ -> new ArrayList<>()).toList();
         int wanted = hasBids(inputs) ? EPOCH : GeneratorConfig.PERSON_PROPORTION + GeneratorConfig.AUCTION_PROPORTION;
-        for (long first = (long) step * STEP; first < (step + 1L) * STEP; first += EPOCH) {
+        for (long first = (long) step * eventsInStep; first < (step + 1L) * eventsInStep; first += EPOCH) {
             Generator generator = new Generator(config.copyWith(0, wanted, first));
             for (long number = first; generator.hasNext(); number++) {
                 Event event = generator.nextEvent().event;

@@ -21,10 +21,9 @@ import org.apache.flink.table.data.StringData;
 import io.freshet.dataflow.TableInput;
 import org.apache.flink.table.data.TimestampData;
 
-/** Arguments: a query, the millions of events, the threads or subtasks of each engine, and any Flink settings. */
+/** Arguments: a query, the millions of rows, the threads or subtasks of each engine, and any Flink settings. */
 public final class Nexmark {
-    /** A query that reads no bids sees a twelfth of the events, so it is given this many times more. */
-    private static final int WITHOUT_BIDS = 10;
+    
 
     private Nexmark() {}
 
@@ -33,7 +32,7 @@ public final class Nexmark {
         Query query = Query.named(args[0]);
         int parallelism = Integer.parseInt(args[2]);
         List<TableInput> inputs = query.compile(1).inputs();
-        Events events = new Events(inputs, Integer.parseInt(args[1]) * 1_000_000 / Events.STEP * (Events.hasBids(inputs) ? 1 : WITHOUT_BIDS));
+        Events events = new Events(inputs, Integer.parseInt(args[1]));
         Bag rows = recompute(query, events);
         Check.that(rows.distinctRows() > 0, "the query has no rows");
         long expected = Values.checksum(rows, query.types());

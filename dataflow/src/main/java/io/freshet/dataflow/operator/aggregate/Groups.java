@@ -131,7 +131,7 @@ public final class Groups {
             case COUNT -> new Count(table, slot, false);
             case TOTAL -> new Count(table, slot, true);
             case SUM -> new Sum(table, slot, type, store);
-            case WORD_EXTREMES -> new WordExtremes(table, slot, store.sortedBag());
+            case WORD_EXTREMES -> new WordExtremes(table, slot, store);
             case EXTREMES -> new Extremes(type, store.sortedBag());
             case SPREAD -> new Spread(table, slot, type, store);
             case LIST -> new Listing(need.order, types, store.sortedBag());

@@ -1,5 +1,8 @@
 package io.freshet.dataflow.operator.aggregate;
 
+import io.freshet.dataflow.state.StateStore;
+import io.freshet.dataflow.state.WordLists;
+
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowFormat;
 import io.freshet.core.row.Vector;
@@ -13,9 +16,17 @@ import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 /**
  * {@code min} and {@code max} of integers, dates and times. Their keys fit in a tree's pages, and each group remembers
  * its ends, so that a change between them needs no search for the result.
+ *
+ * <p>A group that has only ever gained values needs nothing but its ends. Its values wait in a list, and are sorted when it
+ * first loses one, or before there are so many that doing so would hold up a step.
  */
 final class WordExtremes implements Accumulator {
-    static final int WORDS = 3;
+    static final int WORDS = 4;
+
+private static final int MOST_UNSORTED = 1000;
+
+/** In place of the list and its length, for a group whose values are in the tree. */
+private static final long SORTED = -1;
 
     private static final int KNOWS_MIN = 1;
     private static final int KNOWS_MAX = 2;
@@ -24,16 +35,21 @@ final class WordExtremes implements Accumulator {
     private final int knownSlot;
     private final int minSlot;
     private final int maxSlot;
-    private final SortedBag bag;
+    /** The length of the group's list in the high half, and the list in the low half. */
+private final int unsortedSlot;
+
+private final WordLists unsorted;
+private final SortedBag bag;
     private final SortedBag.Cursor cursor;
     private final ByteArrayList key = new ByteArrayList();
 
-    WordExtremes(KeyedTable table, int firstSlot, SortedBag bag) {
-        this.table = table;
+    WordExtremes(KeyedTable table, int firstSlot, StateStore store) { this.table = table;
         this.knownSlot = firstSlot;
         this.minSlot = firstSlot + 1;
         this.maxSlot = firstSlot + 2;
-        this.bag = bag;
+        this.unsortedSlot = firstSlot + 3;
+this.unsorted = store.wordLists();
+this.bag = store.sortedBag();
         this.cursor = bag.cursor();
     }
 
@@ -42,16 +58,40 @@ final class WordExtremes implements Accumulator {
         Vector values = inputs[0];
         for (int row = 0; row < size; row++) {
             if (values.tag(row) == RowFormat.WORD) {
-                int group = groups[row];
-                long value = values.word(row);
-                TreeKeys.appendLong(TreeKeys.start(key, group), value);
-                bag.add(key, diffs[row]);
-                int stale = (value <= table.word(group, minSlot) ? KNOWS_MIN : 0)
-                        | (value >= table.word(group, maxSlot) ? KNOWS_MAX : 0);
-                table.setWord(group, knownSlot, table.word(group, knownSlot) & ~stale);
-            }
-        }
+                long list = table.word(groups[row], unsortedSlot);
+if (diffs[row] == 1 && list != SORTED && list >> Integer.SIZE < MOST_UNSORTED) {
+    addUnsorted(groups[row], list, values.word(row));
+} else {
+    sort(groups[row], list);
+    addSorted(groups[row], values.word(row), diffs[row]);
+}
+} } }
+
+private void addUnsorted(int group, long list, long value) {
+    long length = (list >> Integer.SIZE) + 1;
+    table.setWord(group, unsortedSlot, length << Integer.SIZE | unsorted.push((int) list, value));
+    table.setWord(group, minSlot, length == 1 ? value : Math.min(value, table.word(group, minSlot)));
+    table.setWord(group, maxSlot, length == 1 ? value : Math.max(value, table.word(group, maxSlot)));
+    table.setWord(group, knownSlot, KNOWS_MIN | KNOWS_MAX);
+}
+
+private void sort(int group, long list) {
+    if (list != SORTED) {
+        for (int rest = (int) list; rest != StateStore.NONE; rest = unsorted.pop(rest)) { addToTree(group, unsorted.first(rest), 1); }
+        table.setWord(group, unsortedSlot, SORTED);
     }
+}
+
+private void addSorted(int group, long value, long diff) {
+    addToTree(group, value, diff);
+    int stale = (value <= table.word(group, minSlot) ? KNOWS_MIN : 0) | (value >= table.word(group, maxSlot) ? KNOWS_MAX : 0);
+    table.setWord(group, knownSlot, table.word(group, knownSlot) & ~stale);
+}
+
+private void addToTree(int group, long value, long diff) {
+    TreeKeys.appendLong(TreeKeys.start(key, group), value);
+    bag.add(key, diff);
+}
 
     @Override
     public void appendResult(int group, Fold fold, RowBuilder out) {

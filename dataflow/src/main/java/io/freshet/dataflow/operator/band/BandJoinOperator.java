@@ -1,5 +1,8 @@
 package io.freshet.dataflow.operator.band;
 
+import io.freshet.core.row.RowFormat;
+import java.util.stream.Stream;
+
 import io.freshet.core.row.Vector;
 import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.batch.ChunkWriter;
@@ -23,7 +26,7 @@ import java.util.stream.IntStream;
 public final class BandJoinOperator extends Operator {
     private final Band band;
     private final List<JoinKey> keys;
-    private final ValueOrder order;
+    
     private final Side pointSide;
     private final Side intervalSide;
     private final Points points;
@@ -34,14 +37,15 @@ public final class BandJoinOperator extends Operator {
     private final ByteArrayList low = new ByteArrayList();
     private final ByteArrayList high = new ByteArrayList();
 
+
     public BandJoinOperator(Node join, List<JoinKey> keys, Band band, Columns columns, Workspace workspace) {
         this.band = band;
         this.keys = keys;
-        this.order = ValueOrder.of(
+        ValueOrder order = ValueOrder.of(
                 join.inputs().get(band.pointSide()).types().get(band.point()).withoutModifier());
         this.pointSide = new Side(join, band.pointSide(), columns);
         this.intervalSide = new Side(join, 1 - band.pointSide(), columns);
-        this.points = new Points(workspace.store());
+        this.points = new Points(order, workspace.store());
         this.intervals = new Intervals(workspace.store());
         int[] places = IntStream.concat(IntStream.of(pointSide.places), IntStream.of(intervalSide.places))
                 .toArray();
@@ -58,53 +62,50 @@ public final class BandJoinOperator extends Operator {
         throw new IllegalStateException("a join takes its changes from its two inputs");
     }
 
-    private void pointChanged(Vector values, int row, byte[] data, int offset, int length, long diff) {
-        if (sortKey(values, row, Points.ANYWHERE, low)) {
-            points.add(group, low, data, offset, length, diff);
-            intervals.containing(
-                    group,
-                    low,
-                    (entry, count) -> output.addRow(Counts.multiply(diff, count))
-                            .addEncoded(data, offset, length)
-                            .addEncoded(entry.elements(), TreeKeys.rowOffset(entry), TreeKeys.rowLength(entry)));
-        }
-    }
+    private void pointChanged(Chunk chunk, PackedRows packed, int row) {
+    Vector values = chunk.vector(band.point());
+    long diff = chunk.diffs()[row];
+    if (values.isNull(row) || points.addUnsorted(packed, row, diff)) { return; }
+    int offset = RowFormat.skip(packed.data(), readGroup(packed, row));
+    int length = packed.start(row + 1) - offset;
+    points.sortKey(values, row, Points.ANYWHERE, low);
+    points.addSorted(group, low, packed.data(), offset, length, diff);
+    intervals.containing(group, low, (entry, count) -> output.addRow(Counts.multiply(diff, count))
+        .addEncoded(packed.data(), offset, length)
+        .addEncoded(entry.elements(), TreeKeys.rowOffset(entry), TreeKeys.rowLength(entry)));
+    releaseGroup(packed.hash(row), diff);
+}
 
-    private void intervalChanged(Chunk chunk, int row, byte[] data, int offset, int length, long diff) {
-        if (bound(chunk, band.low(), row, Points.LEAST, low)
-                && bound(chunk, band.high(), row, Points.GREATEST, high)
-                && TreeKeys.compareStarts(low, 0, high) <= 0) {
-            intervals.add(group, low, high, data, offset, length, diff);
-            points.between(
-                    group,
-                    low,
-                    high,
-                    (entry, count) -> output.addRow(Counts.multiply(diff, count))
-                            .addEncoded(entry.elements(), TreeKeys.rowOffset(entry), TreeKeys.rowLength(entry))
-                            .addEncoded(data, offset, length));
-        }
-    }
+private void intervalChanged(Chunk chunk, PackedRows packed, int row) {
+    if (!bound(chunk, band.low(), row, Points.LEAST, low) || !bound(chunk, band.high(), row, Points.GREATEST, high) || TreeKeys.compareStarts(low, 0, high) > 0) { return; }
+    long diff = chunk.diffs()[row];
+    int offset = readGroup(packed, row);
+    int length = packed.start(row + 1) - offset;
+    intervals.add(group, low, high, packed.data(), offset, length, diff);
+    points.between(group, packed.hash(row), low, high, (entry, count) -> output.addRow(Counts.multiply(diff, count))
+        .addEncoded(entry.elements(), TreeKeys.rowOffset(entry), TreeKeys.rowLength(entry))
+        .addEncoded(packed.data(), offset, length));
+    releaseGroup(packed.hash(row), diff);
+}
 
-    private boolean bound(Chunk chunk, int column, int row, byte open, ByteArrayList out) {
-        if (column != Band.OPEN) {
-            return sortKey(chunk.vector(column), row, open, out);
-        }
-        out.clear();
-        return out.add(open);
-    }
+/** Copies a row's key to {@link #group}, and returns where the rest of the row starts. */
+private int readGroup(PackedRows packed, int row) {
+    group.clear();
+    group.addElements(0, packed.data(), packed.start(row), packed.keyLength(row));
+    return packed.start(row) + packed.keyLength(row);
+}
 
-    /** Replaces the contents of {@code out}, and says whether the value can match, as all but NULL can. */
-    private boolean sortKey(Vector values, int row, byte forError, ByteArrayList out) {
-        out.clear();
-        if (values.isError(row)) {
-            out.add(forError);
-        } else {
-            order.appendSortKey(values, row, out);
-        }
-        return !values.isNull(row);
-    }
+private void releaseGroup(int hash, long diff) {
+    if (diff < 0 && !intervals.has(group)) { points.release(group, hash); }
+}
 
-    /** One input. Its rows are packed as the key, and then the columns that the join's readers need. */
+private boolean bound(Chunk chunk, int column, int row, byte open, ByteArrayList out) {
+    if (column != Band.OPEN) { return points.sortKey(chunk.vector(column), row, open, out); }
+    out.clear();
+    return out.add(open);
+}
+
+/** One input. Its rows are packed as the key, the point if it has one, and then the columns that the join's readers need. */
     private final class Side extends Operator {
         private final boolean hasPoints;
         private final int[] keyColumns;
@@ -126,8 +127,7 @@ public final class BandJoinOperator extends Operator {
             this.places = IntStream.of(live).map(column -> first + column).toArray();
             this.sieve = new Sieve(columns.read().get(side).stream().toArray());
             this.packed = new PackedRows(
-                    IntStream.concat(IntStream.of(keyColumns), IntStream.of(live))
-                            .toArray(),
+                    Stream.of(keyColumns, hasPoints ? new int[] {band.point()} : new int[0], live).flatMapToInt(IntStream::of).toArray(),
                     keyColumns.length);
         }
 
@@ -135,27 +135,15 @@ public final class BandJoinOperator extends Operator {
         public void accept(Chunk changes) {
             Chunk chunk = sieve.apply(changes);
             packed.pack(chunk);
-            for (int row = 0; row < chunk.size(); row++) {
-                if (keyCanMatch(chunk, row)) {
-                    change(chunk, row);
-                }
-            }
-            output.flush();
-        }
+            if (hasPoints) { points.prefetch(packed, chunk.size()); }
+for (int row = 0; row < chunk.size(); row++) {
+    if (!keyCanMatch(chunk, row)) { continue; }
+    if (hasPoints) { pointChanged(chunk, packed, row); } else { intervalChanged(chunk, packed, row); }
+}
+output.flush();
+}
 
-        private void change(Chunk chunk, int row) {
-            group.clear();
-            group.addElements(0, packed.data(), packed.start(row), packed.keyLength(row));
-            int offset = packed.start(row) + packed.keyLength(row);
-            int length = packed.length(row) - packed.keyLength(row);
-            if (hasPoints) {
-                pointChanged(chunk.vector(band.point()), row, packed.data(), offset, length, chunk.diffs()[row]);
-            } else {
-                intervalChanged(chunk, row, packed.data(), offset, length, chunk.diffs()[row]);
-            }
-        }
-
-        private boolean keyCanMatch(Chunk chunk, int row) {
+private boolean keyCanMatch(Chunk chunk, int row) {
             for (int i = 0; i < keyColumns.length; i++) {
                 if (!keys.get(i).nullsMatch() && chunk.vector(keyColumns[i]).isNull(row)) {
                     return false;

@@ -60,7 +60,9 @@ final class Intervals {
         }
     }
 
-    private void all(ByteArrayList group, ObjLongConsumer<ByteArrayList> match) {
+    boolean has(ByteArrayList group) { return TreeKeys.hasStart(cursor, group, entry); }
+
+private void all(ByteArrayList group, ObjLongConsumer<ByteArrayList> match) {
         for (boolean more = read(cursor.seek(group));
                 more && TreeKeys.compareStarts(entry, 0, group) == 0;
                 more = read(cursor.next())) {

@@ -1,12 +1,21 @@
 package io.freshet.dataflow.operator.band;
 
-import io.freshet.dataflow.operator.TreeKeys;
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import io.freshet.dataflow.state.KeyedTable;
+import java.util.function.ObjLongConsumer;
+import io.freshet.dataflow.batch.PackedRows;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.dataflow.state.RowIndex;
 import io.freshet.dataflow.state.SortedBag;
 import io.freshet.dataflow.state.StateStore;
-import it.unimi.dsi.fastutil.bytes.ByteArrayList;
-import java.util.function.ObjLongConsumer;
+import io.freshet.dataflow.operator.TreeKeys;
+import io.freshet.expr.value.ValueOrder;
+import io.freshet.core.row.Vector;
 
-/** Rows in order of their join key and a value. */
+/**
+ * Rows in order of their join key and a value. Sorting costs several times what hashing does, so a key's rows are only
+ * hashed until they are first searched.
+ */
 final class Points {
     /** The sort key of an open lower bound. Those of values start with 1. */
     static final byte LEAST = 0;
@@ -17,46 +26,98 @@ final class Points {
     /** The sort key of an ERROR, which lies in every interval, so that the filter above can raise it. */
     static final byte ANYWHERE = 3;
 
-    private final SortedBag bag;
+    private final ValueOrder order;
+
+    /** Each entry is a join key, a value and a row. */
+    private final RowIndex unsorted;
+
+    /** The keys whose rows are in {@link #sorted} instead. Every key that has an interval is here. */
+    private final KeyedTable sortedKeys;
+
+    private final SortedBag sorted;
     private final SortedBag.Cursor cursor;
     private final ByteArrayList anywhere = ByteArrayList.of(ANYWHERE);
     private final ByteArrayList key = new ByteArrayList();
+    private final ByteArrayList value = new ByteArrayList();
+    private final RowBuilder entry = new RowBuilder();
     private boolean everFailed;
 
-    Points(StateStore store) {
-        this.bag = store.sortedBag();
-        this.cursor = bag.cursor();
+    Points(ValueOrder order, StateStore store) {
+        this.order = order;
+        this.unsorted = store.index();
+        this.sortedKeys = store.table(0);
+        this.sorted = store.sortedBag();
+        this.cursor = sorted.cursor();
     }
 
-    void add(ByteArrayList group, ByteArrayList value, byte[] row, int offset, int length, long diff) {
-        everFailed |= value.getByte(0) == ANYWHERE;
-        TreeKeys.appendRow(start(group, value), row, offset, length);
-        bag.add(key, diff);
+    /** Replaces the contents of {@code out}, and says whether the value can match, as all but NULL can. */
+    boolean sortKey(Vector values, int row, byte forError, ByteArrayList out) {
+        out.clear();
+        if (values.isError(row)) { out.add(forError); } else { order.appendSortKey(values, row, out); }
+        return !values.isNull(row);
+    }
+
+    /** Hints that these entries are about to be added. */
+    void prefetch(PackedRows entries, int count) {
+        unsorted.prefetch(entries.hashes(), count);
+        unsorted.prefetchRows(entries.data(), entries.starts(), count);
+    }
+
+    /** Adds an entry unless its key may have intervals, and says whether it did. */
+    boolean addUnsorted(PackedRows entries, int row, long diff) {
+        if (sortedKeys.find(entries.data(), entries.start(row), entries.keyLength(row), entries.hash(row)) != StateStore.NONE) {
+            return false;
+        }
+        unsorted.add(entries.data(), entries.start(row), entries.keyLength(row), entries.length(row), entries.hash(row), diff);
+        return true;
+    }
+
+    void addSorted(ByteArrayList group, ByteArrayList sortKey, byte[] row, int offset, int length, long diff) {
+        everFailed |= sortKey.getByte(0) == ANYWHERE;
+        TreeKeys.appendRow(start(group, sortKey), row, offset, length);
+        sorted.add(key, diff);
     }
 
     /** Gives each entry, which ends with its row, and its count. */
-    void between(ByteArrayList group, ByteArrayList low, ByteArrayList high, ObjLongConsumer<ByteArrayList> match) {
+    void between(ByteArrayList group, int hash, ByteArrayList low, ByteArrayList high, ObjLongConsumer<ByteArrayList> match) {
+        sort(group, hash);
         scan(group, low, high, match);
-        if (everFailed) {
-            scan(group, anywhere, anywhere, match);
+        if (everFailed) { scan(group, anywhere, anywhere, match); }
+    }
+
+    /** Forgets a key that has no interval, if it has no sorted row either. */
+    void release(ByteArrayList group, int hash) {
+        int known = sortedKeys.find(group.elements(), 0, group.size(), hash);
+        if (known != StateStore.NONE && !TreeKeys.hasStart(cursor, group, key)) { sortedKeys.remove(known); }
+    }
+
+    private void sort(ByteArrayList group, int hash) {
+        sortedKeys.findOrAdd(group.elements(), 0, group.size(), hash);
+        for (int first = firstUnsorted(group, hash); first != StateStore.NONE; first = firstUnsorted(group, hash)) {
+            long count = unsorted.count(first);
+            unsorted.appendRow(first, entry.clear());
+            unsorted.add(entry.data(), 0, group.size(), entry.length(), hash, -count);
+            Vector point = Vector.over(entry.data(), 1);
+            int rowAt = point.setEncoded(0, entry.data(), group.size());
+            sortKey(point, 0, ANYWHERE, value);
+            addSorted(group, value, entry.data(), rowAt, entry.length() - rowAt, count);
         }
     }
 
-    private void scan(
-            ByteArrayList group, ByteArrayList low, ByteArrayList high, ObjLongConsumer<ByteArrayList> match) {
+    private int firstUnsorted(ByteArrayList group, int hash) { return unsorted.first(group.elements(), 0, group.size(), hash); }
+
+    private void scan(ByteArrayList group, ByteArrayList low, ByteArrayList high, ObjLongConsumer<ByteArrayList> match) {
         for (boolean more = cursor.seek(start(group, low)); more; more = cursor.next()) {
             cursor.copyKey(key);
-            if (TreeKeys.compareStarts(key, 0, group) != 0 || TreeKeys.compareStarts(key, group.size(), high) > 0) {
-                return;
-            }
+            if (TreeKeys.compareStarts(key, 0, group) != 0 || TreeKeys.compareStarts(key, group.size(), high) > 0) { return; }
             match.accept(key, cursor.count());
         }
     }
 
-    private ByteArrayList start(ByteArrayList group, ByteArrayList value) {
+    private ByteArrayList start(ByteArrayList group, ByteArrayList sortKey) {
         key.clear();
         key.addElements(0, group.elements(), 0, group.size());
-        key.addElements(key.size(), value.elements(), 0, value.size());
+        key.addElements(key.size(), sortKey.elements(), 0, sortKey.size());
         return key;
     }
 }
