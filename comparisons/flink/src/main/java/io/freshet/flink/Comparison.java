@@ -8,12 +8,10 @@ import io.freshet.bench.verify.Oracle;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import java.util.stream.Collectors;
 
 /** Arguments: the folder of a Freshet run, how many of its commits to give Flink, and any Flink settings. */
 public final class Comparison {

@@ -3,17 +3,10 @@ package io.freshet.flink;
 import io.freshet.bench.data.Table;
 import io.freshet.bench.data.Workload;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
-import java.util.Properties;
-import org.apache.flink.configuration.Configuration;
-import org.apache.flink.configuration.ConfigurationUtils;
 import org.apache.flink.core.execution.JobClient;
-import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
-import org.apache.flink.table.api.Schema;
 import org.apache.flink.table.api.StatementSet;
-import org.apache.flink.table.api.TableDescriptor;
 import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
 import org.apache.flink.table.types.DataType;
 import org.apache.flink.table.types.logical.LogicalType;
@@ -45,7 +38,7 @@ final class LumenJob {
     }
 
     JobClient start() {
-        
+
         StatementSet inserts = sql.createStatementSet();
         for (Workload.View view : Workload.LUMEN.views()) {
             sql.executeSql("CREATE TEMPORARY VIEW " + view.name() + " AS " + queryInFlinksDialect(view.query()));

@@ -27,12 +27,14 @@ public final class Tally implements SinkFunction<RowData> {
 
     /** Whether the finished job left the view with these rows. */
     static boolean matches(String view, Bag rows) {
-    Total total = TOTALS.get(view);
-    return Values.checksum(rows, total.types()) == total.checksum();
-}
+        Total total = TOTALS.get(view);
+        return Values.checksum(rows, total.types()) == total.checksum();
+    }
 
-/** The checksum that a finished job left a view with. */
-public static long checksum(String view) { return TOTALS.get(view).checksum(); }
+    /** The checksum that a finished job left a view with. */
+    public static long checksum(String view) {
+        return TOTALS.get(view).checksum();
+    }
 
     @Override
     public void invoke(RowData row, Context context) {

@@ -1,7 +1,6 @@
 package io.freshet.flink;
 
 import io.freshet.bench.verify.Bag;
-
 import it.unimi.dsi.fastutil.HashCommon;
 import java.math.BigDecimal;
 import java.time.LocalDateTime;
@@ -29,13 +28,13 @@ public final class Values {
     }
 
     /** The sum of the rows' hashes. */
-public static long checksum(Bag rows, List<LogicalType> types) {
-    long[] sum = {0};
-    rows.forEach((line, count) -> sum[0] += count * hash(parse(line.split("\t", -1), 0, types), types));
-    return sum[0];
-}
+    public static long checksum(Bag rows, List<LogicalType> types) {
+        long[] sum = {0};
+        rows.forEach((line, count) -> sum[0] += count * hash(parse(line.split("\t", -1), 0, types), types));
+        return sum[0];
+    }
 
-public static long hash(RowData row, List<LogicalType> types) {
+    public static long hash(RowData row, List<LogicalType> types) {
         long hash = 1;
         for (int i = 0; i < types.size(); i++) {
             hash = HashCommon.murmurHash3(hash + (row.isNullAt(i) ? Long.MIN_VALUE : word(row, i, types.get(i))));

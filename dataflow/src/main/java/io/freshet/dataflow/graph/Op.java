@@ -8,6 +8,7 @@ import io.freshet.plan.JoinKind;
 import io.freshet.plan.Plan;
 import io.freshet.plan.SortKey;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What a node does. Keys match when their encodings do, so the compiler makes them canonical first. */
@@ -77,8 +78,18 @@ public sealed interface Op {
     record Window(List<Integer> partition, List<SortKey> order, List<WindowFunction> functions, boolean ties)
             implements Op {}
 
-    /** Each row of the first input, with how a column of it compares to the second input's one value. */
-    record Threshold(int column, Comparison comparison) implements Op {}
+    /**
+     * Each row of the first input, with how a column of it compares to the bound of its key. Each row of the second input is
+     * a bound and then a key, and no key has two.
+     *
+     * @param absent the bound of a key that has none
+     */
+    record Threshold(int column, Comparison comparison, List<Integer> keys, Datum absent) implements Op {
+        /** The key's columns in the second input. */
+        public List<Integer> boundKeys() {
+            return IntStream.rangeClosed(1, keys.size()).boxed().toList();
+        }
+    }
 
     /** One row, the time. */
     record Clock() implements Op {}

@@ -75,47 +75,14 @@ final class Filters {
                     List<Condition> moved = take(node, conditions, placesBelow(node, side), staying);
                     inputs.add(push(node.inputs().get(side), moved));
                 }
-                if (node.op() instanceof Op.Join join
-                        && join.keys().isEmpty()
-                        && givesOneMatch(join, inputs.getLast())) {
-                    inputs.set(0, compareWithSingleRow(inputs.getFirst(), inputs.getLast(), conditions));
+                if (node.op() instanceof Op.Join join) {
+                    inputs.set(
+                            0, ScalarComparisons.apply(graph, join, inputs.getFirst(), inputs.getLast(), conditions));
                 }
                 staying.addAll(conditions);
                 yield graph.add(node.op(), inputs);
             }
         };
-    }
-
-    /** Whether a join without keys gives each left row exactly once. */
-    private static boolean givesOneMatch(Op.Join join, Node right) {
-        Node below = right;
-        while (below.op() instanceof Op.Project || below.op() instanceof Op.Boundary) {
-            below = below.input();
-        }
-        boolean neverEmpty =
-                below.op() instanceof Op.Aggregate aggregate && aggregate.keys().isEmpty();
-        return right.isUniqueOn(List.of())
-                && (join.kind() == JoinKind.LEFT || (join.kind() == JoinKind.INNER && neverEmpty));
-    }
-
-    /** Takes out the conditions that compare rows with a scalar subquery, and applies them to the rows as thresholds. */
-    private Node compareWithSingleRow(Node rows, Node atMostOne, List<Condition> conditions) {
-        Node single = graph.add(new Op.Join(JoinKind.LEFT, List.of()), graph.unit(), atMostOne);
-        int width = rows.width();
-        Thresholds thresholds = new Thresholds(
-                graph,
-                rows,
-                expr -> Exprs.readsOnly(expr, column -> column < width),
-                expr -> Exprs.readsOnly(expr, column -> column >= width),
-                single,
-                bound -> Exprs.shiftColumns(bound, -width));
-        List<Condition> taken = conditions.stream()
-                .filter(c -> thresholds.canReplaceAll(c.expr()))
-                .toList();
-        conditions.removeAll(taken);
-        List<Condition> replaced =
-                taken.stream().map(c -> c.map(thresholds::replace)).toList();
-        return graph.project(graph.filter(thresholds.rows(), replaced), rows.columns());
     }
 
     /** Where each column is in one input, if filtering that input by it is the same as filtering the node. */

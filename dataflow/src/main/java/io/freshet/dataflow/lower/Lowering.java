@@ -158,7 +158,7 @@ public final class Lowering {
         return graph.add(new Op.Constant(values.types(), rows));
     }
 
-    private static Datum valueOf(Expr expr) {
+    static Datum valueOf(Expr expr) {
         return expr instanceof Expr.Literal literal
                 ? literal.value()
                 : Datum.of(Evaluator.compile(expr).evaluate(new Vector[0], 1), 0);

@@ -1,16 +1,20 @@
 package io.freshet.dataflow.lower;
 
+import io.freshet.dataflow.graph.Condition;
 import io.freshet.dataflow.graph.Graph;
+import io.freshet.dataflow.graph.JoinKey;
 import io.freshet.dataflow.graph.Node;
 import io.freshet.dataflow.graph.Op;
 import io.freshet.expr.Comparison;
+import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /**
- * Replaces each comparison between a row's value and a single changing value, such as the time or a total, with a column
+ * Replaces each comparison between a row's value and a changing bound, such as the time or its group's total, with a column
  * that an {@link Op.Threshold} keeps. A change of that value then costs only the rows whose answer it changes.
  */
 final class Thresholds {
@@ -18,11 +22,13 @@ final class Thresholds {
     private final Predicate<Expr> isOfRow;
     private final Predicate<Expr> isBound;
     private final Node single;
+    private final List<JoinKey> keys;
     private final UnaryOperator<Expr> overSingle;
     private Node rows;
 
     /**
-     * @param single a relation of exactly one row
+     * @param single a relation of exactly one row or, with keys, of at most one for each key
+     * @param keys the columns of the rows and of that relation that must be equal
      * @param overSingle rewrites a bound to read that row
      */
     Thresholds(
@@ -31,7 +37,9 @@ final class Thresholds {
             Predicate<Expr> isOfRow,
             Predicate<Expr> isBound,
             Node single,
+            List<JoinKey> keys,
             UnaryOperator<Expr> overSingle) {
+        this.keys = keys;
         this.graph = graph;
         this.rows = rows;
         this.isOfRow = isOfRow;
@@ -69,10 +77,24 @@ final class Thresholds {
 
     private Expr verdict(Expr value, Comparison operator, Expr bound) {
         Graph.Extended extended = graph.extend(rows, List.of(value));
+        Expr ownBound = overSingle.apply(bound);
+        List<Expr> boundKeys =
+                keys.stream().map(key -> single.column(key.right())).toList();
+        List<Condition> matchable = keys.stream()
+                .filter(key -> !key.nullsMatch())
+                .map(key -> Condition.holds(new Expr.Not(new Expr.IsNull(single.column(key.right())))))
+                .toList();
+        Datum absent = keys.isEmpty()
+                ? Datum.NULL
+                : Lowering.valueOf(Exprs.replaceColumns(ownBound, column -> Exprs.nullOf(column.type())));
         rows = graph.add(
-                new Op.Threshold(extended.places().getFirst(), operator),
+                new Op.Threshold(
+                        extended.places().getFirst(),
+                        operator,
+                        keys.stream().map(JoinKey::left).toList(),
+                        absent),
                 extended.node(),
-                graph.project(single, List.of(overSingle.apply(bound))));
+                graph.project(graph.filter(single, matchable), Lists.concat(List.of(ownBound), boundKeys)));
         return rows.column(rows.width() - 1);
     }
 }

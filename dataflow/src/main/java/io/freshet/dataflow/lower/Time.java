@@ -64,7 +64,8 @@ public final class Time {
 
     private Timeless timeless(Node input, List<Expr> exprs) {
         Node clock = graph.add(new Op.Clock());
-        Thresholds thresholds = new Thresholds(graph, input, Time::isOfRow, Time::isOfTime, clock, Time::overClock);
+        Thresholds thresholds =
+                new Thresholds(graph, input, Time::isOfRow, Time::isOfTime, clock, List.of(), Time::overClock);
         List<Expr> compared = exprs.stream()
                 .map(expr -> thresholds.replace(Exprs.transform(expr, Ages::isolateTime)))
                 .toList();

@@ -17,7 +17,7 @@ public final class TreeKeys {
 
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-private TreeKeys() {}
+    private TreeKeys() {}
 
     /** Replaces the contents with the least key of a group. */
     public static ByteArrayList start(ByteArrayList key, int group) {
@@ -55,13 +55,15 @@ private TreeKeys() {}
     }
 
     /** Whether any entry starts with these bytes. It overwrites {@code scratch}. */
-public static boolean hasStart(SortedBag.Cursor cursor, ByteArrayList start, ByteArrayList scratch) {
-    if (!cursor.seek(start)) { return false; }
-    cursor.copyKey(scratch);
-    return compareStarts(scratch, 0, start) == 0;
-}
+    public static boolean hasStart(SortedBag.Cursor cursor, ByteArrayList start, ByteArrayList scratch) {
+        if (!cursor.seek(start)) {
+            return false;
+        }
+        cursor.copyKey(scratch);
+        return compareStarts(scratch, 0, start) == 0;
+    }
 
-public static void appendInt(ByteArrayList key, int value) {
+    public static void appendInt(ByteArrayList key, int value) {
         int at = key.size();
 
         key.size(at + Integer.BYTES);
@@ -71,8 +73,8 @@ public static void appendInt(ByteArrayList key, int value) {
     /** Appends bytes that sort as signed numbers do. */
     public static void appendLong(ByteArrayList key, long value) {
         int at = key.size();
-key.size(at + Long.BYTES);
-LONGS.set(key.elements(), at, value ^ Long.MIN_VALUE);
+        key.size(at + Long.BYTES);
+        LONGS.set(key.elements(), at, value ^ Long.MIN_VALUE);
     }
 
     /** Compares two strings, the first from {@code at} on, as far as the shorter goes. That orders the sort keys that they start with. */

@@ -64,7 +64,14 @@ final class Demand {
                 window.order().forEach(key -> read.set(key.column()));
                 window.functions().forEach(function -> function.columns().forEach(read::set));
             }
-            case Op.Threshold threshold -> read.set(side == 0 ? threshold.column() : 0);
+            case Op.Threshold threshold -> {
+                if (side == 0) {
+                    read.set(threshold.column());
+                    threshold.keys().forEach(read::set);
+                } else {
+                    read.set(0, width);
+                }
+            }
             case Op.Fixpoint _ -> read.set(0, width);
             case Op.Output output -> {
                 read.set(0, output.width());

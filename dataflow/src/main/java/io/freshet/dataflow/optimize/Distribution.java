@@ -64,7 +64,7 @@ final class Distribution {
             case Op.TopK top -> topK(top, inputs.getFirst());
             case Op.Join join -> join(join, inputs.getFirst(), inputs.getLast());
             case Op.Window window -> inPlace(window, grouped(inputs.getFirst(), window.partition()));
-            case Op.Threshold threshold -> inPlace(threshold, inputs.getFirst(), broadcast(inputs.getLast()));
+            case Op.Threshold threshold -> threshold(threshold, inputs.getFirst(), inputs.getLast());
             default -> {
                 boolean alike =
                         inputs.stream().map(this::placementOf).distinct().count() == 1;
@@ -112,15 +112,21 @@ final class Distribution {
         return inPlace(top, grouped(twice ? graph.add(local, input) : input, top.partition()));
     }
 
+    private Node threshold(Op.Threshold threshold, Node rows, Node bounds) {
+        return ranges == 1 || shouldBroadcast(threshold.keys(), bounds, rows)
+                ? inPlace(threshold, rows, broadcast(bounds))
+                : inPlace(threshold, exchange(rows, threshold.keys()), exchange(bounds, threshold.boundKeys()));
+    }
+
     private Node join(Op.Join join, Node left, Node right) {
         if (isGrouped(left, List.of()) && isGrouped(right, List.of())) {
             return joined(join, left, right, placementOf(left));
         }
         boolean leftIsSmaller = join.kind() == JoinKind.INNER && estimates.rows(left) < estimates.rows(right);
-        if (leftIsSmaller && shouldBroadcast(join, left, right)) {
+        if (leftIsSmaller && shouldBroadcast(join.keys(), left, right)) {
             return joined(join, broadcast(left), right, placementOf(right).map(own -> own.map(c -> left.width() + c)));
         }
-        if (shouldBroadcast(join, right, left)) {
+        if (shouldBroadcast(join.keys(), right, left)) {
             return joined(join, left, broadcast(right), placementOf(left));
         }
         return aroundHotKeys(join, left, right).orElseGet(() -> byKey(join, left, right));
@@ -162,9 +168,9 @@ final class Distribution {
     }
 
     /** Copying the small side leaves the big one where it is, so a hot key's rows stay spread over all ranges. */
-    private boolean shouldBroadcast(Op.Join join, Node small, Node big) {
+    private boolean shouldBroadcast(List<?> keys, Node small, Node big) {
         double rows = estimates.rows(small);
-        return join.keys().isEmpty() || (rows <= MAX_BROADCAST_ROWS && rows * MIN_REDUCTION <= estimates.rows(big));
+        return keys.isEmpty() || (rows <= MAX_BROADCAST_ROWS && rows * MIN_REDUCTION <= estimates.rows(big));
     }
 
     private Node joined(Op.Join join, Node left, Node right, Optional<Placement> placement) {

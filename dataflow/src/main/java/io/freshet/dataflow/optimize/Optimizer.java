@@ -22,7 +22,7 @@ public final class Optimizer {
             case Op.Join join
             when techniques.contains(Technique.SHARED_INDEXES) -> LateFilters.join(graph, estimates, join, inputs);
             case Op.TopK top -> LateColumns.topK(graph, top, inputs.getFirst());
-case Op.Aggregate aggregate -> {
+            case Op.Aggregate aggregate -> {
                 Node result = techniques.contains(Technique.EARLY_AGGREGATION)
                         ? early.belowJoins(aggregate, inputs.getFirst())
                         : graph.add(aggregate, inputs);

@@ -29,7 +29,10 @@ final class HeapStore implements StateStore {
         return new PagedBlobs(this);
     }
 
-@Override public WordLists wordLists() { return new PagedWordLists(this); }
+    @Override
+    public WordLists wordLists() {
+        return new PagedWordLists(this);
+    }
 
     @Override
     public long bytes() {

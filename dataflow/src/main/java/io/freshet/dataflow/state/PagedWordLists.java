@@ -9,7 +9,9 @@ final class PagedWordLists implements WordLists {
     private final Arena arena;
     private long size;
 
-    PagedWordLists(HeapStore store) { this.arena = new Arena(store); }
+    PagedWordLists(HeapStore store) {
+        this.arena = new Arena(store);
+    }
 
     @Override
     public int push(int list, long word) {
@@ -21,12 +23,18 @@ final class PagedWordLists implements WordLists {
     }
 
     @Override
-    public long first(int list) { return arena.getLong(list, WORD); }
+    public long first(int list) {
+        return arena.getLong(list, WORD);
+    }
 
     @Override
     public int pop(int list) {
         int rest = arena.getInt(list, NEXT);
-        if (--size == 0) { arena.clear(); } else { arena.free(list, BYTES); }
+        if (--size == 0) {
+            arena.clear();
+        } else {
+            arena.free(list, BYTES);
+        }
         return rest;
     }
 }

@@ -20,7 +20,7 @@ public interface StateStore {
 
     Blobs blobs();
 
-WordLists wordLists();
+    WordLists wordLists();
 
     /** The memory that all the structures take. */
     long bytes();

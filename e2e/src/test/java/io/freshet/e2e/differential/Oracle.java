@@ -28,6 +28,10 @@ final class Oracle implements AutoCloseable {
                 "SET search_path = s, pg_catalog; SET jit = off; SET statement_timeout = '5s'; SET client_min_messages = error");
     }
 
+    Connection connection() {
+        return connection;
+    }
+
     void reset() throws SQLException {
         execute("DEALLOCATE ALL; DROP SCHEMA IF EXISTS s CASCADE; CREATE SCHEMA s;"
                 + "CREATE FUNCTION s.now() RETURNS timestamptz STABLE RETURN current_setting('test.now')::timestamptz");

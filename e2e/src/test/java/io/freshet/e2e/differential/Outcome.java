@@ -1,12 +1,19 @@
 package io.freshet.e2e.differential;
 
+import java.sql.SQLException;
+
 /** How a case went. */
 sealed interface Outcome {
     /** Every check agreed; {@code nonEmpty} of them had rows or errors to compare. */
     record Agreed(int checks, int nonEmpty) implements Outcome {}
 
     /** One side refused the case. */
-    record Skipped(String reason) implements Outcome {}
+    record Skipped(String reason) implements Outcome {
+        static Skipped byPostgres(SQLException refusal) {
+            return new Skipped(
+                    "PostgreSQL: " + refusal.getMessage().lines().findFirst().orElse(""));
+        }
+    }
 
     /** Failures of the same {@code kind} are taken for the same fault while shrinking. */
     record Failed(String kind, String detail) implements Outcome {

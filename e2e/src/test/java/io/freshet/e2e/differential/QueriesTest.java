@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 /** Runs each line of {@code queries.sql}, which has what the generator doesn't write, through random histories. */
 class QueriesTest {
     private static final int HISTORIES = Integer.getInteger("differential.histories", 3);
-    private static final List<Type> COLUMNS =
+    static final List<Type> COLUMNS =
             List.of(Type.INTEGER, Type.INTEGER, Type.INTEGER, Type.TEXT, Type.NUMERIC, Type.DATE, Type.INTERVAL);
 
     @Test

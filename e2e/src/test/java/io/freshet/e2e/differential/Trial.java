@@ -48,8 +48,7 @@ final class Trial {
         try {
             return new Trial(subject, oracle).run();
         } catch (SQLException refusal) {
-            return new Outcome.Skipped(
-                    "PostgreSQL: " + refusal.getMessage().lines().findFirst().orElse(""));
+            return Outcome.Skipped.byPostgres(refusal);
         } catch (SqlException refusal) {
             return refusal.state() == SqlState.FEATURE_NOT_SUPPORTED
                     ? new Outcome.Skipped(refusal.getMessage())

@@ -1,16 +1,14 @@
 package io.freshet.expr.value;
 
-import java.nio.ByteOrder;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-
 import static io.freshet.expr.value.Times.MICROS_PER_DAY;
 import static io.freshet.expr.value.Times.MICROS_PER_SECOND;
 
 import io.freshet.core.SqlException;
 import io.freshet.expr.Datum;
 import io.freshet.expr.TypeKind;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
 /**
  * A span of months, days and microseconds, which are kept apart because their lengths vary. For order and equality a
@@ -21,10 +19,10 @@ public record Interval(int months, int days, long micros) {
     public static final Interval NEGATIVE_INFINITY = new Interval(Integer.MIN_VALUE, Integer.MIN_VALUE, Long.MIN_VALUE);
     public static final int DAYS_PER_MONTH = 30;
 
-private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
-private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
-private static final int DAYS_AT = Long.BYTES;
-private static final int MONTHS_AT = DAYS_AT + Integer.BYTES;
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    private static final int DAYS_AT = Long.BYTES;
+    private static final int MONTHS_AT = DAYS_AT + Integer.BYTES;
 
     /** A finite interval; 22008 if the fields don't make one. */
     public static Interval of(long months, long days, long micros) {
@@ -41,7 +39,8 @@ private static final int MONTHS_AT = DAYS_AT + Integer.BYTES;
 
     /** The interval whose bytes start at {@code offset}. */
     public static Interval at(byte[] bytes, int offset) {
-        return new Interval((int) INTS.get(bytes, offset + MONTHS_AT), (int) INTS.get(bytes, offset + DAYS_AT), (long) LONGS.get(bytes, offset));
+        return new Interval((int) INTS.get(bytes, offset + MONTHS_AT), (int) INTS.get(bytes, offset + DAYS_AT), (long)
+                LONGS.get(bytes, offset));
     }
 
     public static Interval infinity(int sign) {
@@ -54,10 +53,10 @@ private static final int MONTHS_AT = DAYS_AT + Integer.BYTES;
 
     public Datum toDatum() {
         byte[] bytes = new byte[TypeKind.INTERVAL.length()];
-LONGS.set(bytes, 0, micros);
-INTS.set(bytes, DAYS_AT, days);
-INTS.set(bytes, MONTHS_AT, months);
-return Datum.of(bytes);
+        LONGS.set(bytes, 0, micros);
+        INTS.set(bytes, DAYS_AT, days);
+        INTS.set(bytes, MONTHS_AT, months);
+        return Datum.of(bytes);
     }
 
     public boolean isFinite() {
@@ -113,9 +112,9 @@ return Datum.of(bytes);
             return infinity(signum() * (int) Math.signum(factor));
         }
         if (months == 0 && days == 0 && Math.abs((double) micros * factor) < 0x1p62) {
-    return new Interval(0, 0, (long) Math.rint((double) micros * factor));
-}
-return ofFractions(months * factor, days * factor, (double) micros * factor);
+            return new Interval(0, 0, (long) Math.rint((double) micros * factor));
+        }
+        return ofFractions(months * factor, days * factor, (double) micros * factor);
     }
 
     public Interval dividedBy(double divisor) {

@@ -1,27 +1,26 @@
 package io.freshet.flink.nexmark;
 
-import io.freshet.flink.Tally;
 import io.freshet.flink.Jobs;
-import org.apache.flink.table.connector.ChangelogMode;
-import java.util.stream.Collectors;
-import org.apache.flink.configuration.ConfigOption;
-import java.util.concurrent.CountDownLatch;
-import org.apache.flink.table.connector.source.DynamicTableSource;
-import org.apache.flink.table.factories.DynamicTableSourceFactory;
-import java.util.concurrent.Future;
+import io.freshet.flink.Tally;
+import io.freshet.plan.TableDef;
 import java.util.HashMap;
 import java.util.Map;
-import org.apache.flink.streaming.api.functions.source.legacy.RichParallelSourceFunction;
-import org.apache.flink.table.data.RowData;
-import org.apache.flink.table.connector.source.ScanTableSource;
 import java.util.Set;
-import org.apache.flink.legacy.table.connector.source.SourceFunctionProvider;
-import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
-import io.freshet.plan.TableDef;
-import org.apache.flink.api.common.TaskInfo;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-
+import java.util.stream.Collectors;
+import org.apache.flink.api.common.TaskInfo;
+import org.apache.flink.configuration.ConfigOption;
+import org.apache.flink.legacy.table.connector.source.SourceFunctionProvider;
+import org.apache.flink.streaming.api.functions.source.legacy.RichParallelSourceFunction;
 import org.apache.flink.table.api.Table;
+import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
+import org.apache.flink.table.connector.ChangelogMode;
+import org.apache.flink.table.connector.source.DynamicTableSource;
+import org.apache.flink.table.connector.source.ScanTableSource;
+import org.apache.flink.table.data.RowData;
+import org.apache.flink.table.factories.DynamicTableSourceFactory;
 
 /** Flink SQL, reading the connector {@code nexmark}. Its tables are append-only, and bids carry a watermark. */
 public final class FlinkRun implements DynamicTableSourceFactory {
@@ -45,9 +44,14 @@ public final class FlinkRun implements DynamicTableSourceFactory {
         Table rows = sql.sqlQuery(query.forFlink());
         String view = query.name() + "_" + System.nanoTime();
         System.gc();
-        Future<?> job = rows.executeInsert(Jobs.sink(sql, view, rows)).getJobClient().orElseThrow().getJobExecutionResult();
+        Future<?> job = rows.executeInsert(Jobs.sink(sql, view, rows))
+                .getJobClient()
+                .orElseThrow()
+                .getJobExecutionResult();
         while (!warmedUp.await(1, TimeUnit.SECONDS)) {
-            if (job.isDone()) { job.get(); }
+            if (job.isDone()) {
+                job.get();
+            }
         }
         Thread.sleep(SETTLING_MILLIS);
         Run.Mark start = Run.Mark.now();
@@ -60,27 +64,57 @@ public final class FlinkRun implements DynamicTableSourceFactory {
 
     /** Only a query with windows pays for watermarks. */
     private static String definition(TableDef table, Query query) {
-        String columns = table.columns().stream().map(column -> column.name() + " " + Query.flinkType(column.type()).asSerializableString()).collect(Collectors.joining(", "));
-        String watermark = query.forFlink().contains("DESCRIPTOR") ? ", WATERMARK FOR date_time AS date_time - INTERVAL '4' SECOND" : "";
-        return "CREATE TABLE " + table.qualifiedName() + " (" + columns + watermark + ") WITH ('connector' = 'nexmark')";
+        String columns = table.columns().stream()
+                .map(column ->
+                        column.name() + " " + Query.flinkType(column.type()).asSerializableString())
+                .collect(Collectors.joining(", "));
+        String watermark = query.forFlink().contains("DESCRIPTOR")
+                ? ", WATERMARK FOR date_time AS date_time - INTERVAL '4' SECOND"
+                : "";
+        return "CREATE TABLE " + table.qualifiedName() + " (" + columns + watermark
+                + ") WITH ('connector' = 'nexmark')";
     }
 
-    @Override public String factoryIdentifier() { return "nexmark"; }
+    @Override
+    public String factoryIdentifier() {
+        return "nexmark";
+    }
 
-    @Override public Set<ConfigOption<?>> requiredOptions() { return Set.of(); }
+    @Override
+    public Set<ConfigOption<?>> requiredOptions() {
+        return Set.of();
+    }
 
-    @Override public Set<ConfigOption<?>> optionalOptions() { return Set.of(); }
+    @Override
+    public Set<ConfigOption<?>> optionalOptions() {
+        return Set.of();
+    }
 
-    @Override public DynamicTableSource createDynamicTableSource(Context context) { return new Input(context.getObjectIdentifier().getObjectName()); }
+    @Override
+    public DynamicTableSource createDynamicTableSource(Context context) {
+        return new Input(context.getObjectIdentifier().getObjectName());
+    }
 
     private record Input(String table) implements ScanTableSource {
-        @Override public ChangelogMode getChangelogMode() { return ChangelogMode.insertOnly(); }
+        @Override
+        public ChangelogMode getChangelogMode() {
+            return ChangelogMode.insertOnly();
+        }
 
-        @Override public ScanRuntimeProvider getScanRuntimeProvider(ScanContext context) { return SourceFunctionProvider.of(new Feed(table), false); }
+        @Override
+        public ScanRuntimeProvider getScanRuntimeProvider(ScanContext context) {
+            return SourceFunctionProvider.of(new Feed(table), false);
+        }
 
-        @Override public DynamicTableSource copy() { return this; }
+        @Override
+        public DynamicTableSource copy() {
+            return this;
+        }
 
-        @Override public String asSummaryString() { return table; }
+        @Override
+        public String asSummaryString() {
+            return table;
+        }
     }
 
     private static final class Feed extends RichParallelSourceFunction<RowData> {
@@ -88,7 +122,9 @@ public final class FlinkRun implements DynamicTableSourceFactory {
 
         private final String table;
 
-        Feed(String table) { this.table = table; }
+        Feed(String table) {
+            this.table = table;
+        }
 
         @Override
         public void run(SourceContext<RowData> out) throws InterruptedException {
@@ -99,11 +135,13 @@ public final class FlinkRun implements DynamicTableSourceFactory {
                     released.await();
                 }
                 synchronized (out.getCheckpointLock()) {
-                    events.rows(step, table, task.getIndexOfThisSubtask(), task.getNumberOfParallelSubtasks()).forEach(out::collect);
+                    events.rows(step, table, task.getIndexOfThisSubtask(), task.getNumberOfParallelSubtasks())
+                            .forEach(out::collect);
                 }
             }
         }
 
-        @Override public void cancel() {}
+        @Override
+        public void cancel() {}
     }
 }

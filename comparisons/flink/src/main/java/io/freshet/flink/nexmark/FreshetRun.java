@@ -1,30 +1,30 @@
 package io.freshet.flink.nexmark;
 
-import java.util.concurrent.Phaser;
+import io.freshet.core.Check;
+import io.freshet.core.row.RowBatch;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.core.row.RowReader;
+import io.freshet.dataflow.Dataflow;
+import io.freshet.dataflow.Limits;
+import io.freshet.dataflow.RangeDataflow;
+import io.freshet.dataflow.ViewDelta;
+import io.freshet.expr.value.Times;
 import io.freshet.flink.Values;
 import java.util.ArrayList;
-import java.util.concurrent.Callable;
-import io.freshet.core.Check;
 import java.util.Collections;
-import io.freshet.dataflow.Dataflow;
+import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import org.apache.flink.table.data.GenericRowData;
+import java.util.concurrent.Phaser;
 import java.util.stream.IntStream;
-import io.freshet.dataflow.Limits;
-import java.util.List;
-import org.apache.flink.table.types.logical.LogicalType;
-import io.freshet.dataflow.RangeDataflow;
-import io.freshet.core.row.RowBatch;
-import io.freshet.core.row.RowBuilder;
-import io.freshet.core.row.RowReader;
 import java.util.stream.Stream;
+import org.apache.flink.table.data.GenericRowData;
 import org.apache.flink.table.data.StringData;
-import io.freshet.expr.value.Times;
 import org.apache.flink.table.data.TimestampData;
-import io.freshet.dataflow.ViewDelta;
+import org.apache.flink.table.types.logical.LogicalType;
 
 /** Freshet's dataflow, with a thread for each key range. They exchange the same messages as workers do. */
 final class FreshetRun {
@@ -44,7 +44,9 @@ final class FreshetRun {
         this.types = query.types();
         this.ranges = ranges;
         this.stages = new Phaser(ranges);
-        this.mail = Stream.<List<List<byte[]>>>generate(() -> new ArrayList<>(Collections.nCopies(ranges, List.of()))).limit(2).toList();
+        this.mail = Stream.<List<List<byte[]>>>generate(() -> new ArrayList<>(Collections.nCopies(ranges, List.of())))
+                .limit(2)
+                .toList();
     }
 
     static Run of(Query query, Events events, int ranges) throws InterruptedException, ExecutionException {
@@ -52,14 +54,20 @@ final class FreshetRun {
     }
 
     private Run run() throws InterruptedException, ExecutionException {
-        List<Callable<Long>> tasks = IntStream.range(0, ranges).<Callable<Long>>mapToObj(range -> {
-            List<List<RowBatch>> steps = IntStream.range(0, events.steps()).mapToObj(step -> encode(step, range)).toList();
-            return () -> runRange(range, steps);
-        }).toList();
+        List<Callable<Long>> tasks = IntStream.range(0, ranges)
+                .<Callable<Long>>mapToObj(range -> {
+                    List<List<RowBatch>> steps = IntStream.range(0, events.steps())
+                            .mapToObj(step -> encode(step, range))
+                            .toList();
+                    return () -> runRange(range, steps);
+                })
+                .toList();
         System.gc();
         try (ExecutorService threads = Executors.newFixedThreadPool(ranges)) {
             long checksum = 0;
-            for (Future<Long> done : threads.invokeAll(tasks)) { checksum += done.get(); }
+            for (Future<Long> done : threads.invokeAll(tasks)) {
+                checksum += done.get();
+            }
             return Run.between(start, Run.Mark.now(), checksum);
         }
     }
@@ -69,11 +77,19 @@ final class FreshetRun {
         long checksum = 0;
         try {
             for (int step = 0; step < steps.size(); step++) {
-                if (step == events.warmUpSteps()) { startTiming(index); }
-                for (int input = 0; input < steps.get(step).size(); input++) { range.feed(input, steps.get(step).get(input)); }
-                do { pass(range, index); } while (!range.stepComplete());
+                if (step == events.warmUpSteps()) {
+                    startTiming(index);
+                }
+                for (int input = 0; input < steps.get(step).size(); input++) {
+                    range.feed(input, steps.get(step).get(input));
+                }
+                do {
+                    pass(range, index);
+                } while (!range.stepComplete());
                 while (range.hasOutput()) {
-                    for (ViewDelta delta : range.takeOutput(OUTPUT_BYTES)) { checksum += checksum(delta.rows()); }
+                    for (ViewDelta delta : range.takeOutput(OUTPUT_BYTES)) {
+                        checksum += checksum(delta.rows());
+                    }
                 }
             }
         } catch (RuntimeException | Error failure) {
@@ -85,7 +101,9 @@ final class FreshetRun {
 
     private void startTiming(int index) {
         stages.arriveAndAwaitAdvance();
-        if (index == 0) { start = Run.Mark.now(); }
+        if (index == 0) {
+            start = Run.Mark.now();
+        }
         stages.arriveAndAwaitAdvance();
     }
 
@@ -95,21 +113,24 @@ final class FreshetRun {
             List<List<byte[]>> box = mail.get(stages.getPhase() % 2);
             box.set(index, sent);
             Check.that(stages.arriveAndAwaitAdvance() >= 0, "another range failed");
-            sent = range.nextStage(box.stream().map(messages -> messages.get(index)).toList());
+            sent = range.nextStage(
+                    box.stream().map(messages -> messages.get(index)).toList());
         }
     }
 
     private List<RowBatch> encode(int step, int range) {
         RowBuilder encoded = new RowBuilder();
-        return dataflow.inputs().stream().map(input -> {
-            RowBatch.Builder batch = RowBatch.builder();
-            for (GenericRowData row : events.rows(step, input.table().name(), range, ranges)) {
-                encoded.clear();
-                input.columns().forEach(column -> add(row.getField(column), encoded));
-                batch.add(1, encoded);
-            }
-            return batch.build();
-        }).toList();
+        return dataflow.inputs().stream()
+                .map(input -> {
+                    RowBatch.Builder batch = RowBatch.builder();
+                    for (GenericRowData row : events.rows(step, input.table().name(), range, ranges)) {
+                        encoded.clear();
+                        input.columns().forEach(column -> add(row.getField(column), encoded));
+                        batch.add(1, encoded);
+                    }
+                    return batch.build();
+                })
+                .toList();
     }
 
     private static void add(Object field, RowBuilder out) {
@@ -128,11 +149,13 @@ final class FreshetRun {
         for (RowBatch.Cursor cursor = rows.cursor(); cursor.next(); ) {
             reader.wrap(cursor);
             for (int i = 0; i < types.size(); i++) {
-                row.setField(i, switch (types.get(i).getTypeRoot()) {
-                    case VARCHAR -> StringData.fromBytes(reader.data(), reader.offset(i), reader.length(i));
-                    case BIGINT -> reader.word(i);
-                    default -> TimestampData.fromEpochMillis((reader.word(i) - Times.UNIX_EPOCH) / 1000);
-                });
+                row.setField(
+                        i,
+                        switch (types.get(i).getTypeRoot()) {
+                            case VARCHAR -> StringData.fromBytes(reader.data(), reader.offset(i), reader.length(i));
+                            case BIGINT -> reader.word(i);
+                            default -> TimestampData.fromEpochMillis((reader.word(i) - Times.UNIX_EPOCH) / 1000);
+                        });
             }
             sum += cursor.diff() * Values.hash(row, types);
         }

@@ -1,29 +1,28 @@
 package io.freshet.flink.nexmark;
 
 import io.freshet.bench.verify.Bag;
-import java.sql.Statement;
-import org.duckdb.DuckDBConnection;
-import org.duckdb.DuckDBAppender;
-import io.freshet.flink.Values;
-import io.freshet.flink.Jobs;
-import java.util.ArrayList;
 import io.freshet.core.Check;
-import java.sql.DriverManager;
-import org.apache.flink.table.data.GenericRowData;
-import java.util.HashMap;
+import io.freshet.dataflow.TableInput;
+import io.freshet.flink.Jobs;
+import io.freshet.flink.Values;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
-import java.sql.SQLException;
-import java.nio.charset.StandardCharsets;
+import org.apache.flink.table.data.GenericRowData;
 import org.apache.flink.table.data.StringData;
-import io.freshet.dataflow.TableInput;
 import org.apache.flink.table.data.TimestampData;
+import org.duckdb.DuckDBAppender;
+import org.duckdb.DuckDBConnection;
 
 /** Arguments: a query, the millions of rows, the threads or subtasks of each engine, and any Flink settings. */
 public final class Nexmark {
-    
 
     private Nexmark() {}
 
@@ -42,31 +41,62 @@ public final class Nexmark {
         print(query.name() + " Freshet", ours, events, expected);
         List<Run> theirs = new ArrayList<>();
         for (boolean batched : List.of(true, false)) {
-            Map<String, String> settings = new HashMap<>(Map.of("table.exec.mini-batch.enabled", String.valueOf(batched), "table.optimizer.agg-phase-strategy", "AUTO", "taskmanager.memory.network.min", "256m", "taskmanager.memory.network.max", "256m", "taskmanager.memory.managed.size", "1g"));
+            Map<String, String> settings = new HashMap<>(Map.of(
+                    "table.exec.mini-batch.enabled",
+                    String.valueOf(batched),
+                    "table.optimizer.agg-phase-strategy",
+                    "AUTO",
+                    "taskmanager.memory.network.min",
+                    "256m",
+                    "taskmanager.memory.network.max",
+                    "256m",
+                    "taskmanager.memory.managed.size",
+                    "1g"));
             settings.putAll(Jobs.settings(args, 3));
             theirs.add(FlinkRun.of(query, events, settings, parallelism));
-            print(query.name() + (batched ? " Flink, mini-batches" : " Flink, row by row"), theirs.getLast(), events, expected);
+            print(
+                    query.name() + (batched ? " Flink, mini-batches" : " Flink, row by row"),
+                    theirs.getLast(),
+                    events,
+                    expected);
         }
-        OptionalDouble best = theirs.stream().filter(run -> run.checksum() == expected).mapToDouble(Run::cpuSeconds).min();
+        OptionalDouble best = theirs.stream()
+                .filter(run -> run.checksum() == expected)
+                .mapToDouble(Run::cpuSeconds)
+                .min();
         boolean right = ours.checksum() == expected && best.isPresent();
         if (right) {
-            System.out.printf("%s: Freshet takes %.1f times Flink's events for each core%n", query.name(), best.orElseThrow() / ours.cpuSeconds());
+            System.out.printf(
+                    "%s: Freshet takes %.1f times Flink's events for each core%n",
+                    query.name(), best.orElseThrow() / ours.cpuSeconds());
         }
         System.exit(right ? 0 : 1);
     }
 
     private static void print(String engine, Run run, Events events, long expected) {
-        System.out.printf("%-24s %,12.0f events/s %5.1f cores %,12.0f events/s a core  %s%n", engine, events.timedEvents() / run.seconds(), run.cpuSeconds() / run.seconds(),
-            events.timedEvents() / run.cpuSeconds(), run.checksum() == expected ? "right" : "WRONG");
+        System.out.printf(
+                "%-24s %,12.0f events/s %5.1f cores %,12.0f events/s a core  %s%n",
+                engine,
+                events.timedEvents() / run.seconds(),
+                run.cpuSeconds() / run.seconds(),
+                events.timedEvents() / run.cpuSeconds(),
+                run.checksum() == expected ? "right" : "WRONG");
     }
 
     private static Bag recompute(Query query, Events events) throws SQLException, IOException {
-        try (DuckDBConnection duck = (DuckDBConnection) DriverManager.getConnection("jdbc:duckdb:"); Statement statement = duck.createStatement()) {
-            statement.execute("CREATE SCHEMA " + Query.SOURCE + "; CREATE MACRO date_bin(width, at_time, origin) AS time_bucket(width, at_time, origin);" + Query.text("tables.sql").replace(" PRIMARY KEY", ""));
+        try (DuckDBConnection duck = (DuckDBConnection) DriverManager.getConnection("jdbc:duckdb:");
+                Statement statement = duck.createStatement()) {
+            statement.execute("CREATE SCHEMA " + Query.SOURCE
+                    + "; CREATE MACRO date_bin(width, at_time, origin) AS time_bucket(width, at_time, origin);"
+                    + Query.text("tables.sql").replace(" PRIMARY KEY", ""));
             for (TableInput input : events.inputs()) {
-                try (DuckDBAppender table = duck.createAppender(Query.SOURCE, input.table().name())) {
+                try (DuckDBAppender table =
+                        duck.createAppender(Query.SOURCE, input.table().name())) {
                     for (int step = 0; step < events.steps(); step++) {
-                        for (GenericRowData row : events.rows(step, input.table().name(), 0, 1)) { append(row, table); }
+                        for (GenericRowData row :
+                                events.rows(step, input.table().name(), 0, 1)) {
+                            append(row, table);
+                        }
                     }
                 }
             }

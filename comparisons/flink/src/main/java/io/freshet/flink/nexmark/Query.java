@@ -1,24 +1,24 @@
 package io.freshet.flink.nexmark;
 
-import org.apache.flink.table.types.logical.TimestampType;
-import org.apache.flink.table.types.logical.VarCharType;
-import org.apache.flink.table.types.logical.BigIntType;
-import java.util.concurrent.atomic.AtomicLong;
-import io.freshet.sql.bound.Bound;
-import io.freshet.plan.Catalog;
 import io.freshet.dataflow.Dataflow;
+import io.freshet.expr.SqlType;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.ViewDef;
+import io.freshet.sql.Sql;
+import io.freshet.sql.ast.Parsed;
+import io.freshet.sql.bound.Bound;
 import io.freshet.sql.bound.Environment;
+import io.freshet.sql.bound.SystemObjects;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.List;
-import org.apache.flink.table.types.logical.LogicalType;
-import java.util.Map;
-import io.freshet.sql.ast.Parsed;
-import io.freshet.sql.Sql;
-import io.freshet.expr.SqlType;
 import java.nio.charset.StandardCharsets;
-import io.freshet.sql.bound.SystemObjects;
-import io.freshet.plan.ViewDef;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.flink.table.types.logical.BigIntType;
+import org.apache.flink.table.types.logical.LogicalType;
+import org.apache.flink.table.types.logical.TimestampType;
+import org.apache.flink.table.types.logical.VarCharType;
 
 /** A query of the suite, as a view for Freshet and DuckDB, and in Flink's dialect. */
 record Query(String name, String forFreshet, String forFlink, ViewDef view) {
@@ -32,16 +32,25 @@ record Query(String name, String forFreshet, String forFlink, ViewDef view) {
         AtomicLong ids = new AtomicLong();
         for (Parsed statement : Sql.parse(text("tables.sql") + "CREATE MATERIALIZED VIEW " + name + " AS " + query)) {
             Environment environment = new Environment(catalog, SystemObjects.NONE, ids::incrementAndGet);
-            catalog = catalog.apply(((Bound.Define) Sql.bind(statement, environment, List.of()).statement()).changes());
+            catalog = catalog.apply(
+                    ((Bound.Define) Sql.bind(statement, environment, List.of()).statement()).changes());
         }
-        return new Query(name, query, own ? text(name + ".flink.sql") : query, catalog.view(name).orElseThrow());
+        return new Query(
+                name,
+                query,
+                own ? text(name + ".flink.sql") : query,
+                catalog.view(name).orElseThrow());
     }
 
     /** Compiles it as a new view of empty tables would be, with no hints. */
-    Dataflow compile(int ranges) { return Dataflow.compile(List.of(view), List.of(), ranges, Map.of()); }
+    Dataflow compile(int ranges) {
+        return Dataflow.compile(List.of(view), List.of(), ranges, Map.of());
+    }
 
     /** The result's types, as Flink names them. */
-    List<LogicalType> types() { return view.types().stream().map(Query::flinkType).toList(); }
+    List<LogicalType> types() {
+        return view.types().stream().map(Query::flinkType).toList();
+    }
 
     static LogicalType flinkType(SqlType type) {
         return switch (type.kind()) {

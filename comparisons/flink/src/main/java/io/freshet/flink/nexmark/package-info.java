@@ -5,4 +5,3 @@
  * that the query reads, and results only add up to a checksum. The first third of the events warms each engine up.
  */
 package io.freshet.flink.nexmark;
-

@@ -1,8 +1,5 @@
 package io.freshet.dataflow.operator.aggregate;
 
-import io.freshet.dataflow.state.StateStore;
-import io.freshet.dataflow.state.WordLists;
-
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowFormat;
 import io.freshet.core.row.Vector;
@@ -10,6 +7,8 @@ import io.freshet.dataflow.graph.Fold;
 import io.freshet.dataflow.operator.TreeKeys;
 import io.freshet.dataflow.state.KeyedTable;
 import io.freshet.dataflow.state.SortedBag;
+import io.freshet.dataflow.state.StateStore;
+import io.freshet.dataflow.state.WordLists;
 import io.freshet.expr.aggregate.AggregateKind;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 
@@ -23,10 +22,10 @@ import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 final class WordExtremes implements Accumulator {
     static final int WORDS = 4;
 
-private static final int MOST_UNSORTED = 1000;
+    private static final int MOST_UNSORTED = 1000;
 
-/** In place of the list and its length, for a group whose values are in the tree. */
-private static final long SORTED = -1;
+    /** In place of the list and its length, for a group whose values are in the tree. */
+    private static final long SORTED = -1;
 
     private static final int KNOWS_MIN = 1;
     private static final int KNOWS_MAX = 2;
@@ -36,20 +35,21 @@ private static final long SORTED = -1;
     private final int minSlot;
     private final int maxSlot;
     /** The length of the group's list in the high half, and the list in the low half. */
-private final int unsortedSlot;
+    private final int unsortedSlot;
 
-private final WordLists unsorted;
-private final SortedBag bag;
+    private final WordLists unsorted;
+    private final SortedBag bag;
     private final SortedBag.Cursor cursor;
     private final ByteArrayList key = new ByteArrayList();
 
-    WordExtremes(KeyedTable table, int firstSlot, StateStore store) { this.table = table;
+    WordExtremes(KeyedTable table, int firstSlot, StateStore store) {
+        this.table = table;
         this.knownSlot = firstSlot;
         this.minSlot = firstSlot + 1;
         this.maxSlot = firstSlot + 2;
         this.unsortedSlot = firstSlot + 3;
-this.unsorted = store.wordLists();
-this.bag = store.sortedBag();
+        this.unsorted = store.wordLists();
+        this.bag = store.sortedBag();
         this.cursor = bag.cursor();
     }
 
@@ -59,39 +59,44 @@ this.bag = store.sortedBag();
         for (int row = 0; row < size; row++) {
             if (values.tag(row) == RowFormat.WORD) {
                 long list = table.word(groups[row], unsortedSlot);
-if (diffs[row] == 1 && list != SORTED && list >> Integer.SIZE < MOST_UNSORTED) {
-    addUnsorted(groups[row], list, values.word(row));
-} else {
-    sort(groups[row], list);
-    addSorted(groups[row], values.word(row), diffs[row]);
-}
-} } }
-
-private void addUnsorted(int group, long list, long value) {
-    long length = (list >> Integer.SIZE) + 1;
-    table.setWord(group, unsortedSlot, length << Integer.SIZE | unsorted.push((int) list, value));
-    table.setWord(group, minSlot, length == 1 ? value : Math.min(value, table.word(group, minSlot)));
-    table.setWord(group, maxSlot, length == 1 ? value : Math.max(value, table.word(group, maxSlot)));
-    table.setWord(group, knownSlot, KNOWS_MIN | KNOWS_MAX);
-}
-
-private void sort(int group, long list) {
-    if (list != SORTED) {
-        for (int rest = (int) list; rest != StateStore.NONE; rest = unsorted.pop(rest)) { addToTree(group, unsorted.first(rest), 1); }
-        table.setWord(group, unsortedSlot, SORTED);
+                if (diffs[row] == 1 && list != SORTED && list >> Integer.SIZE < MOST_UNSORTED) {
+                    addUnsorted(groups[row], list, values.word(row));
+                } else {
+                    sort(groups[row], list);
+                    addSorted(groups[row], values.word(row), diffs[row]);
+                }
+            }
+        }
     }
-}
 
-private void addSorted(int group, long value, long diff) {
-    addToTree(group, value, diff);
-    int stale = (value <= table.word(group, minSlot) ? KNOWS_MIN : 0) | (value >= table.word(group, maxSlot) ? KNOWS_MAX : 0);
-    table.setWord(group, knownSlot, table.word(group, knownSlot) & ~stale);
-}
+    private void addUnsorted(int group, long list, long value) {
+        long length = (list >> Integer.SIZE) + 1;
+        table.setWord(group, unsortedSlot, length << Integer.SIZE | unsorted.push((int) list, value));
+        table.setWord(group, minSlot, length == 1 ? value : Math.min(value, table.word(group, minSlot)));
+        table.setWord(group, maxSlot, length == 1 ? value : Math.max(value, table.word(group, maxSlot)));
+        table.setWord(group, knownSlot, KNOWS_MIN | KNOWS_MAX);
+    }
 
-private void addToTree(int group, long value, long diff) {
-    TreeKeys.appendLong(TreeKeys.start(key, group), value);
-    bag.add(key, diff);
-}
+    private void sort(int group, long list) {
+        if (list != SORTED) {
+            for (int rest = (int) list; rest != StateStore.NONE; rest = unsorted.pop(rest)) {
+                addToTree(group, unsorted.first(rest), 1);
+            }
+            table.setWord(group, unsortedSlot, SORTED);
+        }
+    }
+
+    private void addSorted(int group, long value, long diff) {
+        addToTree(group, value, diff);
+        int stale = (value <= table.word(group, minSlot) ? KNOWS_MIN : 0)
+                | (value >= table.word(group, maxSlot) ? KNOWS_MAX : 0);
+        table.setWord(group, knownSlot, table.word(group, knownSlot) & ~stale);
+    }
+
+    private void addToTree(int group, long value, long diff) {
+        TreeKeys.appendLong(TreeKeys.start(key, group), value);
+        bag.add(key, diff);
+    }
 
     @Override
     public void appendResult(int group, Fold fold, RowBuilder out) {

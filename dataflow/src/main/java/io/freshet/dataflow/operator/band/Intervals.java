@@ -60,9 +60,11 @@ final class Intervals {
         }
     }
 
-    boolean has(ByteArrayList group) { return TreeKeys.hasStart(cursor, group, entry); }
+    boolean has(ByteArrayList group) {
+        return TreeKeys.hasStart(cursor, group, entry);
+    }
 
-private void all(ByteArrayList group, ObjLongConsumer<ByteArrayList> match) {
+    private void all(ByteArrayList group, ObjLongConsumer<ByteArrayList> match) {
         for (boolean more = read(cursor.seek(group));
                 more && TreeKeys.compareStarts(entry, 0, group) == 0;
                 more = read(cursor.next())) {

@@ -1,16 +1,16 @@
 package io.freshet.dataflow.operator.band;
 
-import it.unimi.dsi.fastutil.bytes.ByteArrayList;
-import io.freshet.dataflow.state.KeyedTable;
-import java.util.function.ObjLongConsumer;
-import io.freshet.dataflow.batch.PackedRows;
 import io.freshet.core.row.RowBuilder;
+import io.freshet.core.row.Vector;
+import io.freshet.dataflow.batch.PackedRows;
+import io.freshet.dataflow.operator.TreeKeys;
+import io.freshet.dataflow.state.KeyedTable;
 import io.freshet.dataflow.state.RowIndex;
 import io.freshet.dataflow.state.SortedBag;
 import io.freshet.dataflow.state.StateStore;
-import io.freshet.dataflow.operator.TreeKeys;
 import io.freshet.expr.value.ValueOrder;
-import io.freshet.core.row.Vector;
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import java.util.function.ObjLongConsumer;
 
 /**
  * Rows in order of their join key and a value. Sorting costs several times what hashing does, so a key's rows are only
@@ -53,7 +53,11 @@ final class Points {
     /** Replaces the contents of {@code out}, and says whether the value can match, as all but NULL can. */
     boolean sortKey(Vector values, int row, byte forError, ByteArrayList out) {
         out.clear();
-        if (values.isError(row)) { out.add(forError); } else { order.appendSortKey(values, row, out); }
+        if (values.isError(row)) {
+            out.add(forError);
+        } else {
+            order.appendSortKey(values, row, out);
+        }
         return !values.isNull(row);
     }
 
@@ -65,10 +69,17 @@ final class Points {
 
     /** Adds an entry unless its key may have intervals, and says whether it did. */
     boolean addUnsorted(PackedRows entries, int row, long diff) {
-        if (sortedKeys.find(entries.data(), entries.start(row), entries.keyLength(row), entries.hash(row)) != StateStore.NONE) {
+        if (sortedKeys.find(entries.data(), entries.start(row), entries.keyLength(row), entries.hash(row))
+                != StateStore.NONE) {
             return false;
         }
-        unsorted.add(entries.data(), entries.start(row), entries.keyLength(row), entries.length(row), entries.hash(row), diff);
+        unsorted.add(
+                entries.data(),
+                entries.start(row),
+                entries.keyLength(row),
+                entries.length(row),
+                entries.hash(row),
+                diff);
         return true;
     }
 
@@ -79,16 +90,25 @@ final class Points {
     }
 
     /** Gives each entry, which ends with its row, and its count. */
-    void between(ByteArrayList group, int hash, ByteArrayList low, ByteArrayList high, ObjLongConsumer<ByteArrayList> match) {
+    void between(
+            ByteArrayList group,
+            int hash,
+            ByteArrayList low,
+            ByteArrayList high,
+            ObjLongConsumer<ByteArrayList> match) {
         sort(group, hash);
         scan(group, low, high, match);
-        if (everFailed) { scan(group, anywhere, anywhere, match); }
+        if (everFailed) {
+            scan(group, anywhere, anywhere, match);
+        }
     }
 
     /** Forgets a key that has no interval, if it has no sorted row either. */
     void release(ByteArrayList group, int hash) {
         int known = sortedKeys.find(group.elements(), 0, group.size(), hash);
-        if (known != StateStore.NONE && !TreeKeys.hasStart(cursor, group, key)) { sortedKeys.remove(known); }
+        if (known != StateStore.NONE && !TreeKeys.hasStart(cursor, group, key)) {
+            sortedKeys.remove(known);
+        }
     }
 
     private void sort(ByteArrayList group, int hash) {
@@ -104,12 +124,17 @@ final class Points {
         }
     }
 
-    private int firstUnsorted(ByteArrayList group, int hash) { return unsorted.first(group.elements(), 0, group.size(), hash); }
+    private int firstUnsorted(ByteArrayList group, int hash) {
+        return unsorted.first(group.elements(), 0, group.size(), hash);
+    }
 
-    private void scan(ByteArrayList group, ByteArrayList low, ByteArrayList high, ObjLongConsumer<ByteArrayList> match) {
+    private void scan(
+            ByteArrayList group, ByteArrayList low, ByteArrayList high, ObjLongConsumer<ByteArrayList> match) {
         for (boolean more = cursor.seek(start(group, low)); more; more = cursor.next()) {
             cursor.copyKey(key);
-            if (TreeKeys.compareStarts(key, 0, group) != 0 || TreeKeys.compareStarts(key, group.size(), high) > 0) { return; }
+            if (TreeKeys.compareStarts(key, 0, group) != 0 || TreeKeys.compareStarts(key, group.size(), high) > 0) {
+                return;
+            }
             match.accept(key, cursor.count());
         }
     }
