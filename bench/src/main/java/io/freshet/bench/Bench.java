@@ -34,9 +34,16 @@ public final class Bench {
      * @param length the least time to measure for
      * @param replayLag how late every replica replays
      * @param checkEvery the oracle recomputes one sample in this many
+     * @param writeThrough the gateways that take the commits, or none for all of them
      */
     public record Options(
-            Scenario scenario, Load load, Duration warmUp, Duration length, Duration replayLag, int checkEvery) {}
+            Scenario scenario,
+            Load load,
+            Duration warmUp,
+            Duration length,
+            Duration replayLag,
+            int checkEvery,
+            List<String> writeThrough) {}
 
     private static final Duration CATCH_UP_LIMIT = Duration.ofMinutes(3);
     /** A meeting changes the catalog, after which gateways bind their statements again. */
@@ -55,7 +62,8 @@ public final class Bench {
         this.cluster = cluster;
         this.options = options;
         this.out = out;
-        this.gateways = options.scenario().route(cluster).writingTo(primaries);
+        this.gateways =
+                options.scenario().route(cluster, options.writeThrough()).writingTo(primaries);
         this.random = new SplittableRandom(options.load().seed());
     }
 

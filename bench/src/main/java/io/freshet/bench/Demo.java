@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -28,7 +29,7 @@ public final class Demo implements AutoCloseable {
     /** Loads an empty cluster, and starts the clients. Progress is written to {@code out}. */
     public Demo(Cluster cluster, Load load, PrintWriter out) throws SQLException {
         this.cluster = cluster;
-        this.gateways = WIDEST.route(cluster);
+        this.gateways = WIDEST.route(cluster, List.of());
         this.load = load;
         this.lumen = Lumen.prepare(gateways, load, null, out);
         lumen.start(new SplittableRandom(load.seed()), Duration.ZERO, out);

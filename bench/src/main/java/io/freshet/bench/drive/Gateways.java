@@ -15,24 +15,24 @@ import org.jspecify.annotations.Nullable;
 /** Which gateways the clients use. */
 public final class Gateways {
     private final List<Endpoint> shared;
-    private final Map<Source, Endpoint> dedicated;
+    private final Map<Source, List<Endpoint>> dedicated;
     private final @Nullable Duration silence;
     private final @Nullable Primaries primaries;
     private final Set<Endpoint> failed = ConcurrentHashMap.newKeySet();
 
-    /** Everyone uses the shared gateways, except the writers of a source that has one dedicated to it. */
-    public Gateways(List<Endpoint> shared, Map<Source, Endpoint> dedicated) {
+    /** Everyone uses the shared gateways, except the writers of a source that has some dedicated to it. */
+    public Gateways(List<Endpoint> shared, Map<Source, List<Endpoint>> dedicated) {
         this(shared, dedicated, null);
     }
 
     /** The same, and subscribers leave a gateway that has been silent for this long. */
-    public Gateways(List<Endpoint> shared, Map<Source, Endpoint> dedicated, @Nullable Duration silence) {
+    public Gateways(List<Endpoint> shared, Map<Source, List<Endpoint>> dedicated, @Nullable Duration silence) {
         this(shared, dedicated, silence, null);
     }
 
     private Gateways(
             List<Endpoint> shared,
-            Map<Source, Endpoint> dedicated,
+            Map<Source, List<Endpoint>> dedicated,
             @Nullable Duration silence,
             @Nullable Primaries primaries) {
         this.primaries = primaries;
@@ -77,8 +77,7 @@ public final class Gateways {
     }
 
     List<Endpoint> forWriters(Source source) {
-        Endpoint own = primaries == null ? dedicated.get(source) : primaries.endpoint(source);
-        return own == null ? shared : List.of(own);
+        return primaries == null ? dedicated.getOrDefault(source, shared) : List.of(primaries.endpoint(source));
     }
 
     /** Says that a scenario is about to kill this gateway, so its subscribers' way back is reported apart. */

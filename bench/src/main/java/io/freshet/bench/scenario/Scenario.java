@@ -7,10 +7,13 @@ import io.freshet.bench.wire.Endpoint;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.SequencedMap;
 
 /** The scenarios of the Lumen workload. */
 public enum Scenario {
@@ -54,14 +57,22 @@ public enum Scenario {
         return !EnumSet.of(STEADY, HOT_ROW, ROLLING_RESTART, RESIZE, RECONNECT).contains(this);
     }
 
-    public Gateways route(Cluster cluster) {
-        List<Endpoint> all = List.copyOf(cluster.gateways().values());
-        if (all.size() < gatewayCount()) {
-            throw new BenchException(this + " needs " + gatewayCount() + " gateways");
+    /** The gateways in {@code forWriters}, if there are any, take the commits and nothing else. */
+    public Gateways route(Cluster cluster, List<String> forWriters) {
+        SequencedMap<String, Endpoint> others = new LinkedHashMap<>(cluster.gateways());
+        List<Endpoint> writers = forWriters.stream().map(others::remove).toList();
+        if (writers.contains(null) || others.size() < gatewayCount()) {
+            throw new BenchException(this + " needs " + gatewayCount() + " gateways"
+                    + (writers.isEmpty() ? "" : " beside " + forWriters + ", which must exist"));
         }
-        return gatewayCount() > SHARED_GATEWAYS
-                ? new Gateways(all.subList(0, all.size() - 1), Map.of(Source.CARRIERS, all.getLast()))
-                : new Gateways(all, Map.of(), this == MACHINE_LOSS ? SILENCE : null);
+        Map<Source, List<Endpoint>> dedicated = new EnumMap<>(Source.class);
+        if (!writers.isEmpty()) {
+            EnumSet.allOf(Source.class).forEach(source -> dedicated.put(source, writers));
+        }
+        if (gatewayCount() > SHARED_GATEWAYS) {
+            dedicated.put(Source.CARRIERS, List.of(others.pollLastEntry().getValue()));
+        }
+        return new Gateways(List.copyOf(others.values()), dedicated, this == MACHINE_LOSS ? SILENCE : null);
     }
 
     /** How long a run lasts if the user doesn't say. A run never ends before its script does. */

@@ -99,6 +99,13 @@ final class BenchCommand extends LumenCommand {
     @Mixin
     private final PostgresOptions postgres = new PostgresOptions();
 
+    @Option(
+            names = "--write-through",
+            split = ",",
+            paramLabel = "GATEWAY",
+            description = "With --on: send the commits through these gateways, and the rest through the others.")
+    private List<String> writeThrough = List.of();
+
     @Option(names = "--json", description = "End with one line of JSON.")
     private boolean json;
 
@@ -149,7 +156,8 @@ final class BenchCommand extends LumenCommand {
         return IntStream.rangeClosed(1, copies)
                 .filter(number -> onlyCopy == null || onlyCopy == number)
                 .mapToObj(number -> load(1).of(new Copy(number, copies), subscribers))
-                .map(load -> new Bench.Options(scenario, load, Duration.ofSeconds(warmUp), length, lag, checkEvery))
+                .map(load -> new Bench.Options(
+                        scenario, load, Duration.ofSeconds(warmUp), length, lag, checkEvery, writeThrough))
                 .toList();
     }
 
