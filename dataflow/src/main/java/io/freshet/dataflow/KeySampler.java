@@ -23,10 +23,11 @@ public final class KeySampler {
     private static final int ONE_ROW_IN = 16;
     private static final int LEAST_OF_A_BATCH = 2;
     private static final int MOST_OF_A_BATCH = 128;
-    /** A key is hot if it has this share of its table's changes, or less where that is much of one range's share. */
+    /**
+     * A key is hot if it has this share of its table's changes. Among n ranges, 1/n² is enough, since a few such keys
+     * that fall together already make their range the one that all the others wait for.
+     */
     private static final double HOT_SHARE = 0.15;
-
-    private static final double SHARE_OF_A_RANGE = 0.2;
     /** Fewer sightings than this may be chance. */
     private static final int LEAST_SIGHTINGS = 12;
 
@@ -61,7 +62,7 @@ public final class KeySampler {
     private final RowReader reader = new RowReader();
 
     KeySampler(Program program, List<TableInput> inputs, int ranges) {
-        this.hotShare = Math.min(HOT_SHARE, SHARE_OF_A_RANGE / ranges);
+        this.hotShare = Math.min(HOT_SHARE, 1.0 / ranges / ranges);
         this.inputs = inputs;
         this.rowsFed = new long[inputs.size()];
         Set<Origin> keys = keyColumns(program);

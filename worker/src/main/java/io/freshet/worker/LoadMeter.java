@@ -15,7 +15,7 @@ final class LoadMeter {
     private static final long SAMPLE_NANOS = 5_000_000_000L;
 
     private static final int LONGEST_VALUE = 200;
-    private static final int MOST_KEYS = 12;
+    private static final int MOST_KEYS = 24;
 
     private final Env env;
     private final KeySampler sampler;

@@ -59,6 +59,7 @@ public final class HotJoin {
             check(readOwnWrites(sql));
             loading.finish();
             warmUp(sql, warmUp);
+            timeOneRound(sql); // Big steps take paths that the small ones have left uncompiled.
             List<Round> results = new ArrayList<>();
             while (results.size() < rounds) {
                 results.add(timeOneRound(sql));

@@ -37,7 +37,7 @@ final class ScaleOutCommand extends BaseCommand {
             names = "--rows",
             paramLabel = "N",
             description = "Shipments, all changed in each round. The default is ${DEFAULT-VALUE}.")
-    private int rows = 500_000;
+    private int rows = 1_000_000;
 
     @Option(names = "--rounds", paramLabel = "N", description = "How many are timed. The default is ${DEFAULT-VALUE}.")
     private int rounds = 3;
