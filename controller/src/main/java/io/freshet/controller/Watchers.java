@@ -99,7 +99,7 @@ final class Watchers {
         Set<Long> placed =
                 groups.stream().flatMap(group -> group.views().stream()).collect(Collectors.toSet());
         Map<List<String>, List<Long>> bySources = new LinkedHashMap<>();
-        for (ViewDef view : state.catalog().views()) {
+        for (ViewDef view : state.catalog().runningViews()) {
             if (!placed.contains(view.id())) {
                 bySources
                         .computeIfAbsent(view.sources(), _ -> new ArrayList<>())
@@ -124,7 +124,7 @@ final class Watchers {
             return health.waitingFor();
         }
         return switch (health.phase()) {
-            case FILLING -> "its workers, which are filling it";
+            case FILLING -> "its workers, which are filling it (" + group.speaker().load().fillPercent() + "%)";
             case CATCHING_UP -> "its workers, which are catching up";
             case FAILED, BROKEN -> "workers to take over from those that failed";
             case READY -> null;

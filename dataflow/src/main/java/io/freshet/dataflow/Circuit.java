@@ -1,5 +1,6 @@
 package io.freshet.dataflow;
 
+import io.freshet.dataflow.state.StateStore;
 import io.freshet.core.Check;
 import io.freshet.core.Hashing;
 import io.freshet.core.KeyRange;
@@ -51,7 +52,10 @@ final class Circuit {
     /** The hash of the empty key. Its range holds whatever must be in a single range. */
     private static final long NO_KEY = Hashing.hash(new byte[0]);
 
-    private final KeyRange here;
+    private record Part(Operator operator, StateStore store) {}
+
+private final KeyRange here;
+private final List<Part> parts = new ArrayList<>();
     private final Workspace workspace;
     private final List<Stage> stages;
     private final List<ExchangeOperator> exchanges = new ArrayList<>();
@@ -67,7 +71,9 @@ final class Circuit {
                 .limit(program.stages())
                 .toList();
         for (Program.Step step : program.steps()) {
-            Operator operator = create(step);
+            StateStore own = workspace.store().part();
+Operator operator = create(step, new Workspace(own, workspace.results(), workspace.checkpoint()));
+parts.add(new Part(operator, own));
             operators.put(step.node(), operator);
             stages.get(step.stage()).operators.add(operator);
             connect(step.node(), operator);
@@ -78,7 +84,9 @@ final class Circuit {
         return stages;
     }
 
-    /** Gives a source rows that are laid out like this. */
+    Usage usage() { return new Usage(parts.stream().mapToLong(part -> part.store.bytes()).toArray(), parts.stream().mapToLong(part -> part.operator.emitted()).toArray()); }
+
+/** Gives a source rows that are laid out like this. */
     void feed(Node source, Layout layout, RowBatch rows) {
         Operator operator = operatorOf(source);
         layout.decode(rows, chunk -> {
@@ -129,7 +137,7 @@ final class Circuit {
         return feedbacks.computeIfAbsent(loop, _ -> new Relay());
     }
 
-    private Operator create(Program.Step step) {
+    private Operator create(Program.Step step, Workspace workspace) {
         Node node = step.node();
         Columns columns = new Columns(step.read(), step.live(), node.width());
         return switch (node.op()) {

@@ -65,4 +65,6 @@ public interface RangeDataflow {
 
     /** The memory that state and pending output take. */
     long stateBytes();
+
+Usage usage();
 }

@@ -112,7 +112,10 @@ final class RunningRange implements RangeDataflow {
         return bytes;
     }
 
-    private List<byte[]> finishStage() {
+    @Override
+public Usage usage() { return circuit.usage(); }
+
+private List<byte[]> finishStage() {
         Circuit.Stage stage = circuit.stages().get(nextStage);
         if (!unfinished) {
             stage.operators().forEach(Operator::flush);

@@ -18,7 +18,10 @@ public final class Exprs {
     /** The name of the call that {@link #key} makes. */
     public static final String KEY = "$key";
 
-    private Exprs() {}
+    /** The name of the call that {@link #errorOf} makes. */
+public static final String ERROR_OF = "$error_of";
+
+private Exprs() {}
 
     public static Expr.Literal nullOf(SqlType type) {
         return new Expr.Literal(Datum.NULL, type);
@@ -51,7 +54,10 @@ public final class Exprs {
         return type.hasUniqueEncoding() ? value : new Expr.Call(KEY, List.of(value), type);
     }
 
-    /** The AND of the conditions, flattened and without TRUEs; TRUE if there are none. */
+    /** The message of the ERROR that an expression gives, or NULL if it gives none. This itself never fails. */
+public static Expr errorOf(Expr value) { return new Expr.Call(ERROR_OF, List.of(value), SqlType.TEXT); }
+
+/** The AND of the conditions, flattened and without TRUEs; TRUE if there are none. */
     public static Expr and(List<? extends Expr> conditions) {
         List<Expr> operands = new ArrayList<>();
         conditions.forEach(condition -> operands.addAll(conjuncts(condition)));

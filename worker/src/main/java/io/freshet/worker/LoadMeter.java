@@ -1,5 +1,6 @@
 package io.freshet.worker;
 
+import io.freshet.controller.load.ViewShares;
 import io.freshet.controller.load.HotKey;
 import io.freshet.controller.load.RangeLoad;
 import io.freshet.core.row.RowBatch;
@@ -25,6 +26,7 @@ final class LoadMeter {
     private long sampledSince;
     private long cpuBefore;
     private long rows;
+private long filledRows;
     private boolean wasLevel;
 
     LoadMeter(Env env, KeySampler sampler, long stateLimitBytes) {
@@ -39,13 +41,11 @@ final class LoadMeter {
     /** Counts rows that the range was fed. Those of a fill say nothing about which keys change. */
     void fed(int input, RowBatch batch, boolean filling) {
         rows += batch.size();
-        if (!filling) {
-            sampler.sample(input, batch);
-        }
+        if (filling) { filledRows += batch.size(); } else { sampler.sample(input, batch); }
     }
 
     /** @param isLevel whether the range is past its fill and, as far as it knows, its catching up */
-    RangeLoad read(long stateBytes, long stepNanos, boolean isLevel) {
+    RangeLoad read(long stateBytes, long stepNanos, boolean isLevel, ViewShares shares) {
         long now = env.nanoTime();
         long cpu = env.cpuNanos();
         if (now - sampledSince >= SAMPLE_NANOS) {
@@ -65,7 +65,7 @@ final class LoadMeter {
                 stateLimitBytes,
                 stepNanos / 1000,
                 hotKeys,
-                wasLevel && isLevel);
+                wasLevel && isLevel, filledRows, shares);
         wasLevel = isLevel;
         readAt = now;
         cpuBefore = cpu;

@@ -1,5 +1,6 @@
 package io.freshet.worker;
 
+import io.freshet.plan.OperatorProfile;
 import io.freshet.controller.load.RangeLoad;
 import io.freshet.controller.placement.RangeReport;
 import io.freshet.controller.placement.RangeReport.Phase;
@@ -30,6 +31,7 @@ final class RangeTask implements Refresh.Ending {
     private volatile RangeReport report;
     private volatile RangeLoad load = RangeLoad.UNKNOWN;
     private volatile long computed;
+private volatile @Nullable OperatorMeter operators;
     private volatile boolean stopping;
     private @Nullable Refresh refresh;
 
@@ -51,7 +53,13 @@ final class RangeTask implements Refresh.Ending {
         return load;
     }
 
-    /** The seq of the last moment that the range has computed. */
+    /** The operators that work for a view, as last measured. Any thread may ask. */
+List<OperatorProfile> profile(long view) {
+OperatorMeter meter = operators;
+return meter == null ? List.of() : meter.profile(view);
+}
+
+/** The seq of the last moment that the range has computed. */
     long computed() {
         return computed;
     }
@@ -94,6 +102,7 @@ final class RangeTask implements Refresh.Ending {
             return;
         }
         refresh = new Refresh(loop, run, range, views, dataflow, this);
+operators = refresh.operators();
         loop.every(Cadence.of(loop.config()).look(range.index()), this::takeStock);
         loop.every(Work.LOAD_PERIOD, this::measure);
     }
@@ -161,6 +170,7 @@ final class RangeTask implements Refresh.Ending {
         if (refresh != null) {
             refresh.close();
             refresh = null;
+operators = null;
         }
     }
 }

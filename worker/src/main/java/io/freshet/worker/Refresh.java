@@ -1,5 +1,6 @@
 package io.freshet.worker;
 
+import io.freshet.controller.load.ViewShares;
 import io.freshet.controller.load.RangeLoad;
 import io.freshet.controller.placement.RangeReport;
 import io.freshet.controller.placement.RangeReport.Phase;
@@ -65,6 +66,8 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
     private final @Nullable Lead lead;
     private final StepTimes times;
     private final LoadMeter meter;
+private final OperatorMeter operators;
+private final boolean reportsShares;
     private final Counter leasedSteps;
     private State state = State.READING;
     private Moment step;
@@ -86,7 +89,9 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
         Limits limits = limits(env, ending);
         this.dataflow = group.open(range.index(), limits);
         this.meter = new LoadMeter(env, group.newKeySampler(), limits.stateBytes());
-        this.gate = new Gate(env, group.inputs(), range, run.start(), this);
+        this.operators = new OperatorMeter(env, group, dataflow, views);
+this.reportsShares = range.index() < ViewShares.REPORTING_RANGES;
+this.gate = new Gate(env, group.inputs(), range, run.start(), this);
         this.exchange = new Exchange(env, run, range, this);
         this.lead = range.index() == 0 ? new Lead(env, run, views, exchange.branches(), this::onProgress) : null;
         onProgress();
@@ -133,10 +138,13 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
 
     /** What the range has cost since the last call. */
     RangeLoad measure() {
-        return meter.read(dataflow.stateBytes(), times.takeMedianNanos(), phase() == Phase.READY);
+        operators.read();
+return meter.read(dataflow.stateBytes(), times.takeMedianNanos(), phase() == Phase.READY, reportsShares ? operators.shares(run.views()) : ViewShares.NONE);
     }
 
-    @Nullable
+    OperatorMeter operators() { return operators; }
+
+@Nullable
     String rebuildReason() {
         return lead == null ? null : lead.rebuildReason();
     }

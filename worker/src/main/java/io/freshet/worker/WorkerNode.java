@@ -1,5 +1,8 @@
 package io.freshet.worker;
 
+import io.freshet.runtime.net.Calls;
+import java.util.List;
+import io.freshet.controller.protocol.Profiling;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.controller.load.RangeLoad;
 import io.freshet.controller.placement.WorkerId;
@@ -32,6 +35,7 @@ public final class WorkerNode implements Node {
                 env, env.config().names(Role.CONTROLLER), Work.PROTOCOL, new Session(), cadence.slowness());
         this.loadReportedAt = env.nanoTime();
         env.onMembership(this::obeyPending);
+Calls.serve(env.network(), Profiling.PROTOCOL, this::profile);
         env.every(cadence.keepAlive(), this::report);
     }
 
@@ -64,7 +68,12 @@ public final class WorkerNode implements Node {
                 loads));
     }
 
-    private void obeyPending() {
+    private void profile(Profiling.Request request, Calls.Responder<Profiling.Reply> reply) {
+RangeTask task = tasks.get(request.run());
+env.offload(() -> new Profiling.Reply(task == null ? List.of() : task.profile(request.view())), reply);
+}
+
+private void obeyPending() {
         while (!pending.isEmpty() && pending.element().epoch() <= env.config().epoch()) {
             obey(pending.remove());
         }

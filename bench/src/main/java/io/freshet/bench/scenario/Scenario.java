@@ -25,6 +25,15 @@ public enum Scenario {
     THREE_FAILURES,
     HOT_ROW,
     NODE_LOSS,
+
+/** A view that joins the two biggest tables is created. */
+NEW_JOIN,
+
+/** One join explodes as it fills, and another later, in a group that it shares. */
+EXPLODING_JOIN,
+
+/** A column comes and goes, and views that have subscribers are replaced. */
+LIVE_CHANGES,
     /** Needs a cluster on several machines. */
     MACHINE_LOSS,
     ROLLING_RESTART,
@@ -45,8 +54,7 @@ public enum Scenario {
 
     /** Whether it names Lumen's sources or rows. The others suit any workload. */
     public boolean needsLumen() {
-        return this == BULK_LOAD
-                || this == PARTITION
+        return changesTheCatalog() || this == BULK_LOAD || this == PARTITION
                 || this == THREE_FAILURES
                 || this == HOT_ROW
                 || this == MACHINE_LOSS
@@ -54,8 +62,10 @@ public enum Scenario {
     }
 
     public boolean injectsFaults() {
-        return !EnumSet.of(STEADY, HOT_ROW, ROLLING_RESTART, RESIZE, RECONNECT).contains(this);
+        return !changesTheCatalog() && !EnumSet.of(STEADY, HOT_ROW, ROLLING_RESTART, RESIZE, RECONNECT).contains(this);
     }
+
+    private boolean changesTheCatalog() { return this == NEW_JOIN || this == EXPLODING_JOIN || this == LIVE_CHANGES; }
 
     /** The gateways in {@code forWriters}, if there are any, take the commits and nothing else. */
     public Gateways route(Cluster cluster, List<String> forWriters) {
@@ -92,7 +102,10 @@ public enum Scenario {
             case PARTITION -> Scripts.partition(stage);
             case THREE_FAILURES -> Scripts.threeFailures(stage);
             case HOT_ROW -> Scripts.hotRow(stage);
-            case NODE_LOSS -> Scripts.nodeLoss(stage);
+            case NEW_JOIN -> DefinitionScripts.play(stage, DefinitionScripts::newJoin);
+case EXPLODING_JOIN -> DefinitionScripts.play(stage, DefinitionScripts::explodingJoin);
+case LIVE_CHANGES -> DefinitionScripts.play(stage, DefinitionScripts::liveChanges);
+case NODE_LOSS -> Scripts.nodeLoss(stage);
             case MACHINE_LOSS -> Scripts.machineLoss(stage);
             case ROLLING_RESTART -> Scripts.rollingRestart(stage);
             case RESIZE -> Scripts.resize(stage);

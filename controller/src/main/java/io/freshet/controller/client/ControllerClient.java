@@ -1,5 +1,6 @@
 package io.freshet.controller.client;
 
+import io.freshet.controller.load.ViewLoad;
 import io.freshet.consensus.client.LeaderClient;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.controller.load.RunLoad;
@@ -39,7 +40,8 @@ public final class ControllerClient {
     private final LeaderClient<Request, Reply> calls;
     private final LeaderLink<Watch.Request, Watch.Event> watch;
     private final LagClock clock;
-    private volatile Frontier heads = Frontier.EMPTY;
+    private volatile Map<Long, ViewLoad> viewLoads = Map.of();
+private volatile Frontier heads = Frontier.EMPTY;
     private volatile Map<Long, Watch.Group> groupOfView = Map.of();
 
     /** Connects. {@code onCatalog} is called on the loop with every later version of the catalog. */
@@ -107,7 +109,15 @@ public final class ControllerClient {
         return call(
                 new ControllerCalls.GetLoad(),
                 READ_TIMEOUT,
-                (reply, result) -> result.complete(((ControllerCalls.Load) reply).runs()));
+                (reply, result) -> {
+List<RunLoad> runs = ((ControllerCalls.Load) reply).runs();
+viewLoads = ViewLoad.byView(runs);
+result.complete(runs);
+});
+}
+
+/** What a view cost when {@link #load} was last answered, or null if it had no run. */
+public @Nullable ViewLoad lastLoad(long view) { return viewLoads.get(view);
     }
 
     /** How long ago the moment was taken. */

@@ -10,6 +10,7 @@ import java.util.List;
  * @param stateLimitBytes the state at which it would be stopped
  * @param stepMicros the median time of a step, once every range had its input
  * @param isSteady whether it was filled and had caught up for all of that time
+ * @param filledRows the rows of its snapshot that it has read
  */
 public record RangeLoad(
         double cores,
@@ -18,7 +19,7 @@ public record RangeLoad(
         long stateLimitBytes,
         long stepMicros,
         List<HotKey> hotKeys,
-        boolean isSteady) {
+        boolean isSteady, long filledRows, ViewShares shares) {
     /** That of a range which has yet to report. */
-    public static final RangeLoad UNKNOWN = new RangeLoad(0, 0, 0, Long.MAX_VALUE, 0, List.of(), false);
+    public static final RangeLoad UNKNOWN = new RangeLoad(0, 0, 0, Long.MAX_VALUE, 0, List.of(), false, 0, ViewShares.NONE);
 }

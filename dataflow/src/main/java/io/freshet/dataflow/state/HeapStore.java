@@ -1,8 +1,15 @@
 package io.freshet.dataflow.state;
 
+import org.jspecify.annotations.Nullable;
 /** The store whose structures are arrays on the Java heap. */
 final class HeapStore implements StateStore {
-    private long bytes;
+    private final @Nullable HeapStore whole;
+private long bytes;
+
+HeapStore(@Nullable HeapStore whole) { this.whole = whole; }
+
+@Override
+public StateStore part() { return new HeapStore(this); }
 
     @Override
     public KeyedTable table(int words) {
@@ -42,5 +49,6 @@ final class HeapStore implements StateStore {
     /** Records memory that a structure took or, when negative, gave back. */
     void account(long change) {
         bytes += change;
+if (whole != null) { whole.account(change); }
     }
 }

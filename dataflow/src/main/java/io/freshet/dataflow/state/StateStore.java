@@ -6,7 +6,7 @@ public interface StateStore {
     int NONE = 0;
 
     static StateStore inMemory() {
-        return new HeapStore();
+        return new HeapStore(null);
     }
 
     /** A table with this many words in each entry. */
@@ -22,6 +22,9 @@ public interface StateStore {
 
     WordLists wordLists();
 
-    /** The memory that all the structures take. */
+    /** A store whose memory is counted on its own, and in this one too. */
+StateStore part();
+
+/** The memory that all the structures take. */
     long bytes();
 }

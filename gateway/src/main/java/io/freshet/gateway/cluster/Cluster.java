@@ -1,5 +1,6 @@
 package io.freshet.gateway.cluster;
 
+import io.freshet.gateway.query.FailingRows;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
@@ -40,6 +41,7 @@ public final class Cluster {
     private final ControllerClient controller;
     private final Mirror mirror;
     private final Meters meters;
+private final FailingRows failingRows = new FailingRows(this);
     private final long maxConnections;
     private final long historyBase;
     private final Map<String, SourceWriter> writers = new HashMap<>();
@@ -67,7 +69,9 @@ public final class Cluster {
         return mirror;
     }
 
-    public Meters meters() {
+    public FailingRows failingRows() { return failingRows; }
+
+public Meters meters() {
         return meters;
     }
 
@@ -172,7 +176,8 @@ public final class Cluster {
             if (!(Futures.cause(failure) instanceof SqlException error) || !mayBeStale(error.state())) {
                 return CompletableFuture.failedFuture(failure);
             }
-            return job.await(controller.refreshCatalog())
+            if (catalog().version() != version) { return withCurrentCatalog(job, work); }
+return job.await(controller.refreshCatalog())
                     .thenCompose(fresh -> fresh.version() == version
                             ? CompletableFuture.failedFuture(failure)
                             : withCurrentCatalog(job, work));

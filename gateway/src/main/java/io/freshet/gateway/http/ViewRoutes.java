@@ -1,5 +1,6 @@
 package io.freshet.gateway.http;
 
+import java.util.List;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.auth.User;
@@ -32,9 +33,8 @@ final class ViewRoutes {
     CompletableFuture<Done> read(Job job, Exchange exchange, String name, User user) {
         return cluster.withCurrentCatalog(job, () -> {
                     ViewRequest request = ViewRequest.parse(exchange, cluster.catalog(), name, user);
-                    return job.await(cluster.mirror()
-                                    .read(request.view(), request.filter(), cluster.minFrontier(request.settings())))
-                            .thenApply(rows -> new Contents(request.view(), rows));
+                    CompletableFuture<ViewRows> read = job.await(cluster.mirror().read(request.view(), request.filter(), cluster.minFrontier(request.settings())));
+return cluster.failingRows().name(job, user, List.of(request.view()), read).thenApply(rows -> new Contents(request.view(), rows));
                 })
                 .thenCompose(contents -> send(job, exchange, contents));
     }

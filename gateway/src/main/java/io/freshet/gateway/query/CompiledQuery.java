@@ -36,7 +36,8 @@ public final class CompiledQuery {
     /** As much of the query's order as is one of its only input's columns, if the query is such a projection. */
     final List<SortKey> inputOrder;
 
-    private final Catalog catalog;
+    private final List<ViewDef> views;
+private final Catalog catalog;
     private final Predicate<ViewDef> stored;
     private final Map<Leaf, Plan> placeholders = new HashMap<>();
 
@@ -50,7 +51,8 @@ public final class CompiledQuery {
         this.offset = Evaluator.compile(select.offset());
         this.limit = Evaluator.compile(select.limit());
         this.plan = extract(Pushdown.apply(select.plan()), ColumnUse.all(select.plan()));
-        this.projection = projection(plan);
+        this.views = inputs.stream().filter(Input.View.class::isInstance).map(input -> ((Input.View) input).view()).distinct().toList();
+this.projection = projection(plan);
         this.inputOrder = projection == null ? List.of() : inputOrder(plan, select.order());
     }
 
@@ -88,13 +90,12 @@ public final class CompiledQuery {
     }
 
     /** The views that it reads from the mirror. */
-    public List<ViewDef> views() {
-        return inputs.stream()
-                .filter(Input.View.class::isInstance)
-                .map(input -> ((Input.View) input).view())
-                .distinct()
-                .toList();
-    }
+    public List<ViewDef> views() { return views; }
+
+/** The scan that a placeholder in {@link #plan} stands for. */
+Plan scanOf(Plan placeholder) { return placeholders.entrySet().stream().filter(entry -> entry.getValue().equals(placeholder)).findFirst().orElseThrow().getKey().scan; }
+
+Catalog catalog() { return catalog; }
 
     private boolean isLeaf(Plan node) {
         return node instanceof Plan.ViewScan scan

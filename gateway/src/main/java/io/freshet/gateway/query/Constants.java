@@ -1,5 +1,6 @@
 package io.freshet.gateway.query;
 
+import io.freshet.plan.Plan;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
@@ -19,7 +20,9 @@ public final class Constants {
         });
     }
 
-    /** The parameters as one encoded row, which is how a source takes them. */
+    public static Plan fix(Plan plan, Bindings bindings) { return plan.mapExpressions(expr -> fix(expr, bindings)); }
+
+/** The parameters as one encoded row, which is how a source takes them. */
     public static byte[] encode(Bindings bindings) {
         RowBuilder row = new RowBuilder();
         bindings.parameters().forEach(value -> value.addTo(row));

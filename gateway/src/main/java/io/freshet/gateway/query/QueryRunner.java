@@ -75,7 +75,7 @@ public final class QueryRunner {
 
     /** The plan with this execution's parameters and time in it. */
     Plan fixedPlan() {
-        return query.plan.mapExpressions(expr -> Constants.fix(expr, bindings));
+        return Constants.fix(query.plan, bindings);
     }
 
     private CompletableFuture<RowSource> compute(List<Answer> inputs) {

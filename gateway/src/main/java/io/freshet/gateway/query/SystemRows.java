@@ -9,5 +9,8 @@ import java.util.concurrent.CompletableFuture;
 /** The contents of the gateway's own relations and table functions, as one user may see them. */
 @FunctionalInterface
 public interface SystemRows {
-    CompletableFuture<RowSource> open(Job job, String schema, String name, List<Datum> arguments);
+    /** For a query that is known to read none. */
+SystemRows NONE = (_, schema, name, _) -> { throw new IllegalStateException("unexpected scan of " + schema + "." + name); };
+
+CompletableFuture<RowSource> open(Job job, String schema, String name, List<Datum> arguments);
 }

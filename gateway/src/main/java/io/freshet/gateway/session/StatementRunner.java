@@ -125,7 +125,8 @@ final class StatementRunner {
             case Bound.Define define -> CompletableFuture.completedFuture(writes.define(define));
             case Bound.ManageSource manage -> new SourceChanges(session).run(job, manage, planned.catalog());
             case Bound.Rows rows -> reads.rows(job, rows, planned, bindings).thenApply(result -> result);
-            case Bound.CopyOut copy -> reads.copyOut(job, copy, planned, bindings);
+            case Bound.Explain explain -> reads.explain(job, explain, planned, bindings);
+case Bound.CopyOut copy -> reads.copyOut(job, copy, planned, bindings);
             case Bound.DeclareCursor cursor -> reads.declare(job, cursor, planned, bindings);
         };
     }

@@ -1,5 +1,6 @@
 package io.freshet.gateway.statement;
 
+import io.freshet.plan.ViewDef;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.plan.Plan;
@@ -20,7 +21,10 @@ record Need(Privilege privilege, long relation) {
             case Bound.ModifyEach modify -> Stream.concat(of(modify.rows()), of(modify.write()));
             case Bound.CopyIn copy ->
                 Stream.of(new Need(Privilege.INSERT, copy.table().id()));
-            case Bound.CopyOut copy -> of(copy.rows());
+            case Bound.ExplainView(ViewDef view) -> of(view.scan());
+case Bound.ExplainQuery explain -> of(explain.query());
+case Bound.ExplainCreate(ViewDef view) -> of(view.plan());
+case Bound.CopyOut copy -> of(copy.rows());
             case Bound.DeclareCursor cursor -> of(cursor.rows());
             // Only a superuser gets as far as planning one.
             case Bound.Define _, Bound.ManageSource _ -> Stream.empty();

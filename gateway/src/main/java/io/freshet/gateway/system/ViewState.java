@@ -1,5 +1,8 @@
 package io.freshet.gateway.system;
 
+import java.util.Objects;
+import java.util.Optional;
+import io.freshet.controller.load.ViewLoad;
 import io.freshet.core.Moment;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
@@ -16,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * @param frontier null while it is filling, or if its store doesn't answer; and then so is the lag
  * @param waitingFor why it is stalled; null if it is not
  * @param settled whether it and its standby are built, and are not being moved
+ * @param cpuCores its share of its group's processor time; null until it has workers, and then so is its share of the state
+ * @param fillPercent how far the first fill of the view, or of its replacement, has come; null if there is none
+ * @param replacement where a new definition of it stands; null if there is none
  */
 public record ViewState(
         ViewDef view,
@@ -23,7 +29,7 @@ public record ViewState(
         @Nullable Long lagMillis,
         @Nullable String waitingFor,
         List<String> workers,
-        boolean settled) {
+        boolean settled, @Nullable Double cpuCores, @Nullable Long stateBytes, @Nullable Integer fillPercent, @Nullable String replacement) {
 
     /** Asks the view stores, which takes a second at most. */
     public static CompletableFuture<List<ViewState>> fetch(Cluster cluster, Job job, Collection<ViewDef> views) {
@@ -38,12 +44,21 @@ public record ViewState(
         if (published != null && !view.isShownAt(published)) {
             published = null;
         }
-        return new ViewState(
+        ViewLoad load = cluster.controller().lastLoad(view.id());
+Optional<ViewDef> draft = cluster.catalog().replacements().draftOf(view);
+return new ViewState(
                 view,
                 published == null ? null : published.frontier().toString(),
                 published == null ? null : cluster.controller().lagMillis(published),
                 cluster.waitingFor(view, published),
                 cluster.controller().workers(view.id()),
-                published != null && cluster.controller().isSettled(view.id()));
-    }
+                published != null && cluster.controller().isSettled(view.id()),
+load == null ? null : load.cores(), load == null ? null : load.stateBytes(),
+draft.or(() -> Optional.of(view).filter(_ -> status != null && status.published() == null)).map(filling -> fillPercent(cluster, filling)).orElse(null),
+draft.map(next -> "waiting for " + Objects.requireNonNullElse(cluster.controller().waitingFor(next.id()), "the switch")).orElse(null)); }
+
+private static int fillPercent(Cluster cluster, ViewDef view) {
+ViewLoad load = cluster.controller().lastLoad(view.id());
+return load == null ? 0 : load.run().fillPercent();
+}
 }

@@ -20,8 +20,7 @@ public sealed interface Statement permits Command, Statement.Unbound {
                     CreateView,
                     CreateIndex,
                     DropIndex,
-                    CreateSchema,
-                    Drop,
+                    CreateSchema, Drop, ExplainView, ExplainQuery, ExplainCreate,
                     CopyIn,
                     CopyOut,
                     DeclareCursor {}
@@ -97,7 +96,13 @@ public sealed interface Statement permits Command, Statement.Unbound {
 
     record DropIndex(List<Name> names, boolean ifExists) implements Unbound {}
 
-    record CreateSchema(String name, boolean ifNotExists) implements Unbound {}
+    record ExplainView(Name view) implements Unbound {}
+
+record ExplainQuery(Select query, boolean analyze) implements Unbound {}
+
+record ExplainCreate(CreateView view) implements Unbound {}
+
+record CreateSchema(String name, boolean ifNotExists) implements Unbound {}
 
     /** DROP MATERIALIZED VIEW or DROP TABLE. */
     record Drop(boolean views, List<Name> names, boolean ifExists, boolean cascade) implements Unbound {}

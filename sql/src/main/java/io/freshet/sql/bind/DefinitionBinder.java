@@ -98,7 +98,13 @@ final class DefinitionBinder {
     }
 
     Bound createView(Statement.CreateView create) {
-        String tag = "CREATE MATERIALIZED VIEW";
+String tag = "CREATE MATERIALIZED VIEW";
+ViewDef view = view(create);
+if (create.ifNotExists() && relations.findView(create.name()).isPresent()) { return skip(tag, "relation \"" + view.name() + "\" already exists"); }
+return define(tag, List.of(view.relation() == view.id() ? new CatalogChange.CreateView(view) : new CatalogChange.ReplaceView(view)), List.of());
+}
+
+ViewDef view(Statement.CreateView create) {
         Name name = create.name();
         if (!Relations.isInViewSchema(name)) {
             throw catalog.sources().contains(name.schema())
@@ -107,9 +113,7 @@ final class DefinitionBinder {
         }
         context.storeIn("a view");
         Selection query = new QueryBinder(context).bind(create.query(), Scope.root(Clause.FROM));
-        if (create.ifNotExists() && relations.findView(name).isPresent()) {
-            return skip(tag, "relation \"" + name.name() + "\" already exists");
-        }
+        
         if (create.columns().size() > query.fields().size()) {
             throw new SqlException(SqlState.SYNTAX_ERROR, "too many column names were specified");
         }
@@ -122,7 +126,7 @@ final class DefinitionBinder {
         Plan plan = rel.toPlan();
         long id = newId();
         ViewDef replaced = create.orReplace() ? relations.findView(name).orElse(null) : null;
-        ViewDef view = new ViewDef(
+        return new ViewDef(
                 id,
                 name.name(),
                 create.text(),
@@ -131,10 +135,7 @@ final class DefinitionBinder {
                 catalog.sourcesOf(plan),
                 replaced == null ? id : replaced.relation(),
                 null);
-        return define(
-                tag,
-                List.of(replaced == null ? new CatalogChange.CreateView(view) : new CatalogChange.ReplaceView(view)),
-                List.of());
+        
     }
 
     /** Each source is a schema already, and there are no others. */

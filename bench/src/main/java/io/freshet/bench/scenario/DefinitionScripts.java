@@ -1,0 +1,125 @@
+package io.freshet.bench.scenario;
+
+import io.freshet.bench.drive.BenchException;
+import io.freshet.bench.measure.Clock;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Connection;
+import java.sql.Statement;
+
+/** The steps of the scenarios that change the catalog under load. */
+final class DefinitionScripts {
+    private static final int CALM = 5;
+    private static final int PATIENCE_SECONDS = 120;
+    private static final int EXPLOSION_SECONDS = 30;
+
+    private final Stage stage;
+    private final Statement sql;
+
+    /** One scenario. */
+    interface Script {
+        void play(DefinitionScripts with) throws SQLException;
+    }
+
+    private DefinitionScripts(Stage stage, Statement sql) {
+        this.stage = stage;
+        this.sql = sql;
+    }
+
+    static void play(Stage stage, Script script) throws SQLException {
+        try (Connection connection = stage.cluster().gateways().firstEntry().getValue().connect();
+                Statement sql = connection.createStatement()) {
+            stage.waitSeconds(CALM);
+            script.play(new DefinitionScripts(stage, sql));
+            stage.waitSeconds(CALM);
+        }
+    }
+
+    /** The view has a row for every shipment, so the view store has a big fill too. */
+    void newJoin() throws SQLException {
+        stage.note("a join of all shipments and orders is created");
+        sql.execute("""
+                CREATE MATERIALIZED VIEW shipped_orders AS
+                SELECT s.id, s.status, s.weight_kg, o.customer_id, o.priority, o.amount
+                FROM shipments.shipments s JOIN orders.orders o ON o.id = s.order_id""");
+        long start = Clock.now();
+        await("shipped_orders", "lag_ms < 1000");
+        stage.note("it is filled and fresh, after " + Clock.secondsSince(start) + " s");
+        await("shipped_orders", "settled");
+        stage.note("its standby is built too");
+    }
+
+    /** The second join is harmless while its table is empty. It is created with a neighbour, which reports its own lag. */
+    void explodingJoin() throws SQLException {
+        stage.note("every shipment is joined to every other of its carrier");
+        sql.execute("""
+                CREATE MATERIALIZED VIEW rivals AS SELECT a.id, b.id AS rival
+                FROM shipments.shipments a JOIN shipments.shipments b USING (carrier_id)""");
+        await("rivals", "waiting_for LIKE '%limit%'");
+        sql.execute("DROP MATERIALIZED VIEW rivals");
+        sql.execute("""
+                CREATE TABLE shipments.recalls (id int PRIMARY KEY, carrier_id int);
+                INSERT INTO shipments.recalls SELECT g, 0 FROM generate_series(1, 1000) g;
+                CREATE MATERIALIZED VIEW recalled AS SELECT r.id, s.id AS shipment
+                FROM shipments.recalls r JOIN shipments.shipments s USING (carrier_id);
+                CREATE MATERIALIZED VIEW neighbour AS
+                SELECT carrier_id, max(eta) FROM shipments.shipments GROUP BY carrier_id""");
+        await("recalled", "settled");
+        stage.note("a thousand rows come to match every shipment of the biggest carrier");
+        sql.execute("UPDATE shipments.recalls SET carrier_id = 1");
+        stage.note("the view in the same group was at most " + worstLag("neighbour") + " ms behind");
+        stage.note("recalled waits for " + describe("recalled", "waiting_for"));
+    }
+
+    /** Each new definition gives the same rows as the old, so the subscribers' sums are still checked. */
+    void liveChanges() throws SQLException {
+        timed("ALTER TABLE shipments.shipments ADD COLUMN insured boolean NOT NULL DEFAULT false", "a column is added");
+        for (String view : List.of("late_by_carrier_and_region", "customer_spend")) {
+            timed("CREATE OR REPLACE MATERIALIZED VIEW " + view + " AS SELECT * FROM (" + describe(view, "definition") + ") same", view + " is replaced");
+        }
+        timed("ALTER TABLE shipments.shipments DROP COLUMN insured", "the column is dropped");
+    }
+
+    private void timed(String statement, String event) throws SQLException {
+        long start = Clock.now();
+        sql.execute(statement);
+        stage.note(event + ", in " + Clock.secondsSince(start) + " s");
+    }
+
+    /** Waits until a view's row in {@code freshet.views} meets a condition, and notes what it waits for meanwhile. */
+    private void await(String view, String condition) throws SQLException {
+        String noted = "";
+        for (int second = 0; second < PATIENCE_SECONDS; second++) {
+            boolean met = describe(view, condition).equals("t");
+            String waitingFor = describe(view, "waiting_for");
+            if (!waitingFor.equals(noted) && !waitingFor.isEmpty()) {
+                stage.note(view + " waits for " + waitingFor);
+            }
+            if (met) {
+                return;
+            }
+            noted = waitingFor;
+            stage.waitSeconds(1);
+        }
+        throw new BenchException("after " + PATIENCE_SECONDS + " s, view " + view + " still lacks " + condition);
+    }
+
+    private long worstLag(String view) throws SQLException {
+        long worst = 0;
+        for (long start = Clock.now(); Clock.secondsSince(start) < EXPLOSION_SECONDS; ) {
+            String lag = describe(view, "lag_ms");
+            worst = Math.max(worst, lag.isEmpty() ? 0 : Long.parseLong(lag));
+            stage.supervisor().sleep(Duration.ofMillis(100));
+        }
+        return worst;
+    }
+
+    private String describe(String view, String column) throws SQLException {
+        try (ResultSet row = sql.executeQuery("SELECT " + column + " FROM freshet.views WHERE name = '" + view + "'")) {
+            return row.next() ? Objects.toString(row.getString(1), "") : "";
+        }
+    }
+}

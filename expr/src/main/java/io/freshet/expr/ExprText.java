@@ -1,0 +1,65 @@
+package io.freshet.expr;
+
+import java.util.stream.Collectors;
+import java.util.List;
+import io.freshet.core.SqlError;
+import io.freshet.expr.value.ValueType;
+/** Writes an expression for people to read. Only its bound form is kept, so it may not be spelled as it was written. */
+public final class ExprText {
+    private final List<String> columns;
+
+    private ExprText(List<String> columns) {
+        this.columns = columns;
+    }
+
+    /** The text of an expression over columns with these names. */
+    public static String of(Expr expr, List<String> columns) {
+        return new ExprText(columns).text(expr);
+    }
+
+    private String text(Expr expr) {
+        return switch (expr) {
+            case Expr.Column column -> columns.get(column.index());
+            case Expr.Literal literal -> literal(literal);
+            case Expr.Param param -> "$" + (param.index() + 1);
+            case Expr.Now _ -> "now()";
+            case Expr.Cast cast -> text(cast.operand());
+            case Expr.Call call when call.name().equals(Exprs.KEY) -> text(call.arguments().getFirst());
+            case Expr.Call call when call.arguments().size() == 2 && !Character.isJavaIdentifierStart(call.name().charAt(0)) -> infix(call, call.name());
+            case Expr.Call call -> call.name() + list(call, ", ");
+            case Expr.Compare compare -> infix(compare, compare.operator().symbol());
+            case Expr.And and -> infix(and, "AND");
+            case Expr.Or or -> infix(or, "OR");
+            case Expr.Not not -> "NOT " + text(not.operand());
+            case Expr.IsNull test -> "(" + text(test.operand()) + " IS NULL)";
+            case Expr.Coalesce coalesce -> "COALESCE" + list(coalesce, ", ");
+            case Expr.Case choice -> choice.branches().stream()
+                    .map(branch -> "WHEN " + text(branch.condition()) + " THEN " + text(branch.result()))
+                    .collect(Collectors.joining(" ", "CASE ", " ELSE " + text(choice.otherwise()) + " END"));
+        };
+    }
+
+    private String infix(Expr expr, String operator) {
+        return list(expr, " " + operator + " ");
+    }
+
+    private String list(Expr expr, String separator) {
+        return expr.children().stream().map(this::text).collect(Collectors.joining(separator, "(", ")"));
+    }
+
+    private static String literal(Expr.Literal literal) {
+        if (literal.value().isNull()) {
+            return "NULL";
+        }
+        if (literal.value() instanceof Datum.Failure(SqlError error)) {
+            return "error('" + error.message() + "')";
+        }
+        if (literal.type().kind() == TypeKind.BOOLEAN) {
+            return Boolean.toString(literal.value().word() != 0);
+        }
+        String text = ValueType.of(literal.type()).format(literal.value());
+        return literal.type().kind().category() == 'N' && text.matches("[\\d.]+")
+                ? text
+                : "'" + text.replace("'", "''") + "'::" + literal.type().withoutModifier();
+    }
+}

@@ -1,0 +1,55 @@
+package io.freshet.worker;
+
+import java.util.Arrays;
+import io.freshet.dataflow.Dataflow;
+import io.freshet.runtime.Env;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import io.freshet.plan.OperatorProfile;
+import io.freshet.dataflow.Profiler;
+import io.freshet.dataflow.RangeDataflow;
+import io.freshet.plan.ViewDef;
+import io.freshet.controller.load.ViewShares;
+import io.freshet.dataflow.Usage;
+/** Measures what each operator of a range holds and does, from one reading to the next. */
+final class OperatorMeter {
+    private final Env env;
+    private final RangeDataflow dataflow;
+    private final Profiler profiler;
+    private final List<Long> compiledOrder;
+    private Usage before;
+    private volatile Usage lately;
+    private long readAt;
+
+    OperatorMeter(Env env, Dataflow group, RangeDataflow dataflow, List<ViewDef> views) {
+        this.env = env;
+        this.dataflow = dataflow;
+        this.profiler = group.newProfiler();
+        this.compiledOrder = views.stream().map(ViewDef::id).toList();
+        this.before = dataflow.usage();
+        this.lately = before;
+        this.readAt = env.nanoTime();
+    }
+
+    void read() {
+        Usage now = dataflow.usage();
+        lately = now.perSecondSince(before, env.nanoTime() - readAt);
+        before = now;
+        readAt = env.nanoTime();
+    }
+
+    /** The shares of these views, which are the compiled ones in any order. */
+    ViewShares shares(List<Long> views) {
+        Profiler.Shares shares = profiler.shares(lately);
+        Map<Long, Integer> places = new HashMap<>();
+        compiledOrder.forEach(view -> places.put(view, places.size()));
+        int[] order = views.stream().mapToInt(places::get).toArray();
+        return ViewShares.of(
+                Arrays.stream(order).mapToDouble(place -> shares.state()[place]).toArray(),
+                Arrays.stream(order).mapToDouble(place -> shares.work()[place]).toArray());
+    }
+
+    /** Any thread may ask. */
+List<OperatorProfile> profile(long view) { return profiler.operatorsOf(view, lately); }
+}
