@@ -78,10 +78,11 @@ final class Watchers {
     }
 
     void describe(List<Group> groups) {
-        Stream<Watch.Group> placed = groups.stream()
+        Set<Long> evicted = groups.stream().flatMap(group -> group.evicted().stream()).collect(Collectors.toSet());
+Stream<Watch.Group> placed = groups.stream()
                 .sorted(Comparator.comparing(Group::isPublishing))
                 .map(group -> new Watch.Group(
-                        group.views(), group.speaker().run().workerNames(), waitingFor(group), group.isSettled()));
+                        group.views(), group.speaker().run().workerNames(), withCause(waitingFor(group), group, evicted), group.isSettled()));
         Watch.Groups current =
                 new Watch.Groups(Stream.concat(unplaced(groups), placed).toList());
         if (!current.equals(described)) {
@@ -111,7 +112,12 @@ final class Watchers {
                 .filter(group -> group.waitingFor() != null);
     }
 
-    private @Nullable String waitingFor(Group group) {
+    private static @Nullable String withCause(@Nullable String waitingFor, Group group, Set<Long> evicted) {
+return waitingFor == null || group.views().isEmpty() || !evicted.containsAll(group.views()) ? waitingFor
+ : waitingFor + "; it was moved out of its group when a join gave more than worker.join_rows rows in one step";
+}
+
+private @Nullable String waitingFor(Group group) {
         String ofSources = finder.waitingFor(group.sources());
         if (ofSources != null) {
             return ofSources;

@@ -64,7 +64,7 @@ private final List<Part> parts = new ArrayList<>();
     private final Map<Integer, Operator> feedbacks = new HashMap<>();
     private final ClockOperator clock = new ClockOperator();
 
-    Circuit(Program program, KeyRange here, Workspace workspace) {
+    Circuit(Program program, KeyRange here, Workspace workspace, Evictions evictions) {
         this.here = here;
         this.workspace = workspace;
         this.stages = Stream.generate(() -> new Stage(new ArrayList<>(), new ArrayList<>(), new Outbox(here.count())))
@@ -72,7 +72,9 @@ private final List<Part> parts = new ArrayList<>();
                 .toList();
         for (Program.Step step : program.steps()) {
             StateStore own = workspace.store().part();
-Operator operator = create(step, new Workspace(own, workspace.results(), workspace.checkpoint()));
+Runnable watch = evictions.nextCheckpoint(step.node().op());
+Operator operator = create(step, new Workspace(own, workspace.results(), () -> { watch.run(); workspace.checkpoint().run(); }));
+evictions.add(operator);
 parts.add(new Part(operator, own));
             operators.put(step.node(), operator);
             stages.get(step.stage()).operators.add(operator);

@@ -80,7 +80,10 @@ public final class Profiler {
         return operators;
     }
 
-    private long rows(int step, Usage usage) {
+    /** The places of the views that a step works for. It must not be changed. */
+BitSet viewsOf(int step) { return views[step]; }
+
+private long rows(int step, Usage usage) {
         Op op = program.steps().get(step).node().op();
         return usage.rows()[op instanceof Op.Index || op instanceof Op.Output ? inputs[step][0] : step];
     }

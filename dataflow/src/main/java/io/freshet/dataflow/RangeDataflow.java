@@ -67,4 +67,7 @@ public interface RangeDataflow {
     long stateBytes();
 
 Usage usage();
+
+/** The views that it has given up on, because of {@link Limits#joinRows}. Other ranges may still give some of their rows. */
+List<Long> evicted();
 }

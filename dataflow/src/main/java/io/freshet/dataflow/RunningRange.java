@@ -1,5 +1,6 @@
 package io.freshet.dataflow;
 
+import java.util.BitSet;
 import io.freshet.core.Check;
 import io.freshet.core.KeyRange;
 import io.freshet.core.SqlException;
@@ -29,6 +30,10 @@ final class RunningRange implements RangeDataflow {
     private final StateStore store = StateStore.inMemory();
     private final Results results;
     private final Circuit circuit;
+private final Evictions evictions;
+
+/** How many of the evicted views the other ranges have been told of. */
+private int announced;
 
     /** The stage that runs next, which is 0 between passes. */
     private int nextStage;
@@ -40,7 +45,8 @@ final class RunningRange implements RangeDataflow {
         this.viewIds = viewIds;
         this.limits = limits;
         this.results = new Results(store, viewIds.size());
-        this.circuit = new Circuit(program, here, new Workspace(store, results, this::checkpoint));
+        this.evictions = new Evictions(new Profiler(program, viewIds), viewIds.size(), here.count(), limits.joinRows());
+this.circuit = new Circuit(program, here, new Workspace(store, results, this::checkpoint), evictions);
     }
 
     @Override
@@ -52,7 +58,8 @@ final class RunningRange implements RangeDataflow {
 
     void feed(Node source, Layout layout, RowBatch changes) {
         Check.that(nextStage == 0, "fed in the middle of a pass");
-        circuit.feed(source, layout, changes);
+        evictions.fed(changes.size());
+circuit.feed(source, layout, changes);
     }
 
     @Override
@@ -76,6 +83,7 @@ final class RunningRange implements RangeDataflow {
             StageMessage message = StageMessage.decode(bytes);
             unfinished |= message.unfinished();
             parcels.addAll(message.parcels());
+evictions.evict(message.evicted());
         }
         circuit.deliver(parcels);
         return finishStage();
@@ -95,13 +103,17 @@ final class RunningRange implements RangeDataflow {
     public List<ViewDelta> takeOutput(int maxBytes) {
         Check.that(stepComplete(), "output was taken in the middle of a step");
         List<ViewDelta> deltas = new ArrayList<>();
+List<Long> evicted = evicted();
         results.take(maxBytes)
                 .forEach((view, changes) -> deltas.add(new ViewDelta(
                         viewIds.get(view),
                         changes.rows().build(),
                         changes.errors().build())));
-        return deltas;
-    }
+        deltas.removeIf(delta -> evicted.contains(delta.viewId()));
+return deltas; }
+
+@Override
+public List<Long> evicted() { return evictions.evicted().isEmpty() ? List.of() : evictions.evicted().stream().mapToObj(viewIds::get).toList(); }
 
     @Override
     public long stateBytes() {
@@ -118,17 +130,17 @@ public Usage usage() { return circuit.usage(); }
 private List<byte[]> finishStage() {
         Circuit.Stage stage = circuit.stages().get(nextStage);
         if (!unfinished) {
-            stage.operators().forEach(Operator::flush);
+            stage.operators().forEach(Operator::flushUnlessStopped);
         }
         nextStage = (nextStage + 1) % circuit.stages().size();
-        if (nextStage == 0) {
-            return List.of();
-        }
+        if (nextStage == 0) { if (!unfinished) { evictions.stepEnded(); } return List.of(); }
         stage.senders().forEach(ExchangeOperator::dispatch);
         List<List<Parcel>> messages = stage.outbox().take();
         unfinished |= stage.outbox().bytes() > 0;
-        return messages.stream()
-                .map(parcels -> new StageMessage(unfinished, parcels).encode())
+        // The news goes with the rows, so that no operator is flushed on what a stopped one left half sent.
+BitSet news = evictions.evicted().cardinality() > announced ? evictions.evicted() : new BitSet();
+announced = evictions.evicted().cardinality();
+return messages.stream().map(parcels -> new StageMessage(unfinished, parcels, news).encode())
                 .toList();
     }
 

@@ -1,5 +1,8 @@
 package io.freshet.worker;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.TreeSet;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.controller.placement.RangeReport.Phase;
 import io.freshet.controller.placement.Run;
@@ -23,7 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What range 0 does for the whole run: it follows the schedule, sets the pace, and publishes every range's output. */
 final class Lead {
-    /** How many steps may be read and computed ahead of the slowest range. */
+    private static final Logger LOG = LoggerFactory.getLogger(Lead.class);
+
+/** How many steps may be read and computed ahead of the slowest range. */
     private static final int WINDOW = 8;
     /** A run that is behind takes up to this many moments in one step, which then costs one round of exchange. */
     private static final int LEAP = 16;
@@ -40,7 +45,7 @@ final class Lead {
     private final LeaderLink<Schedule.Follow, Schedule.Event> schedule;
     private final Runnable onProgress;
     private final ArrayDeque<Pending> backlog = new ArrayDeque<>();
-    private final Set<Long> dropped = new HashSet<>();
+    private final Set<Long> dropped = new TreeSet<>();
     /** How many steps each branch of the ranges has yet to deliver, of those released. The fill is the first. */
     private final int[] owed;
 
@@ -122,7 +127,13 @@ final class Lead {
     }
 
     void deliver(int branch, RangeOutput piece) {
-        publisher.offer(branch, piece);
+        for (long view : piece.evicted()) {
+if (dropped.add(view)) {
+LOG.warn("View {} leaves its group, because a join of its gave too many rows in one step (worker.join_rows)", view);
+publisher.drop(view);
+}
+}
+publisher.offer(branch, piece);
         if (piece.last()) {
             owed[branch]--;
             if (piece.moment().seq() == start.seq() && ++filledBranches == owed.length) {
@@ -158,7 +169,10 @@ final class Lead {
         return backlog.size() + mostOwed();
     }
 
-    boolean holdsLeases() {
+    /** The views that it no longer publishes. */
+List<Long> dropped() { return List.copyOf(dropped); }
+
+boolean holdsLeases() {
         return publisher.status().holdsAllLeases();
     }
 

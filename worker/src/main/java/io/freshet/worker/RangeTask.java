@@ -1,5 +1,6 @@
 package io.freshet.worker;
 
+import io.freshet.core.SqlState;
 import io.freshet.plan.OperatorProfile;
 import io.freshet.controller.load.RangeLoad;
 import io.freshet.controller.placement.RangeReport;
@@ -147,7 +148,9 @@ operators = refresh.operators();
             closeRefresh();
             return;
         }
-        LOG.error("Range {} of run {} can't be computed. Please report this as a bug.", range.index(), run.id(), cause);
+        if (cause instanceof SqlException limit && limit.state() == SqlState.PROGRAM_LIMIT_EXCEEDED) {
+LOG.warn("Range {} of run {} stops, because {}. freshet.views names the view.", range.index(), run.id(), limit.getMessage());
+} else { LOG.error("Range {} of run {} can't be computed. Please report this as a bug.", range.index(), run.id(), cause); }
         end(
                 Phase.BROKEN,
                 "a change to the view or its data, because "

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Refresh implements Gate.Listener, Exchange.Listener {
     private static final int PIECE_BYTES = 1 << 20;
+
+/** A range makes this many rows in about half a second. */
+private static final long DEFAULT_JOIN_ROWS = 2_000_000;
     /** How many actions are taken before the loop's links get a turn. */
     private static final int ACTIONS_PER_TURN = 4;
 
@@ -107,9 +110,7 @@ this.gate = new Gate(env, group.inputs(), range, run.start(), this);
     private static Limits limits(Env env, Ending ending) {
         return new Limits(stateLimitBytes(env), () -> {
             if (ending.isStopping()) {
-                throw new CancellationException("its run was stopped");
-            }
-        });
+                throw new CancellationException("its run was stopped"); } }, env.config().setting("worker.join_rows", DEFAULT_JOIN_ROWS));
     }
 
     /** The seq of the last moment computed. */
@@ -121,11 +122,11 @@ this.gate = new Gate(env, group.inputs(), range, run.start(), this);
         String waitingFor = gate.waitingFor();
         String peer = state == State.EXCHANGING || !exchange.isConnected() ? exchange.overduePeer() : null;
         if (lead == null) {
-            return new RangeReport(run.id(), phase(), false, waitingFor, peer);
+            return new RangeReport(run.id(), phase(), false, waitingFor, peer, List.of());
         }
         leased = lead.holdsLeases();
         return new RangeReport(
-                run.id(), lead.phase(), leased, waitingFor == null ? lead.waitingFor() : waitingFor, peer);
+                run.id(), lead.phase(), leased, waitingFor == null ? lead.waitingFor() : waitingFor, peer, lead.dropped());
     }
 
     /** Only range 0 knows whether the run has caught up. */
@@ -297,7 +298,7 @@ return meter.read(dataflow.stateBytes(), times.takeMedianNanos(), phase() == Pha
                 : dataflow.takeOutput(PIECE_BYTES).stream()
                         .map(delta -> new RangeOutput.ViewChanges(delta.viewId(), delta.rows(), delta.errors()))
                         .toList();
-        RangeOutput piece = new RangeOutput(step, changes, !dataflow.hasOutput());
+        RangeOutput piece = new RangeOutput(step, changes, !dataflow.hasOutput(), dataflow.evicted());
         exchange.sendOutput(piece);
         if (piece.last()) {
             times.computed();

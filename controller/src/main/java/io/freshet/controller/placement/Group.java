@@ -18,11 +18,12 @@ import java.util.function.Predicate;
 /**
  * The runs that stand in for each other, as they are right now.
  *
- * @param views those of its views that still exist
+ * @param views those of its views that still exist, and have not been evicted
+ * @param evicted those that need another group, because a join of theirs exploded in this one
  * @param members its runs, oldest first
  * @param superseded whether newer groups have all of its views
  */
-public record Group(long id, List<Long> views, List<Member> members, boolean superseded) {
+public record Group(long id, List<Long> views, List<Long> evicted, List<Member> members, boolean superseded) {
     /** A run, its health and its load. */
     public record Member(Run run, RunHealth health, RunLoad load) {
         /** Whether its load is that of its steps, rather than unknown or that of its fill. */
@@ -42,12 +43,15 @@ public record Group(long id, List<Long> views, List<Member> members, boolean sup
         }
         List<Group> groups = new ArrayList<>();
         Set<Long> inNewerGroups = new HashSet<>();
+// A view that one group gives up leaves the older ones too, or it would keep them from being superseded.
+Set<Long> givenUp = new HashSet<>();
         for (long id : byId.keySet().stream().sorted(Comparator.reverseOrder()).toList()) {
             List<Member> members = byId.getOrDefault(id, List.of());
-            List<Long> views = members.getLast().run().views().stream()
-                    .filter(view -> catalog.view(view).isPresent())
-                    .toList();
-            groups.add(new Group(id, views, members, !inNewerGroups.addAll(views)));
+            members.forEach(member -> givenUp.addAll(workers.dropped(member.run())));
+List<Long> existing = members.getLast().run().views().stream().filter(view -> catalog.view(view).isPresent()).toList();
+List<Long> views = existing.stream().filter(view -> !givenUp.contains(view)).toList();
+List<Long> evicted = existing.stream().filter(givenUp::contains).toList();
+groups.add(new Group(id, views, evicted, members, !inNewerGroups.addAll(views)));
         }
         return groups.reversed();
     }

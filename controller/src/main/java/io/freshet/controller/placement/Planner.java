@@ -138,7 +138,8 @@ public final class Planner {
             births.keySet()
                     .removeIf(
                             view -> isDropped(view) || (placed.contains(view) && !Regrouping.mayRestart(waited(view))));
-            List<Group> replaced = new ArrayList<>();
+            situation.groups().forEach(group -> rehouse(group, placed));
+List<Group> replaced = new ArrayList<>();
             waitingViews(placed)
                     .forEach((sources, views) ->
                             placeNew(sources, views, active.getOrDefault(sources, List.of()), replaced));
@@ -156,7 +157,18 @@ public final class Planner {
             return new Placement.Change(started, stopped);
         }
 
-        private boolean isDropped(long view) {
+        /** Evicted views get a group of their own, and merging it back would soon have them evicted again. */
+private void rehouse(Group group, Set<Long> placed) {
+List<Long> homeless = group.evicted().stream().filter(view -> !placed.contains(view)).toList();
+Moment latest = moments.latest(group.sources());
+if (!homeless.isEmpty() && latest != null) {
+startGroup(homeless, latest);
+placed.addAll(homeless);
+mergeAfter = now.plus(MERGE_AFTER_BREAK);
+}
+}
+
+private boolean isDropped(long view) {
             return situation.catalog().view(view).isEmpty();
         }
 

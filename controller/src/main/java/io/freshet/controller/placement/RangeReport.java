@@ -1,5 +1,6 @@
 package io.freshet.controller.placement;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,16 +9,17 @@ import org.jspecify.annotations.Nullable;
  * @param leased whether the run holds the leases of all its views
  * @param waitingFor why the range is stalled, in words for the operator
  * @param awaitedPeer the worker whose rows are overdue, which may itself be waiting for something
+ * @param dropped the views that the run no longer publishes, because it evicted them or was told to
  */
 public record RangeReport(
         long run,
         Phase phase,
         boolean leased,
         @Nullable String waitingFor,
-        @Nullable String awaitedPeer) {
+        @Nullable String awaitedPeer, List<Long> dropped) {
     /** A report that says nothing of leases or peers. */
     public static RangeReport of(long run, Phase phase, @Nullable String waitingFor) {
-        return new RangeReport(run, phase, false, waitingFor, null);
+        return new RangeReport(run, phase, false, waitingFor, null, List.of());
     }
 
     /** How far a run has come. */

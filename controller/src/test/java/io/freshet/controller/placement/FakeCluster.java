@@ -138,7 +138,7 @@ final class FakeCluster {
             return RangeReport.of(run.id(), Phase.BROKEN, "memory");
         }
         boolean leased = isFilled(run) && holderOfGroup.getOrDefault(run.group(), Run.NONE) == run.id();
-        return new RangeReport(run.id(), isFilled(run) ? Phase.READY : Phase.FILLING, leased, null, null);
+        return new RangeReport(run.id(), isFilled(run) ? Phase.READY : Phase.FILLING, leased, null, null, List.of());
     }
 
     private boolean isFilled(Run run) {

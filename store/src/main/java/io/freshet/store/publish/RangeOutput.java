@@ -10,8 +10,11 @@ import java.util.List;
  * @param moment where the step ends, restricted to the run's sources
  * @param changes only the views that changed. A run's only range gives each row of a view once in a step.
  * @param last whether this ends the range's share of the step
+ * @param evicted views that the range has given up on. The run must not publish this step of them, or any later one.
  */
-public record RangeOutput(Moment moment, List<ViewChanges> changes, boolean last) {
+public record RangeOutput(Moment moment, List<ViewChanges> changes, boolean last, List<Long> evicted) {
+public RangeOutput(Moment moment, List<ViewChanges> changes, boolean last) { this(moment, changes, last, List.of()); }
+
     /**
      * Changes to one view. The batches may be of any size.
      *

@@ -1,5 +1,7 @@
 package io.freshet.worker.exchange;
 
+import java.util.Set;
+import java.util.TreeSet;
 import io.freshet.core.Moment;
 import io.freshet.store.publish.RangeOutput;
 import java.util.ArrayDeque;
@@ -18,7 +20,8 @@ final class Gather {
     private final boolean[] finished;
 
     private List<RangeOutput.ViewChanges> changes = new ArrayList<>();
-    private long bytes;
+    private final Set<Long> evicted = new TreeSet<>();
+private long bytes;
     private int open;
 
     Gather(int branches) {
@@ -53,14 +56,16 @@ final class Gather {
             changes.add(view);
             bytes += view.rows().byteSize() + view.errors().byteSize();
         }
-        if (piece.last()) {
+        evicted.addAll(piece.evicted());
+if (piece.last()) {
             finished[branch] = true;
             open--;
         }
     }
 
     private RangeOutput cut(Moment moment) {
-        RangeOutput piece = new RangeOutput(moment, changes, open == 0);
+        RangeOutput piece = new RangeOutput(moment, changes, open == 0, List.copyOf(evicted));
+evicted.clear();
         changes = new ArrayList<>();
         bytes = 0;
         if (open == 0) {

@@ -56,6 +56,9 @@ public final class BandJoinOperator extends Operator {
     }
 
     @Override
+public void stop() { super.stop(); pointSide.stop(); intervalSide.stop(); }
+
+@Override
     public void accept(Chunk changes) {
         throw new IllegalStateException("a join takes its changes from its two inputs");
     }
