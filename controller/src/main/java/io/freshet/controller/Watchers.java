@@ -78,11 +78,15 @@ final class Watchers {
     }
 
     void describe(List<Group> groups) {
-        Set<Long> evicted = groups.stream().flatMap(group -> group.evicted().stream()).collect(Collectors.toSet());
-Stream<Watch.Group> placed = groups.stream()
+        Set<Long> evicted =
+                groups.stream().flatMap(group -> group.evicted().stream()).collect(Collectors.toSet());
+        Stream<Watch.Group> placed = groups.stream()
                 .sorted(Comparator.comparing(Group::isPublishing))
                 .map(group -> new Watch.Group(
-                        group.views(), group.speaker().run().workerNames(), withCause(waitingFor(group), group, evicted), group.isSettled()));
+                        group.views(),
+                        group.speaker().run().workerNames(),
+                        withCause(waitingFor(group), group, evicted),
+                        group.isSettled()));
         Watch.Groups current =
                 new Watch.Groups(Stream.concat(unplaced(groups), placed).toList());
         if (!current.equals(described)) {
@@ -113,11 +117,13 @@ Stream<Watch.Group> placed = groups.stream()
     }
 
     private static @Nullable String withCause(@Nullable String waitingFor, Group group, Set<Long> evicted) {
-return waitingFor == null || group.views().isEmpty() || !evicted.containsAll(group.views()) ? waitingFor
- : waitingFor + "; it was moved out of its group when a join gave more than worker.join_rows rows in one step";
-}
+        return waitingFor == null || group.views().isEmpty() || !evicted.containsAll(group.views())
+                ? waitingFor
+                : waitingFor
+                        + "; it was moved out of its group when a join gave more than worker.join_rows rows in one step";
+    }
 
-private @Nullable String waitingFor(Group group) {
+    private @Nullable String waitingFor(Group group) {
         String ofSources = finder.waitingFor(group.sources());
         if (ofSources != null) {
             return ofSources;
@@ -130,7 +136,8 @@ private @Nullable String waitingFor(Group group) {
             return health.waitingFor();
         }
         return switch (health.phase()) {
-            case FILLING -> "its workers, which are filling it (" + group.speaker().load().fillPercent() + "%)";
+            case FILLING ->
+                "its workers, which are filling it (" + group.speaker().load().fillPercent() + "%)";
             case CATCHING_UP -> "its workers, which are catching up";
             case FAILED, BROKEN -> "workers to take over from those that failed";
             case READY -> null;

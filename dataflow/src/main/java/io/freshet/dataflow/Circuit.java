@@ -1,6 +1,5 @@
 package io.freshet.dataflow;
 
-import io.freshet.dataflow.state.StateStore;
 import io.freshet.core.Check;
 import io.freshet.core.Hashing;
 import io.freshet.core.KeyRange;
@@ -33,6 +32,7 @@ import io.freshet.dataflow.operator.band.BandJoinOperator;
 import io.freshet.dataflow.operator.recursion.FixpointOperator;
 import io.freshet.dataflow.operator.window.WindowOperator;
 import io.freshet.dataflow.optimize.Program;
+import io.freshet.dataflow.state.StateStore;
 import io.freshet.plan.JoinKind;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -54,8 +54,8 @@ final class Circuit {
 
     private record Part(Operator operator, StateStore store) {}
 
-private final KeyRange here;
-private final List<Part> parts = new ArrayList<>();
+    private final KeyRange here;
+    private final List<Part> parts = new ArrayList<>();
     private final Workspace workspace;
     private final List<Stage> stages;
     private final List<ExchangeOperator> exchanges = new ArrayList<>();
@@ -72,10 +72,13 @@ private final List<Part> parts = new ArrayList<>();
                 .toList();
         for (Program.Step step : program.steps()) {
             StateStore own = workspace.store().part();
-Runnable watch = evictions.nextCheckpoint(step.node().op());
-Operator operator = create(step, new Workspace(own, workspace.results(), () -> { watch.run(); workspace.checkpoint().run(); }));
-evictions.add(operator);
-parts.add(new Part(operator, own));
+            Runnable watch = evictions.nextCheckpoint(step.node().op());
+            Operator operator = create(step, new Workspace(own, workspace.results(), () -> {
+                watch.run();
+                workspace.checkpoint().run();
+            }));
+            evictions.add(operator);
+            parts.add(new Part(operator, own));
             operators.put(step.node(), operator);
             stages.get(step.stage()).operators.add(operator);
             connect(step.node(), operator);
@@ -86,9 +89,13 @@ parts.add(new Part(operator, own));
         return stages;
     }
 
-    Usage usage() { return new Usage(parts.stream().mapToLong(part -> part.store.bytes()).toArray(), parts.stream().mapToLong(part -> part.operator.emitted()).toArray()); }
+    Usage usage() {
+        return new Usage(
+                parts.stream().mapToLong(part -> part.store.bytes()).toArray(),
+                parts.stream().mapToLong(part -> part.operator.emitted()).toArray());
+    }
 
-/** Gives a source rows that are laid out like this. */
+    /** Gives a source rows that are laid out like this. */
     void feed(Node source, Layout layout, RowBatch rows) {
         Operator operator = operatorOf(source);
         layout.decode(rows, chunk -> {

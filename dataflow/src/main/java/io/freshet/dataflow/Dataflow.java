@@ -91,9 +91,14 @@ public final class Dataflow {
 
     /** One line for each operator, inputs first. */
     public List<String> explain() {
-        return Explanation.of(program).stream().map(line -> line.orElse("Pick columns")).toList(); }
+        return Explanation.of(program).stream()
+                .map(line -> line.orElse("Pick columns"))
+                .toList();
+    }
 
-public Profiler newProfiler() { return new Profiler(program, viewIds); }
+    public Profiler newProfiler() {
+        return new Profiler(program, viewIds);
+    }
 
     /** Lowers each view after those that it reads, without recursion, since views may be stacked to any depth. */
     private static List<Node> lower(Graph graph, List<ViewDef> views, Collection<ViewDef> definitions) {

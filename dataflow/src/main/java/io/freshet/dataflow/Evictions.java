@@ -1,10 +1,11 @@
 package io.freshet.dataflow;
 
+import io.freshet.dataflow.graph.Op;
+import io.freshet.dataflow.operator.Operator;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import io.freshet.dataflow.graph.Op;
-import io.freshet.dataflow.operator.Operator;
+
 /**
  * Gives up on the views of a join that explodes, in the middle of the step, so that the group's other views finish it in
  * time. Every operator that works only for evicted views stops, and nothing more is said of those views.
@@ -82,7 +83,9 @@ final class Evictions {
                 watchedStep = step;
                 emittedBefore = operator.emitted();
             }
-            if (step > 0 && operator.emitted() - emittedBefore - USUAL_FAN_OUT * fedRows * ranges > joinRows && sparesAView()) {
+            if (step > 0
+                    && operator.emitted() - emittedBefore - USUAL_FAN_OUT * fedRows * ranges > joinRows
+                    && sparesAView()) {
                 evict(profiler.viewsOf(number));
             }
             if (operator.isStopped()) {

@@ -1,27 +1,27 @@
 package io.freshet.dataflow;
 
-import java.util.ArrayList;
 import io.freshet.core.Check;
-import java.util.Collections;
-import java.util.stream.Collectors;
 import io.freshet.dataflow.graph.Condition;
+import io.freshet.dataflow.graph.Fold;
+import io.freshet.dataflow.graph.Node;
+import io.freshet.dataflow.graph.Op;
+import io.freshet.dataflow.optimize.Program;
 import io.freshet.expr.Expr;
 import io.freshet.expr.ExprText;
-import io.freshet.dataflow.graph.Fold;
-import java.util.function.Function;
+import io.freshet.plan.Plan;
+import io.freshet.plan.SortKey;
+import io.freshet.plan.TableDef;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.freshet.dataflow.graph.Op;
 import java.util.Optional;
-import io.freshet.plan.Plan;
-import io.freshet.dataflow.optimize.Program;
-import io.freshet.plan.SortKey;
-import io.freshet.plan.TableDef;
-import io.freshet.dataflow.graph.Node;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Describes a program's operators to a person. Columns are named after those of the scans that they come from. */
 final class Explanation {
@@ -36,26 +36,45 @@ final class Explanation {
     static List<Optional<String>> of(Program program) {
         Explanation explanation = new Explanation();
         program.steps().forEach(step -> explanation.name(step.node()));
-        return program.steps().stream().map(step -> Optional.ofNullable(explanation.describe(step))).toList();
+        return program.steps().stream()
+                .map(step -> Optional.ofNullable(explanation.describe(step)))
+                .toList();
     }
 
     private @Nullable String describe(Program.Step step) {
         Node node = step.node();
         return switch (node.op()) {
-            case Op.Source source -> "Scan " + nameOf(source.scan()) + (step.live().isEmpty() ? "" : " (" + list(node, step.live().stream().boxed().toList()) + ")");
+            case Op.Source source ->
+                "Scan " + nameOf(source.scan())
+                        + (step.live().isEmpty()
+                                ? ""
+                                : " (" + list(node, step.live().stream().boxed().toList()) + ")");
             case Op.Constant constant -> "Constant rows: " + constant.rows().size();
-            case Op.Filter filter -> "Filter " + join(filter.conditions(), " AND ", condition ->
-                    (condition.mode() == Condition.Mode.EVALUATES ? "no error in " : "") + text(condition.expr(), node.input()));
+            case Op.Filter filter ->
+                "Filter "
+                        + join(
+                                filter.conditions(),
+                                " AND ",
+                                condition -> (condition.mode() == Condition.Mode.EVALUATES ? "no error in " : "")
+                                        + text(condition.expr(), node.input()));
             case Op.Project project -> {
-                List<Integer> computed = step.live().stream().filter(column -> !project.outputs().get(column).children().isEmpty()).boxed().toList();
+                List<Integer> computed = step.live().stream()
+                        .filter(column ->
+                                !project.outputs().get(column).children().isEmpty())
+                        .boxed()
+                        .toList();
                 yield computed.isEmpty() ? null : "Compute " + list(node, computed);
             }
-            case Op.Lookup lookup -> "Look up %s among %d constants of similar views".formatted(list(node, lookup.keys()), lookup.entries().size());
+            case Op.Lookup lookup ->
+                "Look up %s among %d constants of similar views"
+                        .formatted(list(node, lookup.keys()), lookup.entries().size());
             case Op.Expand expand -> "Expand " + list(node, expand.arrays());
             case Op.Join join -> describe(join, node);
             case Op.Index index -> index.keys().isEmpty() ? "Keep all rows" : "Index by " + list(node, index.keys());
-            case Op.Aggregate aggregate -> (aggregate.partial() ? "Partly aggregate " : "Aggregate ")
-                    + join(aggregate.folds(), ", ", fold -> text(fold, node.input())) + by(" by ", node.input(), aggregate.keys());
+            case Op.Aggregate aggregate ->
+                (aggregate.partial() ? "Partly aggregate " : "Aggregate ")
+                        + join(aggregate.folds(), ", ", fold -> text(fold, node.input()))
+                        + by(" by ", node.input(), aggregate.keys());
             case Op.TopK top -> "First " + Collections.max(top.limits()) + order(node, top.partition(), top.order());
             case Op.Window window -> "Window" + order(node, window.partition(), window.order());
             case Op.Threshold _ -> "Track " + namesOf(node).getLast();
@@ -64,27 +83,44 @@ final class Explanation {
             case Op.Feedback _ -> "Rows of the round before";
             case Op.Union _ -> "Union";
             case Op.Boundary boundary -> boundary.consolidates() ? "Add up the changes of a view" : null;
-            case Op.Exchange exchange -> exchange.keys().isEmpty() ? "Gather in one range" : "Exchange by " + list(node, exchange.keys()) + describeHot(exchange);
+            case Op.Exchange exchange ->
+                exchange.keys().isEmpty()
+                        ? "Gather in one range"
+                        : "Exchange by " + list(node, exchange.keys()) + describeHot(exchange);
             case Op.Broadcast _ -> "Copy to every range";
             case Op.Output _ -> "Output";
         };
     }
 
     private String describe(Op.Join join, Node node) {
-        String kind = join.kind().name().charAt(0) + join.kind().name().substring(1).toLowerCase(Locale.ROOT);
-        String keys = join(join.keys(), " AND ", key -> namesOf(node.input()).get(key.left()) + " = " + namesOf(node.inputs().getLast()).get(key.right()));
-        return kind + (join.band() == null ? " join" : " join by range") + (keys.isEmpty() ? " with no key" : " on " + keys);
+        String kind =
+                join.kind().name().charAt(0) + join.kind().name().substring(1).toLowerCase(Locale.ROOT);
+        String keys = join(
+                join.keys(),
+                " AND ",
+                key -> namesOf(node.input()).get(key.left()) + " = "
+                        + namesOf(node.inputs().getLast()).get(key.right()));
+        return kind
+                + (join.band() == null ? " join" : " join by range")
+                + (keys.isEmpty() ? " with no key" : " on " + keys);
     }
 
     private static String describeHot(Op.Exchange exchange) {
-        return exchange.hot().isEmpty() ? "" : ", %s %d hot keys".formatted(exchange.copiesHot() ? "copying" : "leaving", exchange.hot().size());
+        return exchange.hot().isEmpty()
+                ? ""
+                : ", %s %d hot keys"
+                        .formatted(
+                                exchange.copiesHot() ? "copying" : "leaving",
+                                exchange.hot().size());
     }
 
     private void name(Node node) {
         List<String> known = new ArrayList<>(node.inputs().isEmpty() ? List.of() : namesOf(node.input()));
         switch (node.op()) {
-            case Op.Source(Plan.TableScan scan) -> scan.table().columns().forEach(column -> known.add(scan.table().name() + "." + column.name()));
-            case Op.Source(Plan.ViewScan scan) -> scan.columns().forEach(column -> known.add(scan.name() + "." + column.name()));
+            case Op.Source(Plan.TableScan scan) ->
+                scan.table().columns().forEach(column -> known.add(scan.table().name() + "." + column.name()));
+            case Op.Source(Plan.ViewScan scan) ->
+                scan.columns().forEach(column -> known.add(scan.name() + "." + column.name()));
             case Op.Project project -> {
                 known.clear();
                 project.outputs().forEach(output -> known.add(text(output, node.input())));
@@ -96,11 +132,18 @@ final class Explanation {
             }
             case Op.Join _ -> known.addAll(namesOf(node.inputs().getLast()));
             case Op.Lookup lookup -> lookup.added().forEach(_ -> known.add("<view>"));
-            case Op.Threshold threshold -> known.add(known.get(threshold.column()) + " " + threshold.comparison().symbol() + " " + namesOf(node.inputs().getLast()).getFirst());
+            case Op.Threshold threshold ->
+                known.add(known.get(threshold.column()) + " "
+                        + threshold.comparison().symbol() + " "
+                        + namesOf(node.inputs().getLast()).getFirst());
             case Op.Clock _ -> known.add("now()");
             default -> {}
         }
-        names.put(node, IntStream.range(0, node.width()).mapToObj(column -> column < known.size() ? shorten(known.get(column)) : "#" + (column + 1)).toList());
+        names.put(
+                node,
+                IntStream.range(0, node.width())
+                        .mapToObj(column -> column < known.size() ? shorten(known.get(column)) : "#" + (column + 1))
+                        .toList());
     }
 
     private List<String> namesOf(Node node) {
@@ -112,7 +155,8 @@ final class Explanation {
     }
 
     private String text(Fold fold, Node input) {
-        return fold.kind().name().toLowerCase(Locale.ROOT) + "(" + (fold.countsRows() ? "*" : list(input, fold.columns())) + ")";
+        return fold.kind().name().toLowerCase(Locale.ROOT) + "("
+                + (fold.countsRows() ? "*" : list(input, fold.columns())) + ")";
     }
 
     private String order(Node node, List<Integer> partition, List<SortKey> order) {
@@ -142,6 +186,8 @@ final class Explanation {
     }
 
     private static String shorten(String name) {
-        return name.codePointCount(0, name.length()) <= LONGEST_NAME ? name : name.substring(0, name.offsetByCodePoints(0, LONGEST_NAME)) + "...";
+        return name.codePointCount(0, name.length()) <= LONGEST_NAME
+                ? name
+                : name.substring(0, name.offsetByCodePoints(0, LONGEST_NAME)) + "...";
     }
 }

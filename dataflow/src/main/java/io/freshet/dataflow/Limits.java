@@ -8,7 +8,9 @@ package io.freshet.dataflow;
  * @param joinRows the most rows that a join may give in one step, beyond a multiple of the step's input, before its views are evicted
  */
 public record Limits(long stateBytes, Runnable checkpoint, long joinRows) {
-public Limits(long stateBytes, Runnable checkpoint) { this(stateBytes, checkpoint, Long.MAX_VALUE); }
+    public Limits(long stateBytes, Runnable checkpoint) {
+        this(stateBytes, checkpoint, Long.MAX_VALUE);
+    }
 
     public static final Limits NONE = new Limits(Long.MAX_VALUE, () -> {});
 }

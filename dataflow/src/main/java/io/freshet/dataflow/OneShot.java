@@ -1,6 +1,5 @@
 package io.freshet.dataflow;
 
-import io.freshet.plan.OperatorProfile;
 import io.freshet.core.Check;
 import io.freshet.core.KeyRange;
 import io.freshet.core.row.RowBatch;
@@ -12,6 +11,7 @@ import io.freshet.dataflow.lower.Lowering;
 import io.freshet.dataflow.optimize.Hints;
 import io.freshet.dataflow.optimize.Optimizer;
 import io.freshet.dataflow.optimize.Program;
+import io.freshet.plan.OperatorProfile;
 import io.freshet.plan.Plan;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,22 +26,24 @@ public final class OneShot {
     private final Map<Plan, Program.Step> sources = new LinkedHashMap<>();
 
     /** Compiles a plan whose parameters and {@code now()} have been replaced by literals. */
-public OneShot(Plan plan, Limits limits) {
-Program program = compile(plan);
-range = new RunningRange(program, List.of(0L), KeyRange.ALL, limits);
+    public OneShot(Plan plan, Limits limits) {
+        Program program = compile(plan);
+        range = new RunningRange(program, List.of(0L), KeyRange.ALL, limits);
         program.sources()
                 .forEach(source -> sources.put(((Op.Source) source.node().op()).scan(), source));
     }
 
     /** The operators that would compute a plan, each after its inputs. */
-public static List<OperatorProfile> explain(Plan plan) { return new Profiler(compile(plan), List.of(0L)).operatorsOf(0); }
+    public static List<OperatorProfile> explain(Plan plan) {
+        return new Profiler(compile(plan), List.of(0L)).operatorsOf(0);
+    }
 
-private static Program compile(Plan plan) {
-Graph graph = new Graph();
-return Optimizer.optimize(graph, List.of(Lowering.alone(graph, plan)), 1, Hints.ofRows(Map.of()), Set.of());
-}
+    private static Program compile(Plan plan) {
+        Graph graph = new Graph();
+        return Optimizer.optimize(graph, List.of(Lowering.alone(graph, plan)), 1, Hints.ofRows(Map.of()), Set.of());
+    }
 
-/** The distinct scans whose rows it needs. */
+    /** The distinct scans whose rows it needs. */
     public List<Plan> leaves() {
         return List.copyOf(sources.keySet());
     }

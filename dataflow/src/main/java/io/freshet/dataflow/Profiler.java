@@ -1,5 +1,9 @@
 package io.freshet.dataflow;
 
+import io.freshet.dataflow.graph.Node;
+import io.freshet.dataflow.graph.Op;
+import io.freshet.dataflow.optimize.Program;
+import io.freshet.plan.OperatorProfile;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -7,13 +11,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.freshet.dataflow.graph.Op;
-import io.freshet.plan.OperatorProfile;
 import java.util.Optional;
-import io.freshet.dataflow.optimize.Program;
-import java.util.stream.Stream;
 import java.util.function.ToLongFunction;
-import io.freshet.dataflow.graph.Node;
+import java.util.stream.Stream;
+
 /** Knows which views each operator of a program works for, and so what each view costs. It is immutable. */
 public final class Profiler {
     private final Program program;
@@ -38,7 +39,10 @@ public final class Profiler {
         List<Program.Step> steps = program.steps();
         Map<Node, Integer> numbers = new HashMap<>();
         steps.forEach(step -> numbers.put(step.node(), numbers.size()));
-        this.inputs = steps.stream().map(step -> step.node().inputs().stream().mapToInt(numbers::get).toArray()).toArray(int[][]::new);
+        this.inputs = steps.stream()
+                .map(step ->
+                        step.node().inputs().stream().mapToInt(numbers::get).toArray())
+                .toArray(int[][]::new);
         this.views = Stream.generate(BitSet::new).limit(steps.size()).toArray(BitSet[]::new);
         for (int step = steps.size() - 1; step >= 0; step--) {
             if (steps.get(step).node().op() instanceof Op.Output output) {
@@ -54,7 +58,10 @@ public final class Profiler {
     public Shares shares(Usage usage) {
         return new Shares(
                 apportion(step -> usage.stateBytes()[step]),
-                apportion(step -> usage.rows()[step] + Arrays.stream(inputs[step]).mapToLong(input -> rows(input, usage)).sum()));
+                apportion(step -> usage.rows()[step]
+                        + Arrays.stream(inputs[step])
+                                .mapToLong(input -> rows(input, usage))
+                                .sum()));
     }
 
     /** The operators that work for a view, each after its inputs, without any figures. */
@@ -73,17 +80,25 @@ public final class Profiler {
             shownAs[step] = description.isPresent() ? step : shownAs[inputs[step][0]];
             if (description.isPresent() && views[step].get(place)) {
                 operators.add(new OperatorProfile(
-                        step, description.get(), Arrays.stream(inputs[step]).mapToObj(input -> shownAs[input]).toList(),
-                        views[step].stream().mapToObj(viewIds::get).toList(), usage.stateBytes()[step], rows(step, usage)));
+                        step,
+                        description.get(),
+                        Arrays.stream(inputs[step])
+                                .mapToObj(input -> shownAs[input])
+                                .toList(),
+                        views[step].stream().mapToObj(viewIds::get).toList(),
+                        usage.stateBytes()[step],
+                        rows(step, usage)));
             }
         }
         return operators;
     }
 
     /** The places of the views that a step works for. It must not be changed. */
-BitSet viewsOf(int step) { return views[step]; }
+    BitSet viewsOf(int step) {
+        return views[step];
+    }
 
-private long rows(int step, Usage usage) {
+    private long rows(int step, Usage usage) {
         Op op = program.steps().get(step).node().op();
         return usage.rows()[op instanceof Op.Index || op instanceof Op.Output ? inputs[step][0] : step];
     }
@@ -95,6 +110,8 @@ private long rows(int step, Usage usage) {
             sharers.stream().forEach(view -> parts[view] += each);
         });
         double total = Arrays.stream(parts).sum();
-        return Arrays.stream(parts).map(part -> total == 0 ? 1.0 / parts.length : part / total).toArray();
+        return Arrays.stream(parts)
+                .map(part -> total == 0 ? 1.0 / parts.length : part / total)
+                .toArray();
     }
 }

@@ -66,8 +66,8 @@ public interface RangeDataflow {
     /** The memory that state and pending output take. */
     long stateBytes();
 
-Usage usage();
+    Usage usage();
 
-/** The views that it has given up on, because of {@link Limits#joinRows}. Other ranges may still give some of their rows. */
-List<Long> evicted();
+    /** The views that it has given up on, because of {@link Limits#joinRows}. Other ranges may still give some of their rows. */
+    List<Long> evicted();
 }

@@ -1,6 +1,5 @@
 package io.freshet.dataflow;
 
-import java.util.BitSet;
 import io.freshet.core.Check;
 import io.freshet.core.KeyRange;
 import io.freshet.core.SqlException;
@@ -11,12 +10,12 @@ import io.freshet.dataflow.batch.Layout;
 import io.freshet.dataflow.batch.Telescope;
 import io.freshet.dataflow.graph.Node;
 import io.freshet.dataflow.operator.ExchangeOperator;
-import io.freshet.dataflow.operator.Operator;
 import io.freshet.dataflow.operator.Results;
 import io.freshet.dataflow.operator.Workspace;
 import io.freshet.dataflow.optimize.Program;
 import io.freshet.dataflow.state.StateStore;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -30,10 +29,10 @@ final class RunningRange implements RangeDataflow {
     private final StateStore store = StateStore.inMemory();
     private final Results results;
     private final Circuit circuit;
-private final Evictions evictions;
+    private final Evictions evictions;
 
-/** How many of the evicted views the other ranges have been told of. */
-private int announced;
+    /** How many of the evicted views the other ranges have been told of. */
+    private int announced;
 
     /** The stage that runs next, which is 0 between passes. */
     private int nextStage;
@@ -46,7 +45,7 @@ private int announced;
         this.limits = limits;
         this.results = new Results(store, viewIds.size());
         this.evictions = new Evictions(new Profiler(program, viewIds), viewIds.size(), here.count(), limits.joinRows());
-this.circuit = new Circuit(program, here, new Workspace(store, results, this::checkpoint), evictions);
+        this.circuit = new Circuit(program, here, new Workspace(store, results, this::checkpoint), evictions);
     }
 
     @Override
@@ -59,7 +58,7 @@ this.circuit = new Circuit(program, here, new Workspace(store, results, this::ch
     void feed(Node source, Layout layout, RowBatch changes) {
         Check.that(nextStage == 0, "fed in the middle of a pass");
         evictions.fed(changes.size());
-circuit.feed(source, layout, changes);
+        circuit.feed(source, layout, changes);
     }
 
     @Override
@@ -83,7 +82,7 @@ circuit.feed(source, layout, changes);
             StageMessage message = StageMessage.decode(bytes);
             unfinished |= message.unfinished();
             parcels.addAll(message.parcels());
-evictions.evict(message.evicted());
+            evictions.evict(message.evicted());
         }
         circuit.deliver(parcels);
         return finishStage();
@@ -103,17 +102,22 @@ evictions.evict(message.evicted());
     public List<ViewDelta> takeOutput(int maxBytes) {
         Check.that(stepComplete(), "output was taken in the middle of a step");
         List<ViewDelta> deltas = new ArrayList<>();
-List<Long> evicted = evicted();
+        List<Long> evicted = evicted();
         results.take(maxBytes)
                 .forEach((view, changes) -> deltas.add(new ViewDelta(
                         viewIds.get(view),
                         changes.rows().build(),
                         changes.errors().build())));
         deltas.removeIf(delta -> evicted.contains(delta.viewId()));
-return deltas; }
+        return deltas;
+    }
 
-@Override
-public List<Long> evicted() { return evictions.evicted().isEmpty() ? List.of() : evictions.evicted().stream().mapToObj(viewIds::get).toList(); }
+    @Override
+    public List<Long> evicted() {
+        return evictions.evicted().isEmpty()
+                ? List.of()
+                : evictions.evicted().stream().mapToObj(viewIds::get).toList();
+    }
 
     @Override
     public long stateBytes() {
@@ -125,22 +129,30 @@ public List<Long> evicted() { return evictions.evicted().isEmpty() ? List.of() :
     }
 
     @Override
-public Usage usage() { return circuit.usage(); }
+    public Usage usage() {
+        return circuit.usage();
+    }
 
-private List<byte[]> finishStage() {
+    private List<byte[]> finishStage() {
         Circuit.Stage stage = circuit.stages().get(nextStage);
         if (!unfinished) {
-            stage.operators().forEach(Operator::flushUnlessStopped);
+            stage.operators().forEach(operator -> operator.unlessStopped(operator::flush));
         }
         nextStage = (nextStage + 1) % circuit.stages().size();
-        if (nextStage == 0) { if (!unfinished) { evictions.stepEnded(); } return List.of(); }
+        if (nextStage == 0) {
+            if (!unfinished) {
+                evictions.stepEnded();
+            }
+            return List.of();
+        }
         stage.senders().forEach(ExchangeOperator::dispatch);
         List<List<Parcel>> messages = stage.outbox().take();
         unfinished |= stage.outbox().bytes() > 0;
         // The news goes with the rows, so that no operator is flushed on what a stopped one left half sent.
-BitSet news = evictions.evicted().cardinality() > announced ? evictions.evicted() : new BitSet();
-announced = evictions.evicted().cardinality();
-return messages.stream().map(parcels -> new StageMessage(unfinished, parcels, news).encode())
+        BitSet news = evictions.evicted().cardinality() > announced ? evictions.evicted() : new BitSet();
+        announced = evictions.evicted().cardinality();
+        return messages.stream()
+                .map(parcels -> new StageMessage(unfinished, parcels, news).encode())
                 .toList();
     }
 

@@ -1,10 +1,10 @@
 package io.freshet.dataflow;
 
-import java.util.BitSet;
 import io.freshet.core.row.RowBatch;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -19,9 +19,9 @@ record StageMessage(boolean unfinished, List<Parcel> parcels, BitSet evicted) {
     private static final int UNFINISHED = -1;
 
     /** An evicted view is one entry: this number less its place. */
-private static final int FIRST_EVICTED = -2;
+    private static final int FIRST_EVICTED = -2;
 
-private static final int HEADER_BYTES = 3 * Integer.BYTES;
+    private static final int HEADER_BYTES = 3 * Integer.BYTES;
 
     /** Rows for the exchange with this number. */
     record Parcel(int exchange, RowBatch rows) {}
@@ -30,11 +30,14 @@ private static final int HEADER_BYTES = 3 * Integer.BYTES;
         ByteBuffer in = ByteBuffer.wrap(bytes);
         List<Parcel> parcels = new ArrayList<>();
         boolean unfinished = false;
-BitSet evicted = new BitSet();
+        BitSet evicted = new BitSet();
         while (in.hasRemaining()) {
             int exchange = in.getInt();
             if (exchange == UNFINISHED) {
-                unfinished = true; } else if (exchange <= FIRST_EVICTED) { evicted.set(FIRST_EVICTED - exchange); } else {
+                unfinished = true;
+            } else if (exchange <= FIRST_EVICTED) {
+                evicted.set(FIRST_EVICTED - exchange);
+            } else {
                 int rows = in.getInt();
                 byte[] data = new byte[in.getInt()];
                 in.get(data);
@@ -56,7 +59,7 @@ BitSet evicted = new BitSet();
         if (unfinished) {
             out.putInt(UNFINISHED);
         }
-evicted.stream().forEach(view -> out.putInt(FIRST_EVICTED - view));
+        evicted.stream().forEach(view -> out.putInt(FIRST_EVICTED - view));
         for (Parcel parcel : parcels) {
             RowBatch rows = parcel.rows();
             out.putInt(parcel.exchange())

@@ -1,6 +1,7 @@
 package io.freshet.dataflow;
 
 import java.util.Arrays;
+
 /**
  * What each operator of one range holds and has done, in the order of the program's steps.
  *

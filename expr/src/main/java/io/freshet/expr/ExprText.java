@@ -1,9 +1,10 @@
 package io.freshet.expr;
 
-import java.util.stream.Collectors;
-import java.util.List;
 import io.freshet.core.SqlError;
 import io.freshet.expr.value.ValueType;
+import java.util.List;
+import java.util.stream.Collectors;
+
 /** Writes an expression for people to read. Only its bound form is kept, so it may not be spelled as it was written. */
 public final class ExprText {
     private final List<String> columns;
@@ -24,8 +25,11 @@ public final class ExprText {
             case Expr.Param param -> "$" + (param.index() + 1);
             case Expr.Now _ -> "now()";
             case Expr.Cast cast -> text(cast.operand());
-            case Expr.Call call when call.name().equals(Exprs.KEY) -> text(call.arguments().getFirst());
-            case Expr.Call call when call.arguments().size() == 2 && !Character.isJavaIdentifierStart(call.name().charAt(0)) -> infix(call, call.name());
+            case Expr.Call call
+            when call.name().equals(Exprs.KEY) -> text(call.arguments().getFirst());
+            case Expr.Call call
+            when call.arguments().size() == 2
+                    && !Character.isJavaIdentifierStart(call.name().charAt(0)) -> infix(call, call.name());
             case Expr.Call call -> call.name() + list(call, ", ");
             case Expr.Compare compare -> infix(compare, compare.operator().symbol());
             case Expr.And and -> infix(and, "AND");
@@ -33,9 +37,10 @@ public final class ExprText {
             case Expr.Not not -> "NOT " + text(not.operand());
             case Expr.IsNull test -> "(" + text(test.operand()) + " IS NULL)";
             case Expr.Coalesce coalesce -> "COALESCE" + list(coalesce, ", ");
-            case Expr.Case choice -> choice.branches().stream()
-                    .map(branch -> "WHEN " + text(branch.condition()) + " THEN " + text(branch.result()))
-                    .collect(Collectors.joining(" ", "CASE ", " ELSE " + text(choice.otherwise()) + " END"));
+            case Expr.Case choice ->
+                choice.branches().stream()
+                        .map(branch -> "WHEN " + text(branch.condition()) + " THEN " + text(branch.result()))
+                        .collect(Collectors.joining(" ", "CASE ", " ELSE " + text(choice.otherwise()) + " END"));
         };
     }
 

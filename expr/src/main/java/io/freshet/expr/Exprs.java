@@ -19,9 +19,9 @@ public final class Exprs {
     public static final String KEY = "$key";
 
     /** The name of the call that {@link #errorOf} makes. */
-public static final String ERROR_OF = "$error_of";
+    public static final String ERROR_OF = "$error_of";
 
-private Exprs() {}
+    private Exprs() {}
 
     public static Expr.Literal nullOf(SqlType type) {
         return new Expr.Literal(Datum.NULL, type);
@@ -55,9 +55,11 @@ private Exprs() {}
     }
 
     /** The message of the ERROR that an expression gives, or NULL if it gives none. This itself never fails. */
-public static Expr errorOf(Expr value) { return new Expr.Call(ERROR_OF, List.of(value), SqlType.TEXT); }
+    public static Expr errorOf(Expr value) {
+        return new Expr.Call(ERROR_OF, List.of(value), SqlType.TEXT);
+    }
 
-/** The AND of the conditions, flattened and without TRUEs; TRUE if there are none. */
+    /** The AND of the conditions, flattened and without TRUEs; TRUE if there are none. */
     public static Expr and(List<? extends Expr> conditions) {
         List<Expr> operands = new ArrayList<>();
         conditions.forEach(condition -> operands.addAll(conjuncts(condition)));

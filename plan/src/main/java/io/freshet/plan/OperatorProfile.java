@@ -1,6 +1,7 @@
 package io.freshet.plan;
 
 import java.util.List;
+
 /**
  * One operator of a compiled dataflow, for EXPLAIN.
  *
@@ -13,6 +14,7 @@ public record OperatorProfile(
         int number, String description, List<Integer> inputs, List<Long> views, long stateBytes, long rowsPerSecond) {
     /** The same operator in two key ranges together. */
     public OperatorProfile plus(OperatorProfile other) {
-        return new OperatorProfile(number, description, inputs, views, stateBytes + other.stateBytes, rowsPerSecond + other.rowsPerSecond);
+        return new OperatorProfile(
+                number, description, inputs, views, stateBytes + other.stateBytes, rowsPerSecond + other.rowsPerSecond);
     }
 }

@@ -1,25 +1,26 @@
 package io.freshet.plan;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
 import io.freshet.expr.Comparison;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
-import java.util.stream.IntStream;
-import java.util.List;
 import io.freshet.expr.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+
 /**
  * Makes queries that find the rows on which a view's query fails. A stored error names no row, because that would cost
  * every view its keys and its sharing. So the query is run again, with a last column that says where each row is from.
  */
 public final class Provenance {
     /** So many rows are enough to start mending. */
-private static final int ROWS = 3;
+    private static final int ROWS = 3;
 
     private static final int MAX_VALUES = 16;
 
-private final String message;
+    private final String message;
     private final List<Probe> probes = new ArrayList<>();
 
     /**
@@ -44,8 +45,14 @@ private final String message;
     /** The plan with one more column. It notes a probe for each operator with an expression that can fail. */
     private Plan trace(Plan node) {
         return switch (node) {
-            case Plan.TableScan(TableDef table) -> label(node, table.qualifiedName(), table.columns(), table.primaryKey());
-            case Plan.ViewScan view -> label(node, view.name(), view.columns(), IntStream.range(0, view.columns().size()).boxed().toList());
+            case Plan.TableScan(TableDef table) ->
+                label(node, table.qualifiedName(), table.columns(), table.primaryKey());
+            case Plan.ViewScan view ->
+                label(
+                        node,
+                        view.name(),
+                        view.columns(),
+                        IntStream.range(0, view.columns().size()).boxed().toList());
             case Plan.Filter(Plan input, Expr predicate) -> {
                 Plan traced = trace(input);
                 probeCondition(traced, predicate, input);
@@ -60,9 +67,17 @@ private final String message;
             case Plan.UnionAll union -> union.mapInputs(this::trace);
             case Plan.Aggregate aggregate -> {
                 List<Expr> read = new ArrayList<>(aggregate.keys());
-                aggregate.calls().forEach(call -> read.addAll(Stream.concat(call.arguments().stream(), Stream.of(call.filter())).toList()));
+                aggregate
+                        .calls()
+                        .forEach(call -> read.addAll(Stream.concat(call.arguments().stream(), Stream.of(call.filter()))
+                                .toList()));
                 probe(trace(aggregate.input()), fallible(read), aggregate.input());
-                yield project(node, columns(node), tuple("the group (", columns(node).subList(0, aggregate.keys().size())));
+                yield project(
+                        node,
+                        columns(node),
+                        tuple(
+                                "the group (",
+                                columns(node).subList(0, aggregate.keys().size())));
             }
             case Plan.TopK top -> throughLast(top, top.input());
             case Plan.Window window -> throughLast(window, window.input());
@@ -101,7 +116,8 @@ private final String message;
     /** The conjuncts that can't fail stay as they are, so that a join keeps its keys. */
     private void probeCondition(Plan traced, Expr condition, Plan source) {
         List<Expr> conjuncts = Exprs.conjuncts(condition);
-        List<Expr> safe = conjuncts.stream().filter(conjunct -> !Exprs.canFail(conjunct)).toList();
+        List<Expr> safe =
+                conjuncts.stream().filter(conjunct -> !Exprs.canFail(conjunct)).toList();
         if (safe.size() < conjuncts.size()) {
             probe(new Plan.Filter(traced, Exprs.and(safe)), List.of(condition), source);
         }
@@ -109,7 +125,9 @@ private final String message;
 
     private void probe(Plan traced, List<Expr> values, Plan source) {
         if (!values.isEmpty()) {
-            Expr fails = Exprs.or(values.stream().map(value -> new Expr.Compare(Comparison.EQUAL, Exprs.errorOf(value), Exprs.text(message))).toList());
+            Expr fails = Exprs.or(values.stream()
+                    .map(value -> new Expr.Compare(Comparison.EQUAL, Exprs.errorOf(value), Exprs.text(message)))
+                    .toList());
             Plan found = new Plan.Project(new Plan.Filter(traced, fails), List.of(last(traced)));
             Plan first = new Plan.TopK(found, List.of(), List.of(SortKey.ascending(0)), 0, ROWS, false);
             probes.add(new Probe(first, source.find(Plan.Aggregate.class).isEmpty()));
@@ -123,7 +141,12 @@ private final String message;
     /** As PostgreSQL names a row: {@code orders.items (id, line)=(7, 2)}. */
     private static Plan label(Plan scan, String name, List<ColumnDef> columns, List<Integer> key) {
         String names = key.stream().map(place -> columns.get(place).name()).collect(Collectors.joining(", "));
-        return project(scan, columns(scan), tuple(name + " (" + names + ")=(", key.stream().map(columns(scan)::get).toList()));
+        return project(
+                scan,
+                columns(scan),
+                tuple(
+                        name + " (" + names + ")=(",
+                        key.stream().map(columns(scan)::get).toList()));
     }
 
     private static Expr tuple(String opening, List<Expr> values) {
@@ -133,8 +156,12 @@ private final String message;
                 parts.add(Exprs.text(", "));
             }
             // A value that is itself the error must not spoil the name.
-            Expr text = new Expr.Coalesce(List.of(new Expr.Cast(value, SqlType.TEXT, true), Exprs.text("null")), SqlType.TEXT);
-            parts.add(new Expr.Case(List.of(new Expr.When(new Expr.IsNull(Exprs.errorOf(value)), text)), Exprs.text("?"), SqlType.TEXT));
+            Expr text = new Expr.Coalesce(
+                    List.of(new Expr.Cast(value, SqlType.TEXT, true), Exprs.text("null")), SqlType.TEXT);
+            parts.add(new Expr.Case(
+                    List.of(new Expr.When(new Expr.IsNull(Exprs.errorOf(value)), text)),
+                    Exprs.text("?"),
+                    SqlType.TEXT));
         }
         parts.add(Exprs.text(")"));
         return concat(parts);
@@ -145,11 +172,14 @@ private final String message;
     }
 
     private static Expr concat(List<Expr> parts) {
-        return parts.stream().reduce((a, b) -> new Expr.Call("||", List.of(a, b), SqlType.TEXT)).orElseThrow();
+        return parts.stream()
+                .reduce((a, b) -> new Expr.Call("||", List.of(a, b), SqlType.TEXT))
+                .orElseThrow();
     }
 
     private static Plan project(Plan input, List<Expr> values, Expr origin) {
-        return new Plan.Project(input, Stream.concat(values.stream(), Stream.of(origin)).toList());
+        return new Plan.Project(
+                input, Stream.concat(values.stream(), Stream.of(origin)).toList());
     }
 
     private static Expr last(Plan traced) {
@@ -158,6 +188,8 @@ private final String message;
 
     private static List<Expr> columns(Plan plan) {
         List<SqlType> types = plan.types();
-        return IntStream.range(0, types.size()).<Expr>mapToObj(column -> new Expr.Column(column, types.get(column))).toList();
+        return IntStream.range(0, types.size())
+                .<Expr>mapToObj(column -> new Expr.Column(column, types.get(column)))
+                .toList();
     }
 }

@@ -1,8 +1,5 @@
 package io.freshet.worker;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.TreeSet;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.controller.placement.RangeReport.Phase;
 import io.freshet.controller.placement.Run;
@@ -18,17 +15,19 @@ import io.freshet.store.publish.RangeOutput;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What range 0 does for the whole run: it follows the schedule, sets the pace, and publishes every range's output. */
 final class Lead {
     private static final Logger LOG = LoggerFactory.getLogger(Lead.class);
 
-/** How many steps may be read and computed ahead of the slowest range. */
+    /** How many steps may be read and computed ahead of the slowest range. */
     private static final int WINDOW = 8;
     /** A run that is behind takes up to this many moments in one step, which then costs one round of exchange. */
     private static final int LEAP = 16;
@@ -128,12 +127,14 @@ final class Lead {
 
     void deliver(int branch, RangeOutput piece) {
         for (long view : piece.evicted()) {
-if (dropped.add(view)) {
-LOG.warn("View {} leaves its group, because a join of its gave too many rows in one step (worker.join_rows)", view);
-publisher.drop(view);
-}
-}
-publisher.offer(branch, piece);
+            if (dropped.add(view)) {
+                LOG.warn(
+                        "View {} leaves its group, because a join of its gave too many rows in one step (worker.join_rows)",
+                        view);
+                publisher.drop(view);
+            }
+        }
+        publisher.offer(branch, piece);
         if (piece.last()) {
             owed[branch]--;
             if (piece.moment().seq() == start.seq() && ++filledBranches == owed.length) {
@@ -170,9 +171,11 @@ publisher.offer(branch, piece);
     }
 
     /** The views that it no longer publishes. */
-List<Long> dropped() { return List.copyOf(dropped); }
+    List<Long> dropped() {
+        return List.copyOf(dropped);
+    }
 
-boolean holdsLeases() {
+    boolean holdsLeases() {
         return publisher.status().holdsAllLeases();
     }
 

@@ -1,8 +1,8 @@
 package io.freshet.worker;
 
-import io.freshet.controller.load.ViewShares;
 import io.freshet.controller.load.HotKey;
 import io.freshet.controller.load.RangeLoad;
+import io.freshet.controller.load.ViewShares;
 import io.freshet.core.row.RowBatch;
 import io.freshet.dataflow.KeySampler;
 import io.freshet.expr.value.ValueType;
@@ -26,7 +26,7 @@ final class LoadMeter {
     private long sampledSince;
     private long cpuBefore;
     private long rows;
-private long filledRows;
+    private long filledRows;
     private boolean wasLevel;
 
     LoadMeter(Env env, KeySampler sampler, long stateLimitBytes) {
@@ -41,7 +41,11 @@ private long filledRows;
     /** Counts rows that the range was fed. Those of a fill say nothing about which keys change. */
     void fed(int input, RowBatch batch, boolean filling) {
         rows += batch.size();
-        if (filling) { filledRows += batch.size(); } else { sampler.sample(input, batch); }
+        if (filling) {
+            filledRows += batch.size();
+        } else {
+            sampler.sample(input, batch);
+        }
     }
 
     /** @param isLevel whether the range is past its fill and, as far as it knows, its catching up */
@@ -65,7 +69,9 @@ private long filledRows;
                 stateLimitBytes,
                 stepNanos / 1000,
                 hotKeys,
-                wasLevel && isLevel, filledRows, shares);
+                wasLevel && isLevel,
+                filledRows,
+                shares);
         wasLevel = isLevel;
         readAt = now;
         cpuBefore = cpu;

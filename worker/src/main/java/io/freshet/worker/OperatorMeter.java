@@ -1,17 +1,18 @@
 package io.freshet.worker;
 
-import java.util.Arrays;
+import io.freshet.controller.load.ViewShares;
 import io.freshet.dataflow.Dataflow;
+import io.freshet.dataflow.Profiler;
+import io.freshet.dataflow.RangeDataflow;
+import io.freshet.dataflow.Usage;
+import io.freshet.plan.OperatorProfile;
+import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.freshet.plan.OperatorProfile;
-import io.freshet.dataflow.Profiler;
-import io.freshet.dataflow.RangeDataflow;
-import io.freshet.plan.ViewDef;
-import io.freshet.controller.load.ViewShares;
-import io.freshet.dataflow.Usage;
+
 /** Measures what each operator of a range holds and does, from one reading to the next. */
 final class OperatorMeter {
     private final Env env;
@@ -51,5 +52,7 @@ final class OperatorMeter {
     }
 
     /** Any thread may ask. */
-List<OperatorProfile> profile(long view) { return profiler.operatorsOf(view, lately); }
+    List<OperatorProfile> profile(long view) {
+        return profiler.operatorsOf(view, lately);
+    }
 }

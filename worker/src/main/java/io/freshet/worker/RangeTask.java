@@ -1,7 +1,5 @@
 package io.freshet.worker;
 
-import io.freshet.core.SqlState;
-import io.freshet.plan.OperatorProfile;
 import io.freshet.controller.load.RangeLoad;
 import io.freshet.controller.placement.RangeReport;
 import io.freshet.controller.placement.RangeReport.Phase;
@@ -10,8 +8,10 @@ import io.freshet.controller.protocol.Cadence;
 import io.freshet.controller.protocol.Work;
 import io.freshet.core.KeyRange;
 import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
 import io.freshet.dataflow.Dataflow;
 import io.freshet.dataflow.optimize.Hints;
+import io.freshet.plan.OperatorProfile;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import java.util.HashSet;
@@ -32,7 +32,7 @@ final class RangeTask implements Refresh.Ending {
     private volatile RangeReport report;
     private volatile RangeLoad load = RangeLoad.UNKNOWN;
     private volatile long computed;
-private volatile @Nullable OperatorMeter operators;
+    private volatile @Nullable OperatorMeter operators;
     private volatile boolean stopping;
     private @Nullable Refresh refresh;
 
@@ -55,12 +55,12 @@ private volatile @Nullable OperatorMeter operators;
     }
 
     /** The operators that work for a view, as last measured. Any thread may ask. */
-List<OperatorProfile> profile(long view) {
-OperatorMeter meter = operators;
-return meter == null ? List.of() : meter.profile(view);
-}
+    List<OperatorProfile> profile(long view) {
+        OperatorMeter meter = operators;
+        return meter == null ? List.of() : meter.profile(view);
+    }
 
-/** The seq of the last moment that the range has computed. */
+    /** The seq of the last moment that the range has computed. */
     long computed() {
         return computed;
     }
@@ -103,7 +103,7 @@ return meter == null ? List.of() : meter.profile(view);
             return;
         }
         refresh = new Refresh(loop, run, range, views, dataflow, this);
-operators = refresh.operators();
+        operators = refresh.operators();
         loop.every(Cadence.of(loop.config()).look(range.index()), this::takeStock);
         loop.every(Work.LOAD_PERIOD, this::measure);
     }
@@ -149,8 +149,18 @@ operators = refresh.operators();
             return;
         }
         if (cause instanceof SqlException limit && limit.state() == SqlState.PROGRAM_LIMIT_EXCEEDED) {
-LOG.warn("Range {} of run {} stops, because {}. freshet.views names the view.", range.index(), run.id(), limit.getMessage());
-} else { LOG.error("Range {} of run {} can't be computed. Please report this as a bug.", range.index(), run.id(), cause); }
+            LOG.warn(
+                    "Range {} of run {} stops, because {}. freshet.views names the view.",
+                    range.index(),
+                    run.id(),
+                    limit.getMessage());
+        } else {
+            LOG.error(
+                    "Range {} of run {} can't be computed. Please report this as a bug.",
+                    range.index(),
+                    run.id(),
+                    cause);
+        }
         end(
                 Phase.BROKEN,
                 "a change to the view or its data, because "
@@ -173,7 +183,7 @@ LOG.warn("Range {} of run {} stops, because {}. freshet.views names the view.", 
         if (refresh != null) {
             refresh.close();
             refresh = null;
-operators = null;
+            operators = null;
         }
     }
 }

@@ -1,7 +1,7 @@
 package io.freshet.worker;
 
-import io.freshet.controller.load.ViewShares;
 import io.freshet.controller.load.RangeLoad;
+import io.freshet.controller.load.ViewShares;
 import io.freshet.controller.placement.RangeReport;
 import io.freshet.controller.placement.RangeReport.Phase;
 import io.freshet.controller.placement.Run;
@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
 final class Refresh implements Gate.Listener, Exchange.Listener {
     private static final int PIECE_BYTES = 1 << 20;
 
-/** A range makes this many rows in about half a second. */
-private static final long DEFAULT_JOIN_ROWS = 2_000_000;
+    /** A range makes this many rows in about half a second. */
+    private static final long DEFAULT_JOIN_ROWS = 2_000_000;
     /** How many actions are taken before the loop's links get a turn. */
     private static final int ACTIONS_PER_TURN = 4;
 
@@ -69,8 +69,8 @@ private static final long DEFAULT_JOIN_ROWS = 2_000_000;
     private final @Nullable Lead lead;
     private final StepTimes times;
     private final LoadMeter meter;
-private final OperatorMeter operators;
-private final boolean reportsShares;
+    private final OperatorMeter operators;
+    private final boolean reportsShares;
     private final Counter leasedSteps;
     private State state = State.READING;
     private Moment step;
@@ -93,8 +93,8 @@ private final boolean reportsShares;
         this.dataflow = group.open(range.index(), limits);
         this.meter = new LoadMeter(env, group.newKeySampler(), limits.stateBytes());
         this.operators = new OperatorMeter(env, group, dataflow, views);
-this.reportsShares = range.index() < ViewShares.REPORTING_RANGES;
-this.gate = new Gate(env, group.inputs(), range, run.start(), this);
+        this.reportsShares = range.index() < ViewShares.REPORTING_RANGES;
+        this.gate = new Gate(env, group.inputs(), range, run.start(), this);
         this.exchange = new Exchange(env, run, range, this);
         this.lead = range.index() == 0 ? new Lead(env, run, views, exchange.branches(), this::onProgress) : null;
         onProgress();
@@ -108,9 +108,14 @@ this.gate = new Gate(env, group.inputs(), range, run.start(), this);
     }
 
     private static Limits limits(Env env, Ending ending) {
-        return new Limits(stateLimitBytes(env), () -> {
-            if (ending.isStopping()) {
-                throw new CancellationException("its run was stopped"); } }, env.config().setting("worker.join_rows", DEFAULT_JOIN_ROWS));
+        return new Limits(
+                stateLimitBytes(env),
+                () -> {
+                    if (ending.isStopping()) {
+                        throw new CancellationException("its run was stopped");
+                    }
+                },
+                env.config().setting("worker.join_rows", DEFAULT_JOIN_ROWS));
     }
 
     /** The seq of the last moment computed. */
@@ -126,7 +131,12 @@ this.gate = new Gate(env, group.inputs(), range, run.start(), this);
         }
         leased = lead.holdsLeases();
         return new RangeReport(
-                run.id(), lead.phase(), leased, waitingFor == null ? lead.waitingFor() : waitingFor, peer, lead.dropped());
+                run.id(),
+                lead.phase(),
+                leased,
+                waitingFor == null ? lead.waitingFor() : waitingFor,
+                peer,
+                lead.dropped());
     }
 
     /** Only range 0 knows whether the run has caught up. */
@@ -140,12 +150,18 @@ this.gate = new Gate(env, group.inputs(), range, run.start(), this);
     /** What the range has cost since the last call. */
     RangeLoad measure() {
         operators.read();
-return meter.read(dataflow.stateBytes(), times.takeMedianNanos(), phase() == Phase.READY, reportsShares ? operators.shares(run.views()) : ViewShares.NONE);
+        return meter.read(
+                dataflow.stateBytes(),
+                times.takeMedianNanos(),
+                phase() == Phase.READY,
+                reportsShares ? operators.shares(run.views()) : ViewShares.NONE);
     }
 
-    OperatorMeter operators() { return operators; }
+    OperatorMeter operators() {
+        return operators;
+    }
 
-@Nullable
+    @Nullable
     String rebuildReason() {
         return lead == null ? null : lead.rebuildReason();
     }

@@ -1,19 +1,19 @@
 package io.freshet.worker;
 
-import io.freshet.runtime.net.Calls;
-import java.util.List;
-import io.freshet.controller.protocol.Profiling;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.controller.load.RangeLoad;
 import io.freshet.controller.placement.WorkerId;
 import io.freshet.controller.protocol.Cadence;
+import io.freshet.controller.protocol.Profiling;
 import io.freshet.controller.protocol.Work;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.Role;
+import io.freshet.runtime.net.Calls;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 
@@ -35,7 +35,7 @@ public final class WorkerNode implements Node {
                 env, env.config().names(Role.CONTROLLER), Work.PROTOCOL, new Session(), cadence.slowness());
         this.loadReportedAt = env.nanoTime();
         env.onMembership(this::obeyPending);
-Calls.serve(env.network(), Profiling.PROTOCOL, this::profile);
+        Calls.serve(env.network(), Profiling.PROTOCOL, this::profile);
         env.every(cadence.keepAlive(), this::report);
     }
 
@@ -69,11 +69,11 @@ Calls.serve(env.network(), Profiling.PROTOCOL, this::profile);
     }
 
     private void profile(Profiling.Request request, Calls.Responder<Profiling.Reply> reply) {
-RangeTask task = tasks.get(request.run());
-env.offload(() -> new Profiling.Reply(task == null ? List.of() : task.profile(request.view())), reply);
-}
+        RangeTask task = tasks.get(request.run());
+        env.offload(() -> new Profiling.Reply(task == null ? List.of() : task.profile(request.view())), reply);
+    }
 
-private void obeyPending() {
+    private void obeyPending() {
         while (!pending.isEmpty() && pending.element().epoch() <= env.config().epoch()) {
             obey(pending.remove());
         }

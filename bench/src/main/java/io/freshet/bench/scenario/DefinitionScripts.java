@@ -2,13 +2,13 @@ package io.freshet.bench.scenario;
 
 import io.freshet.bench.drive.BenchException;
 import io.freshet.bench.measure.Clock;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.sql.ResultSet;
-import java.sql.SQLException;
-import java.sql.Connection;
-import java.sql.Statement;
 
 /** The steps of the scenarios that change the catalog under load. */
 final class DefinitionScripts {
@@ -30,7 +30,8 @@ final class DefinitionScripts {
     }
 
     static void play(Stage stage, Script script) throws SQLException {
-        try (Connection connection = stage.cluster().gateways().firstEntry().getValue().connect();
+        try (Connection connection =
+                        stage.cluster().gateways().firstEntry().getValue().connect();
                 Statement sql = connection.createStatement()) {
             stage.waitSeconds(CALM);
             script.play(new DefinitionScripts(stage, sql));
@@ -78,7 +79,10 @@ final class DefinitionScripts {
     void liveChanges() throws SQLException {
         timed("ALTER TABLE shipments.shipments ADD COLUMN insured boolean NOT NULL DEFAULT false", "a column is added");
         for (String view : List.of("late_by_carrier_and_region", "customer_spend")) {
-            timed("CREATE OR REPLACE MATERIALIZED VIEW " + view + " AS SELECT * FROM (" + describe(view, "definition") + ") same", view + " is replaced");
+            timed(
+                    "CREATE OR REPLACE MATERIALIZED VIEW " + view + " AS SELECT * FROM (" + describe(view, "definition")
+                            + ") same",
+                    view + " is replaced");
         }
         timed("ALTER TABLE shipments.shipments DROP COLUMN insured", "the column is dropped");
     }

@@ -26,14 +26,14 @@ public enum Scenario {
     HOT_ROW,
     NODE_LOSS,
 
-/** A view that joins the two biggest tables is created. */
-NEW_JOIN,
+    /** A view that joins the two biggest tables is created. */
+    NEW_JOIN,
 
-/** One join explodes as it fills, and another later, in a group that it shares. */
-EXPLODING_JOIN,
+    /** One join explodes as it fills, and another later, in a group that it shares. */
+    EXPLODING_JOIN,
 
-/** A column comes and goes, and views that have subscribers are replaced. */
-LIVE_CHANGES,
+    /** A column comes and goes, and views that have subscribers are replaced. */
+    LIVE_CHANGES,
     /** Needs a cluster on several machines. */
     MACHINE_LOSS,
     ROLLING_RESTART,
@@ -54,7 +54,9 @@ LIVE_CHANGES,
 
     /** Whether it names Lumen's sources or rows. The others suit any workload. */
     public boolean needsLumen() {
-        return changesTheCatalog() || this == BULK_LOAD || this == PARTITION
+        return changesTheCatalog()
+                || this == BULK_LOAD
+                || this == PARTITION
                 || this == THREE_FAILURES
                 || this == HOT_ROW
                 || this == MACHINE_LOSS
@@ -62,10 +64,14 @@ LIVE_CHANGES,
     }
 
     public boolean injectsFaults() {
-        return !changesTheCatalog() && !EnumSet.of(STEADY, HOT_ROW, ROLLING_RESTART, RESIZE, RECONNECT).contains(this);
+        return !changesTheCatalog()
+                && !EnumSet.of(STEADY, HOT_ROW, ROLLING_RESTART, RESIZE, RECONNECT)
+                        .contains(this);
     }
 
-    private boolean changesTheCatalog() { return this == NEW_JOIN || this == EXPLODING_JOIN || this == LIVE_CHANGES; }
+    private boolean changesTheCatalog() {
+        return this == NEW_JOIN || this == EXPLODING_JOIN || this == LIVE_CHANGES;
+    }
 
     /** The gateways in {@code forWriters}, if there are any, take the commits and nothing else. */
     public Gateways route(Cluster cluster, List<String> forWriters) {
@@ -103,9 +109,9 @@ LIVE_CHANGES,
             case THREE_FAILURES -> Scripts.threeFailures(stage);
             case HOT_ROW -> Scripts.hotRow(stage);
             case NEW_JOIN -> DefinitionScripts.play(stage, DefinitionScripts::newJoin);
-case EXPLODING_JOIN -> DefinitionScripts.play(stage, DefinitionScripts::explodingJoin);
-case LIVE_CHANGES -> DefinitionScripts.play(stage, DefinitionScripts::liveChanges);
-case NODE_LOSS -> Scripts.nodeLoss(stage);
+            case EXPLODING_JOIN -> DefinitionScripts.play(stage, DefinitionScripts::explodingJoin);
+            case LIVE_CHANGES -> DefinitionScripts.play(stage, DefinitionScripts::liveChanges);
+            case NODE_LOSS -> Scripts.nodeLoss(stage);
             case MACHINE_LOSS -> Scripts.machineLoss(stage);
             case ROLLING_RESTART -> Scripts.rollingRestart(stage);
             case RESIZE -> Scripts.resize(stage);

@@ -21,7 +21,7 @@ class RestartOrderTest {
     private final RestartOrder order = new RestartOrder(config, 1);
 
     private static RunLoad run(long id, boolean ready, String... workers) {
-        RangeLoad idle = new RangeLoad(0, 0, 0, 0, 0, List.of(), false);
+        RangeLoad idle = RangeLoad.UNKNOWN;
         return new RunLoad(
                 id,
                 1,

@@ -1,9 +1,9 @@
 package io.freshet.controller.client;
 
-import io.freshet.controller.load.ViewLoad;
 import io.freshet.consensus.client.LeaderClient;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.controller.load.RunLoad;
+import io.freshet.controller.load.ViewLoad;
 import io.freshet.controller.protocol.ControllerCalls;
 import io.freshet.controller.protocol.ControllerCalls.Reply;
 import io.freshet.controller.protocol.ControllerCalls.Request;
@@ -41,7 +41,7 @@ public final class ControllerClient {
     private final LeaderLink<Watch.Request, Watch.Event> watch;
     private final LagClock clock;
     private volatile Map<Long, ViewLoad> viewLoads = Map.of();
-private volatile Frontier heads = Frontier.EMPTY;
+    private volatile Frontier heads = Frontier.EMPTY;
     private volatile Map<Long, Watch.Group> groupOfView = Map.of();
 
     /** Connects. {@code onCatalog} is called on the loop with every later version of the catalog. */
@@ -106,18 +106,16 @@ private volatile Frontier heads = Frontier.EMPTY;
      * the leader. It fails with 57P03 if that can't be reached.
      */
     public CompletableFuture<List<RunLoad>> load() {
-        return call(
-                new ControllerCalls.GetLoad(),
-                READ_TIMEOUT,
-                (reply, result) -> {
-List<RunLoad> runs = ((ControllerCalls.Load) reply).runs();
-viewLoads = ViewLoad.byView(runs);
-result.complete(runs);
-});
-}
+        return call(new ControllerCalls.GetLoad(), READ_TIMEOUT, (reply, result) -> {
+            List<RunLoad> runs = ((ControllerCalls.Load) reply).runs();
+            viewLoads = ViewLoad.byView(runs);
+            result.complete(runs);
+        });
+    }
 
-/** What a view cost when {@link #load} was last answered, or null if it had no run. */
-public @Nullable ViewLoad lastLoad(long view) { return viewLoads.get(view);
+    /** What a view cost when {@link #load} was last answered, or null if it had no run. */
+    public @Nullable ViewLoad lastLoad(long view) {
+        return viewLoads.get(view);
     }
 
     /** How long ago the moment was taken. */

@@ -19,7 +19,10 @@ public record RangeLoad(
         long stateLimitBytes,
         long stepMicros,
         List<HotKey> hotKeys,
-        boolean isSteady, long filledRows, ViewShares shares) {
+        boolean isSteady,
+        long filledRows,
+        ViewShares shares) {
     /** That of a range which has yet to report. */
-    public static final RangeLoad UNKNOWN = new RangeLoad(0, 0, 0, Long.MAX_VALUE, 0, List.of(), false, 0, ViewShares.NONE);
+    public static final RangeLoad UNKNOWN =
+            new RangeLoad(0, 0, 0, Long.MAX_VALUE, 0, List.of(), false, 0, ViewShares.NONE);
 }

@@ -36,13 +36,14 @@ public record RunLoad(
     }
 
     /** How much of its snapshot it has read. It is below 100 until the run is ready, since the tables' sizes are rough. */
-public int fillPercent() {
-long read = ranges.stream().mapToLong(range -> range.load().filledRows()).sum();
-long all = tableRows.values().stream().mapToLong(Long::longValue).sum();
-return ready ? 100 : (int) Math.min(99, 100 * read / Math.max(all, 1));
-}
+    public int fillPercent() {
+        long read =
+                ranges.stream().mapToLong(range -> range.load().filledRows()).sum();
+        long all = tableRows.values().stream().mapToLong(Long::longValue).sum();
+        return ready ? 100 : (int) Math.min(99, 100 * read / Math.max(all, 1));
+    }
 
-/** Each range's hot keys added up, hottest first. */
+    /** Each range's hot keys added up, hottest first. */
     public List<HotKey> hotKeys() {
         Map<HotKey, Long> rates = new LinkedHashMap<>();
         for (Range range : ranges) {

@@ -5,20 +5,36 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+
 /**
  * One view's part of what its run costs. A standby needs as much state again.
  *
  * @param fillPercent how much of its tables the run has read, while no run of the view has caught up
  */
-public record ViewLoad(double cores, long stateBytes, RunLoad run, @Nullable Integer fillPercent) {
+public record ViewLoad(
+        double cores,
+        long stateBytes,
+        RunLoad run,
+        @Nullable Integer fillPercent) {
     /** By view, from the run that holds its lease or else is furthest along. */
     public static Map<Long, ViewLoad> byView(List<RunLoad> runs) {
         Map<Long, ViewLoad> loads = new HashMap<>();
-        Comparator<RunLoad> speaksBetter = Comparator.comparing(RunLoad::leased).thenComparing(RunLoad::ready).thenComparing(RunLoad::fillPercent);
+        Comparator<RunLoad> speaksBetter = Comparator.comparing(RunLoad::leased)
+                .thenComparing(RunLoad::ready)
+                .thenComparingInt(RunLoad::fillPercent);
         for (RunLoad run : runs.stream().sorted(speaksBetter).toList()) {
-            List<RangeLoad> reporting = run.ranges().stream().map(RunLoad.Range::load).filter(range -> range.shares().state().length > 0).toList();
-            double cores = run.cores() / Math.max(reporting.stream().mapToDouble(RangeLoad::cores).sum(), Double.MIN_NORMAL);
-            double bytes = run.stateBytes() / Math.max(reporting.stream().mapToDouble(RangeLoad::stateBytes).sum(), 1);
+            List<RangeLoad> reporting = run.ranges().stream()
+                    .map(RunLoad.Range::load)
+                    .filter(range -> range.shares().state().length > 0)
+                    .toList();
+            double cores = run.cores()
+                    / Math.max(reporting.stream().mapToDouble(RangeLoad::cores).sum(), Double.MIN_NORMAL);
+            double bytes = run.stateBytes()
+                    / Math.max(
+                            reporting.stream()
+                                    .mapToDouble(RangeLoad::stateBytes)
+                                    .sum(),
+                            1);
             for (int place = 0; place < run.views().size(); place++) {
                 double ownCores = 0;
                 double ownBytes = 0;
@@ -26,7 +42,9 @@ public record ViewLoad(double cores, long stateBytes, RunLoad run, @Nullable Int
                     ownCores += range.cores() * range.shares().workOf(place) * cores;
                     ownBytes += range.stateBytes() * range.shares().stateOf(place) * bytes;
                 }
-                loads.put(run.views().get(place), new ViewLoad(ownCores, Math.round(ownBytes), run, run.ready() ? null : run.fillPercent()));
+                loads.put(
+                        run.views().get(place),
+                        new ViewLoad(ownCores, Math.round(ownBytes), run, run.ready() ? null : run.fillPercent()));
             }
         }
         return loads;

@@ -1,6 +1,7 @@
 package io.freshet.controller.load;
 
 import java.util.Arrays;
+
 /**
  * How one key range's cost divides among its run's views, in millionths and in the order of the run's views.
  */
@@ -17,7 +18,9 @@ public record ViewShares(int[] state, int[] work) {
     }
 
     private static int[] millionths(double[] fractions) {
-        return Arrays.stream(fractions).mapToInt(fraction -> (int) Math.round(fraction * WHOLE)).toArray();
+        return Arrays.stream(fractions)
+                .mapToInt(fraction -> (int) Math.round(fraction * WHOLE))
+                .toArray();
     }
 
     double stateOf(int view) {

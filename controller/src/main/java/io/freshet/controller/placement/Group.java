@@ -43,15 +43,18 @@ public record Group(long id, List<Long> views, List<Long> evicted, List<Member> 
         }
         List<Group> groups = new ArrayList<>();
         Set<Long> inNewerGroups = new HashSet<>();
-// A view that one group gives up leaves the older ones too, or it would keep them from being superseded.
-Set<Long> givenUp = new HashSet<>();
+        // A view that one group gives up leaves the older ones too, or it would keep them from being superseded.
+        Set<Long> givenUp = new HashSet<>();
         for (long id : byId.keySet().stream().sorted(Comparator.reverseOrder()).toList()) {
             List<Member> members = byId.getOrDefault(id, List.of());
             members.forEach(member -> givenUp.addAll(workers.dropped(member.run())));
-List<Long> existing = members.getLast().run().views().stream().filter(view -> catalog.view(view).isPresent()).toList();
-List<Long> views = existing.stream().filter(view -> !givenUp.contains(view)).toList();
-List<Long> evicted = existing.stream().filter(givenUp::contains).toList();
-groups.add(new Group(id, views, evicted, members, !inNewerGroups.addAll(views)));
+            List<Long> existing = members.getLast().run().views().stream()
+                    .filter(view -> catalog.view(view).isPresent())
+                    .toList();
+            List<Long> views =
+                    existing.stream().filter(view -> !givenUp.contains(view)).toList();
+            List<Long> evicted = existing.stream().filter(givenUp::contains).toList();
+            groups.add(new Group(id, views, evicted, members, !inNewerGroups.addAll(views)));
         }
         return groups.reversed();
     }

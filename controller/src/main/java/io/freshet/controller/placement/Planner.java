@@ -139,7 +139,7 @@ public final class Planner {
                     .removeIf(
                             view -> isDropped(view) || (placed.contains(view) && !Regrouping.mayRestart(waited(view))));
             situation.groups().forEach(group -> rehouse(group, placed));
-List<Group> replaced = new ArrayList<>();
+            List<Group> replaced = new ArrayList<>();
             waitingViews(placed)
                     .forEach((sources, views) ->
                             placeNew(sources, views, active.getOrDefault(sources, List.of()), replaced));
@@ -158,17 +158,19 @@ List<Group> replaced = new ArrayList<>();
         }
 
         /** Evicted views get a group of their own, and merging it back would soon have them evicted again. */
-private void rehouse(Group group, Set<Long> placed) {
-List<Long> homeless = group.evicted().stream().filter(view -> !placed.contains(view)).toList();
-Moment latest = moments.latest(group.sources());
-if (!homeless.isEmpty() && latest != null) {
-startGroup(homeless, latest);
-placed.addAll(homeless);
-mergeAfter = now.plus(MERGE_AFTER_BREAK);
-}
-}
+        private void rehouse(Group group, Set<Long> placed) {
+            List<Long> homeless = group.evicted().stream()
+                    .filter(view -> !placed.contains(view))
+                    .toList();
+            Moment latest = moments.latest(group.sources());
+            if (!homeless.isEmpty() && latest != null) {
+                startGroup(homeless, latest);
+                placed.addAll(homeless);
+                mergeAfter = now.plus(MERGE_AFTER_BREAK);
+            }
+        }
 
-private boolean isDropped(long view) {
+        private boolean isDropped(long view) {
             return situation.catalog().view(view).isEmpty();
         }
 

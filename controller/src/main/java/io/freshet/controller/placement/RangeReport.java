@@ -16,7 +16,8 @@ public record RangeReport(
         Phase phase,
         boolean leased,
         @Nullable String waitingFor,
-        @Nullable String awaitedPeer, List<Long> dropped) {
+        @Nullable String awaitedPeer,
+        List<Long> dropped) {
     /** A report that says nothing of leases or peers. */
     public static RangeReport of(long run, Phase phase, @Nullable String waitingFor) {
         return new RangeReport(run, phase, false, waitingFor, null, List.of());

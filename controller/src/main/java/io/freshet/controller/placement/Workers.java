@@ -138,12 +138,12 @@ public final class Workers {
     }
 
     /** The views that the run has given up. */
-List<Long> dropped(Run run) {
-RangeReport lead = report(byName.get(run.workers().getFirst().name()), run);
-return lead == null ? List.of() : lead.dropped();
-}
+    List<Long> dropped(Run run) {
+        RangeReport lead = report(byName.get(run.workers().getFirst().name()), run);
+        return lead == null ? List.of() : lead.dropped();
+    }
 
-/** What each range of the run last said that it costs. */
+    /** What each range of the run last said that it costs. */
     public RunLoad load(Run run, RunHealth health) {
         List<RunLoad.Range> ranges = new ArrayList<>();
         for (WorkerId id : run.workers()) {

@@ -1,11 +1,13 @@
 package io.freshet.controller.protocol;
 
-import java.util.List;
 import io.freshet.plan.OperatorProfile;
 import io.freshet.runtime.net.Protocol;
+import java.util.List;
+
 /** A gateway's question to a worker, for EXPLAIN. It is safe to ask twice. */
 public final class Profiling {
-    public static final Protocol<Request, Reply> PROTOCOL = Protocol.of("worker/profile", 1, Request.class, Reply.class);
+    public static final Protocol<Request, Reply> PROTOCOL =
+            Protocol.of("worker/profile", 1, Request.class, Reply.class);
 
     private Profiling() {}
 

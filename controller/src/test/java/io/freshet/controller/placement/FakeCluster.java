@@ -1,7 +1,7 @@
 package io.freshet.controller.placement;
 
-import io.freshet.controller.load.ViewShares;
 import io.freshet.controller.load.RangeLoad;
+import io.freshet.controller.load.ViewShares;
 import io.freshet.controller.moments.MomentLog;
 import io.freshet.controller.placement.RangeReport.Phase;
 import io.freshet.core.Frontier;
@@ -128,7 +128,9 @@ final class FakeCluster {
         for (Run run : placement.runs()) {
             double share = cores.getOrDefault(run.views().getFirst(), 0.0)
                     / run.workers().size();
-            loads.put(run.id(), new RangeLoad(share, 0, 0, Long.MAX_VALUE, 0, List.of(), isFilled(run), 0, ViewShares.NONE));
+            loads.put(
+                    run.id(),
+                    new RangeLoad(share, 0, 0, Long.MAX_VALUE, 0, List.of(), isFilled(run), 0, ViewShares.NONE));
         }
         alive.forEach(worker -> workers.heard(worker, rangeLimitBytes, reports, loads));
     }

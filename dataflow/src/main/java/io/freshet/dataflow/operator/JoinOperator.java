@@ -60,8 +60,8 @@ public final class JoinOperator extends Operator {
                 new Matches(leftIndex, leftIndex.layout(0, columns.live(), width), leftWidth, workspace, this::emit);
         this.leaving = new Tally(workspace.store());
         this.nullRow = nullRow(width - leftWidth);
-        leftIndex.listen(update -> unlessStopped(this::leftChanged, update));
-        rightIndex.listen(update -> unlessStopped(this::rightChanged, update));
+        leftIndex.listen(update -> unlessStopped(() -> leftChanged(update)));
+        rightIndex.listen(update -> unlessStopped(() -> rightChanged(update)));
     }
 
     @Override

@@ -1,22 +1,22 @@
 package io.freshet.dataflow.operator;
 
-import java.util.function.Consumer;
 import io.freshet.dataflow.batch.Chunk;
 import java.util.Arrays;
 
 /** A step of a dataflow, which takes changes and passes its own to its readers. */
 public abstract class Operator {
     private Operator[] readers = {};
-private long emitted;
-private boolean stopped;
-private final Consumer<Chunk> acceptor = this::accept;
+    private long emitted;
+    private boolean stopped;
 
-/** Unwinds an operator that has been stopped in the middle of its work, as far as its caller. */
-public static final class Stopped extends RuntimeException {
-private static final long serialVersionUID = 1;
+    /** Unwinds an operator that has been stopped in the middle of its work, as far as its caller. */
+    public static final class Stopped extends RuntimeException {
+        private static final long serialVersionUID = 1;
 
-public Stopped() { super(null, null, false, false); }
-}
+        public Stopped() {
+            super(null, null, false, false);
+        }
+    }
 
     /** Takes changes to the input. */
     public abstract void accept(Chunk changes);
@@ -25,37 +25,47 @@ public Stopped() { super(null, null, false, false); }
     public void flush() {}
 
     /** How many changes it has passed on. */
-public final long emitted() { return emitted; }
+    public final long emitted() {
+        return emitted;
+    }
 
-/** From now on it gets no changes. Its state may be left in any condition. */
-public void stop() { stopped = true; }
+    /** From now on it gets no changes. Its state may be left in any condition. */
+    public void stop() {
+        stopped = true;
+    }
 
-public final boolean isStopped() { return stopped; }
+    public final boolean isStopped() {
+        return stopped;
+    }
 
-public final void flushUnlessStopped() { unlessStopped(Operator::flush, this); } catch (Stopped _) {
-// Only views that have been evicted lose anything.
-}
-}
+    /** Lets the operator work on something, unless it is or gets stopped. */
+    public final void unlessStopped(Runnable work) {
+        try {
+            if (!stopped) {
+                work.run();
+            }
+        } catch (Stopped _) {
+            // Only views that have been evicted lose anything.
+        }
+    }
 
-/** Lets the operator work on something, unless it is or gets stopped. */
-protected final <T> void unlessStopped(Consumer<T> work, T input) {
-try { if (!stopped) { work.accept(input); } } catch (Stopped _) {
-// Only views that have been evicted lose anything.
-}
-}
-
-public final void addReader(Operator reader) {
+    public final void addReader(Operator reader) {
         readers = Arrays.copyOf(readers, readers.length + 1);
         readers[readers.length - 1] = reader;
     }
 
-    
-
-protected final void emit(Chunk changes) {
+    protected final void emit(Chunk changes) {
         if (changes.size() > 0) {
-emitted += changes.size();
+            emitted += changes.size();
             for (Operator reader : readers) {
-                reader.unlessStopped(reader.acceptor, changes);
+                // Not through unlessStopped, whose frames would shorten the longest chain that fits the stack.
+                try {
+                    if (!reader.stopped) {
+                        reader.accept(changes);
+                    }
+                } catch (Stopped _) {
+                    // The other readers go on.
+                }
             }
         }
     }

@@ -1,15 +1,20 @@
 package io.freshet.dataflow.state;
 
 import org.jspecify.annotations.Nullable;
+
 /** The store whose structures are arrays on the Java heap. */
 final class HeapStore implements StateStore {
     private final @Nullable HeapStore whole;
-private long bytes;
+    private long bytes;
 
-HeapStore(@Nullable HeapStore whole) { this.whole = whole; }
+    HeapStore(@Nullable HeapStore whole) {
+        this.whole = whole;
+    }
 
-@Override
-public StateStore part() { return new HeapStore(this); }
+    @Override
+    public StateStore part() {
+        return new HeapStore(this);
+    }
 
     @Override
     public KeyedTable table(int words) {
@@ -49,6 +54,8 @@ public StateStore part() { return new HeapStore(this); }
     /** Records memory that a structure took or, when negative, gave back. */
     void account(long change) {
         bytes += change;
-if (whole != null) { whole.account(change); }
+        if (whole != null) {
+            whole.account(change);
+        }
     }
 }

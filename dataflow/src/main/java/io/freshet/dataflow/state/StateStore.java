@@ -23,8 +23,8 @@ public interface StateStore {
     WordLists wordLists();
 
     /** A store whose memory is counted on its own, and in this one too. */
-StateStore part();
+    StateStore part();
 
-/** The memory that all the structures take. */
+    /** The memory that all the structures take. */
     long bytes();
 }

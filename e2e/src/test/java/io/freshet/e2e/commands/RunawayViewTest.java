@@ -36,20 +36,38 @@ class RunawayViewTest {
         }
     }
 
-/** The join would give 400 million rows, and is far from the limit on memory when its neighbour has to go on. */
-@Test
-void aJoinThatExplodesLaterLeavesItsGroupWithoutARebuildOfTheOthers() {
-try (TestCluster cluster = TestCluster.start(List.of("shop"), "--set", "worker.join_rows=100000")) {
-cluster.psql("CREATE TABLE shop.t (id int PRIMARY KEY, k int)",
-"CREATE MATERIALIZED VIEW pairs AS SELECT count(*) FROM shop.t a JOIN shop.t b USING (k) WHERE (a.id + b.id) % 7 = 0;"
-+ " CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM shop.t", "SELECT * FROM pairs, total").succeeded();
-TestCluster.await("both to be settled", () -> cluster.psql("SELECT bool_and(settled) FROM freshet.views").succeeded().startsWith("t"));
+    /** The join would give 400 million rows, and is far from the limit on memory when its neighbour has to go on. */
+    @Test
+    void aJoinThatExplodesLaterLeavesItsGroupWithoutARebuildOfTheOthers() {
+        try (TestCluster cluster = TestCluster.start(List.of("shop"), "--set", "worker.join_rows=100000")) {
+            cluster.psql(
+                            "CREATE TABLE shop.t (id int PRIMARY KEY, k int)",
+                            "CREATE MATERIALIZED VIEW pairs AS SELECT count(*) FROM shop.t a JOIN shop.t b USING (k) WHERE (a.id + b.id) % 7 = 0;"
+                                    + " CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM shop.t",
+                            "SELECT * FROM pairs, total")
+                    .succeeded();
+            TestCluster.await(
+                    "both to be settled",
+                    () -> cluster.psql("SELECT bool_and(settled) FROM freshet.views")
+                            .succeeded()
+                            .startsWith("t"));
 
-cluster.psql("INSERT INTO shop.t SELECT g, 1 FROM generate_series(1, 20000) g").succeeded();
+            cluster.psql("INSERT INTO shop.t SELECT g, 1 FROM generate_series(1, 20000) g")
+                    .succeeded();
 
-assertThat(cluster.psql("SET freshet.min_frontier = 'shop:1'", "SELECT * FROM total", "SELECT frontier FROM freshet.views WHERE name = 'pairs'").succeeded().lines()).containsExactly("20000", "shop:0");
-TestCluster.await("the view to say why it is behind", () -> cluster.psql("SELECT waiting_for FROM freshet.views WHERE name = 'pairs'").succeeded().contains("worker.join_rows"));
-assertThat(cluster.psql("EXPLAIN total").succeeded()).contains("Its group: 2 views");
-}
-}
+            assertThat(cluster.psql(
+                                    "SET freshet.min_frontier = 'shop:1'",
+                                    "SELECT * FROM total",
+                                    "SELECT frontier FROM freshet.views WHERE name = 'pairs'")
+                            .succeeded()
+                            .lines())
+                    .containsExactly("20000", "shop:0");
+            TestCluster.await(
+                    "the view to say why it is behind",
+                    () -> cluster.psql("SELECT waiting_for FROM freshet.views WHERE name = 'pairs'")
+                            .succeeded()
+                            .contains("worker.join_rows"));
+            assertThat(cluster.psql("EXPLAIN total").succeeded()).contains("Its group: 2 views");
+        }
+    }
 }

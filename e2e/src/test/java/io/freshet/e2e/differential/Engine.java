@@ -17,6 +17,7 @@ import io.freshet.expr.eval.Evaluator;
 import io.freshet.expr.value.ValueType;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.Plan;
+import io.freshet.plan.Pushdown;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.sql.rel.Lists;
@@ -124,7 +125,7 @@ final class Engine {
             Expr now = new Expr.Literal(Evaluator.compile(new Expr.Now()).value(bindings), SqlType.TIMESTAMPTZ);
             Plan plan = view.plan()
                     .mapExpressions(expr -> Exprs.transform(expr, node -> node instanceof Expr.Now ? now : node));
-            result.add(OneShot.evaluate(plan, inputs, Limits.NONE));
+            result.add(OneShot.evaluate(Pushdown.apply(plan), inputs, Limits.NONE));
             return answer(result, view, types);
         } catch (SqlException failure) {
             return new Answer(List.of(), Set.of(failure.state().code()));

@@ -1,9 +1,10 @@
 package io.freshet.e2e.simulation;
 
-import io.freshet.plan.ViewDef;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.plan.Catalog;
+import io.freshet.plan.ViewDef;
 import io.freshet.runtime.config.Role;
 import java.time.Duration;
 import java.util.List;
@@ -27,20 +28,28 @@ class LiveChangesSimulationTest {
     }
 
     /** Under this limit any row that a join gives after its fill is an explosion. */
-@Test
-void viewsThatAreEvictedInTheMiddleOfAStepStayRightAndSoDoTheirNeighbours() {
-ClusterSimulationTest.runAll(seeds(), seed -> {
-Scenario scenario = new Scenario(seed, 1, config -> config.withSetting("worker.join_rows", -1_000_000));
-scenario.strike(Duration.ofSeconds(6));
-scenario.check();
+    @Test
+    void viewsThatAreEvictedInTheMiddleOfAStepStayRightAndSoDoTheirNeighbours() {
+        ClusterSimulationTest.runAll(seeds(), seed -> {
+            Scenario scenario = new Scenario(seed, 1, config -> config.withSetting("worker.join_rows", -1_000_000));
+            scenario.strike(Duration.ofSeconds(6));
+            scenario.check();
 
-List<Long> joins = scenario.subscribers.stream().map(subscriber -> subscriber.view).filter(view -> view.sources().size() > 1).map(ViewDef::id).toList();
-scenario.await(scenario.clients().controller().load());
-assertThat(joins.stream().map(view -> scenario.clients().controller().lastLoad(view)).map(load -> load.run().group())).hasSize(2).doesNotHaveDuplicates();
-});
-}
+            List<Long> joins = scenario.subscribers.stream()
+                    .map(subscriber -> subscriber.view)
+                    .filter(view -> view.sources().size() > 1)
+                    .map(ViewDef::id)
+                    .toList();
+            scenario.await(scenario.clients().controller().load());
+            assertThat(joins.stream()
+                            .map(view -> scenario.clients().controller().lastLoad(view))
+                            .map(load -> load.run().group()))
+                    .hasSize(2)
+                    .doesNotHaveDuplicates();
+        });
+    }
 
-private static void run(long seed) {
+    private static void run(long seed) {
         Scenario scenario = new Scenario(seed);
         Generations generations = createViews(scenario);
         List<ChangingClients.Copy> copies =

@@ -1,6 +1,7 @@
 package io.freshet.expr.eval;
 
 import io.freshet.core.row.Vector;
+
 /** The message of an ERROR as text, and NULL for any other value. */
 record ErrorOfKernel(Operand operand) implements Kernel {
     @Override

@@ -44,7 +44,7 @@ final class KernelCompiler {
             case Expr.Now _ ->
                 batch -> single(Datum.of(Times.UNIX_EPOCH + batch.bindings().nowMicros()));
             case Expr.Call call when call.name().equals(Exprs.ERROR_OF) -> new ErrorOfKernel(operands.getFirst());
-case Expr.Call call -> call(call, operands);
+            case Expr.Call call -> call(call, operands);
             case Expr.Cast cast -> cast(cast, operands);
             case Expr.Compare compare ->
                 new CompareKernel(compare.operator(), compare.left().type(), operands.get(0), operands.get(1));

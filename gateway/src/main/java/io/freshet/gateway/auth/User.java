@@ -1,9 +1,9 @@
 package io.freshet.gateway.auth;
 
-import io.freshet.plan.Plan;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.plan.Catalog;
+import io.freshet.plan.Plan;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.access.Privilege;
@@ -20,12 +20,13 @@ public record User(long role, String name) {
     }
 
     /** Whether the user may read every table and view that this view's own query names. */
-public boolean mayReadInputs(Catalog catalog, ViewDef view) {
-return view.plan().find(Plan.TableScan.class).stream().allMatch(scan -> mayRead(catalog, scan.table().id()))
-&& view.plan().find(Plan.ViewScan.class).stream().allMatch(scan -> mayRead(catalog, scan.relation()));
-}
+    public boolean mayReadInputs(Catalog catalog, ViewDef view) {
+        return view.plan().find(Plan.TableScan.class).stream()
+                        .allMatch(scan -> mayRead(catalog, scan.table().id()))
+                && view.plan().find(Plan.ViewScan.class).stream().allMatch(scan -> mayRead(catalog, scan.relation()));
+    }
 
-/** Fails with 42501 unless the user has a privilege on a table or view. */
+    /** Fails with 42501 unless the user has a privilege on a table or view. */
     public void check(Catalog catalog, Privilege privilege, long relation) {
         if (!catalog.roles().allows(role, privilege, catalog.relationOf(relation))) {
             throw denied("for "

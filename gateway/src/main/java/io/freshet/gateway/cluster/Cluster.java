@@ -1,6 +1,5 @@
 package io.freshet.gateway.cluster;
 
-import io.freshet.gateway.query.FailingRows;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
@@ -8,6 +7,7 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
+import io.freshet.gateway.query.FailingRows;
 import io.freshet.gateway.settings.Settings;
 import io.freshet.mirror.Mirror;
 import io.freshet.plan.Catalog;
@@ -41,7 +41,7 @@ public final class Cluster {
     private final ControllerClient controller;
     private final Mirror mirror;
     private final Meters meters;
-private final FailingRows failingRows = new FailingRows(this);
+    private final FailingRows failingRows = new FailingRows(this);
     private final long maxConnections;
     private final long historyBase;
     private final Map<String, SourceWriter> writers = new HashMap<>();
@@ -69,9 +69,11 @@ private final FailingRows failingRows = new FailingRows(this);
         return mirror;
     }
 
-    public FailingRows failingRows() { return failingRows; }
+    public FailingRows failingRows() {
+        return failingRows;
+    }
 
-public Meters meters() {
+    public Meters meters() {
         return meters;
     }
 
@@ -176,8 +178,10 @@ public Meters meters() {
             if (!(Futures.cause(failure) instanceof SqlException error) || !mayBeStale(error.state())) {
                 return CompletableFuture.failedFuture(failure);
             }
-            if (catalog().version() != version) { return withCurrentCatalog(job, work); }
-return job.await(controller.refreshCatalog())
+            if (catalog().version() != version) {
+                return withCurrentCatalog(job, work);
+            }
+            return job.await(controller.refreshCatalog())
                     .thenCompose(fresh -> fresh.version() == version
                             ? CompletableFuture.failedFuture(failure)
                             : withCurrentCatalog(job, work));

@@ -1,6 +1,5 @@
 package io.freshet.gateway.http;
 
-import java.util.List;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.auth.User;
@@ -16,6 +15,7 @@ import io.freshet.mirror.SubscriptionRequest;
 import io.freshet.mirror.ViewRows;
 import io.freshet.plan.ViewDef;
 import io.netty.buffer.ByteBufUtil;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** {@code /views/NAME} and {@code /views/NAME/changes}. */
@@ -33,8 +33,11 @@ final class ViewRoutes {
     CompletableFuture<Done> read(Job job, Exchange exchange, String name, User user) {
         return cluster.withCurrentCatalog(job, () -> {
                     ViewRequest request = ViewRequest.parse(exchange, cluster.catalog(), name, user);
-                    CompletableFuture<ViewRows> read = job.await(cluster.mirror().read(request.view(), request.filter(), cluster.minFrontier(request.settings())));
-return cluster.failingRows().name(job, user, List.of(request.view()), read).thenApply(rows -> new Contents(request.view(), rows));
+                    CompletableFuture<ViewRows> read = job.await(cluster.mirror()
+                            .read(request.view(), request.filter(), cluster.minFrontier(request.settings())));
+                    return cluster.failingRows()
+                            .name(job, user, List.of(request.view()), read)
+                            .thenApply(rows -> new Contents(request.view(), rows));
                 })
                 .thenCompose(contents -> send(job, exchange, contents));
     }

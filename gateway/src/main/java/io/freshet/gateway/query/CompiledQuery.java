@@ -6,6 +6,7 @@ import io.freshet.expr.eval.Evaluator;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnUse;
 import io.freshet.plan.Plan;
+import io.freshet.plan.Pushdown;
 import io.freshet.plan.SortKey;
 import io.freshet.plan.ViewDef;
 import io.freshet.source.Operation;
@@ -37,7 +38,7 @@ public final class CompiledQuery {
     final List<SortKey> inputOrder;
 
     private final List<ViewDef> views;
-private final Catalog catalog;
+    private final Catalog catalog;
     private final Predicate<ViewDef> stored;
     private final Map<Leaf, Plan> placeholders = new HashMap<>();
 
@@ -51,8 +52,12 @@ private final Catalog catalog;
         this.offset = Evaluator.compile(select.offset());
         this.limit = Evaluator.compile(select.limit());
         this.plan = extract(Pushdown.apply(select.plan()), ColumnUse.all(select.plan()));
-        this.views = inputs.stream().filter(Input.View.class::isInstance).map(input -> ((Input.View) input).view()).distinct().toList();
-this.projection = projection(plan);
+        this.views = inputs.stream()
+                .filter(Input.View.class::isInstance)
+                .map(input -> ((Input.View) input).view())
+                .distinct()
+                .toList();
+        this.projection = projection(plan);
         this.inputOrder = projection == null ? List.of() : inputOrder(plan, select.order());
     }
 
@@ -90,12 +95,23 @@ this.projection = projection(plan);
     }
 
     /** The views that it reads from the mirror. */
-    public List<ViewDef> views() { return views; }
+    public List<ViewDef> views() {
+        return views;
+    }
 
-/** The scan that a placeholder in {@link #plan} stands for. */
-Plan scanOf(Plan placeholder) { return placeholders.entrySet().stream().filter(entry -> entry.getValue().equals(placeholder)).findFirst().orElseThrow().getKey().scan; }
+    /** The scan that a placeholder in {@link #plan} stands for. */
+    Plan scanOf(Plan placeholder) {
+        return placeholders.entrySet().stream()
+                .filter(entry -> entry.getValue().equals(placeholder))
+                .findFirst()
+                .orElseThrow()
+                .getKey()
+                .scan;
+    }
 
-Catalog catalog() { return catalog; }
+    Catalog catalog() {
+        return catalog;
+    }
 
     private boolean isLeaf(Plan node) {
         return node instanceof Plan.ViewScan scan

@@ -1,11 +1,11 @@
 package io.freshet.gateway.query;
 
-import io.freshet.plan.Plan;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
+import io.freshet.plan.Plan;
 
 /** Gives an execution's parameters and time to code that takes only constants. */
 public final class Constants {
@@ -20,9 +20,11 @@ public final class Constants {
         });
     }
 
-    public static Plan fix(Plan plan, Bindings bindings) { return plan.mapExpressions(expr -> fix(expr, bindings)); }
+    public static Plan fix(Plan plan, Bindings bindings) {
+        return plan.mapExpressions(expr -> fix(expr, bindings));
+    }
 
-/** The parameters as one encoded row, which is how a source takes them. */
+    /** The parameters as one encoded row, which is how a source takes them. */
     public static byte[] encode(Bindings bindings) {
         RowBuilder row = new RowBuilder();
         bindings.parameters().forEach(value -> value.addTo(row));

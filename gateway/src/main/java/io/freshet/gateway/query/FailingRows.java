@@ -1,39 +1,40 @@
 package io.freshet.gateway.query;
 
-import java.util.ArrayList;
-import io.freshet.expr.eval.Bindings;
-import io.freshet.sql.bound.Bound;
-import io.freshet.plan.Catalog;
-import io.freshet.gateway.cluster.Cluster;
-import io.freshet.plan.ColumnDef;
-import java.util.concurrent.CompletableFuture;
-import io.freshet.gateway.async.Done;
-import java.time.Duration;
-import io.freshet.runtime.Env;
-import io.freshet.mirror.contents.ErrorRows;
-import io.freshet.expr.Expr;
-import io.freshet.expr.Exprs;
 import io.freshet.core.Frontier;
-import io.freshet.gateway.async.Futures;
-import java.util.HashMap;
-import java.util.Iterator;
-import io.freshet.gateway.async.Job;
-import java.util.List;
-import java.util.Map;
-import io.freshet.source.Operation;
-import java.util.Optional;
-import io.freshet.plan.Plan;
-import io.freshet.plan.Provenance;
-import io.freshet.core.row.RowBatch;
-import io.freshet.gateway.rows.RowCursor;
-import io.freshet.plan.SortKey;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.core.row.RowBatch;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.eval.Bindings;
+import io.freshet.gateway.async.Done;
+import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.async.Job;
 import io.freshet.gateway.auth.User;
+import io.freshet.gateway.cluster.Cluster;
+import io.freshet.gateway.rows.RowCursor;
+import io.freshet.mirror.contents.ErrorRows;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.ColumnDef;
+import io.freshet.plan.Plan;
+import io.freshet.plan.Provenance;
+import io.freshet.plan.SortKey;
 import io.freshet.plan.ViewDef;
+import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
+import io.freshet.source.Operation;
+import io.freshet.sql.bound.Bound;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
 /**
  * Adds the rows that a view fails on to its error, for users who may read them. Finding them runs the view's query again,
  * so one search serves all who ask meanwhile, and a slow one goes on in the background and is seldom repeated.
@@ -46,7 +47,8 @@ public final class FailingRows {
     /** The answer of a search that wasn't cheap is kept for this many times as long as it took. */
     private static final int KEPT_FOR = 20;
 
-    private static final String SEARCHING = "The rows that the view fails on are being searched for. Read it again to see them.";
+    private static final String SEARCHING =
+            "The rows that the view fails on are being searched for. Read it again to see them.";
 
     private final Cluster cluster;
     private final Map<Subject, Search> searches = new HashMap<>();
@@ -63,14 +65,19 @@ public final class FailingRows {
     /** The outcome of a read of these views. */
     public <T> CompletableFuture<T> name(Job job, User user, List<ViewDef> views, CompletableFuture<T> read) {
         return read.exceptionallyCompose(failure -> {
-            if (!(Futures.cause(failure) instanceof SqlException refusal) || !ErrorRows.DETAIL.equals(refusal.error().detail())) {
+            if (!(Futures.cause(failure) instanceof SqlException refusal)
+                    || !ErrorRows.DETAIL.equals(refusal.error().detail())) {
                 return CompletableFuture.failedFuture(failure);
             }
             Catalog catalog = cluster.catalog();
             // A view that reads a failing one can't be searched, and costs little to try.
-            Iterator<ViewDef> suspects = catalog.withDependencies(views).reversed().stream().filter(view -> user.mayReadInputs(catalog, view) && user.mayRead(catalog, view.id())).iterator();
-            return firstDetail(job, suspects, refusal.getMessage()).thenApply(detail -> {
-                throw detail.map(text -> new SqlError(refusal.state(), refusal.getMessage(), text).toException()).orElse(refusal);
+            Iterator<ViewDef> suspects = catalog.withDependencies(views).reversed().stream()
+                    .filter(view -> user.mayReadInputs(catalog, view) && user.mayRead(catalog, view.id()))
+                    .iterator();
+            return firstDetail(job, suspects, refusal.error().message()).thenApply(detail -> {
+                throw detail.map(text ->
+                                new SqlError(refusal.state(), refusal.error().message(), text).toException())
+                        .orElse(refusal);
             });
         });
     }
@@ -83,28 +90,35 @@ public final class FailingRows {
         Subject subject = new Subject(view.id(), message);
         Search search = searches.computeIfAbsent(subject, _ -> start(view, subject));
         return job.await((search.detail.isDone() ? search.detail : search.soon).copy())
-                .thenCompose(detail -> detail.isPresent() ? CompletableFuture.completedFuture(detail) : firstDetail(job, suspects, message));
+                .thenCompose(detail -> detail.isPresent()
+                        ? CompletableFuture.completedFuture(detail)
+                        : firstDetail(job, suspects, message));
     }
 
     private Search start(ViewDef view, Subject subject) {
         Env env = cluster.env();
         Job job = new Job(env);
         long start = env.nanoTime();
-        Timer limit = env.schedule(LONGEST_SEARCH, () -> job.cancel(new SqlError(SqlState.QUERY_CANCELED, "the search took too long")));
-        CompletableFuture<Optional<String>> detail = Futures.attempt(() -> search(job, view, subject.message)).exceptionally(_ -> Optional.empty());
+        Timer limit = env.schedule(
+                LONGEST_SEARCH, () -> job.cancel(new SqlError(SqlState.QUERY_CANCELED, "the search took too long")));
+        CompletableFuture<Optional<String>> detail =
+                Futures.attempt(() -> search(job, view, subject.message)).exceptionally(_ -> Optional.empty());
         CompletableFuture<Optional<String>> soon = detail.copy();
         env.schedule(PATIENCE, () -> soon.complete(Optional.of(SEARCHING)));
         Futures.onDone(detail, () -> {
             limit.cancel();
             Duration took = Duration.ofNanos(env.nanoTime() - start);
-            env.schedule(took.compareTo(CHEAP) < 0 ? Duration.ZERO : took.multipliedBy(KEPT_FOR), () -> searches.remove(subject));
+            env.schedule(
+                    took.compareTo(CHEAP) < 0 ? Duration.ZERO : took.multipliedBy(KEPT_FOR),
+                    () -> searches.remove(subject));
         });
         return new Search(detail, soon);
     }
 
     /** It stops at the outermost operator that names rows, since one further in may fail on rows that are discarded. */
     private CompletableFuture<Optional<String>> search(Job job, ViewDef view, String message) {
-        Iterator<Provenance.Probe> probes = Provenance.probes(view.plan(), message).iterator();
+        Iterator<Provenance.Probe> probes =
+                Provenance.probes(view.plan(), message).iterator();
         AtOneMoment scope = new AtOneMoment(new Snapshot(cluster));
         List<String> found = new ArrayList<>();
         CompletableFuture<Done> searched = Futures.repeat(() -> {
@@ -122,18 +136,23 @@ public final class FailingRows {
             });
         });
         return Futures.andFinally(searched, scope.snapshot::close)
-                .thenApply(_ -> found.isEmpty() ? Optional.empty() : Optional.of("View \"" + view.name() + "\" fails on " + String.join("; ", found) + "."));
+                .thenApply(_ -> found.isEmpty()
+                        ? Optional.empty()
+                        : Optional.of("View \"" + view.name() + "\" fails on " + String.join("; ", found) + "."));
     }
 
     private CompletableFuture<List<String>> run(Job job, ReadScope scope, Plan plan) {
         Expr none = Exprs.nullOf(SqlType.INT8);
-        Bound.Select select = new Bound.Select(List.of(ColumnDef.of("origin", SqlType.TEXT)), plan, List.of(SortKey.ascending(0)), none, none);
+        Bound.Select select = new Bound.Select(
+                List.of(ColumnDef.of("origin", SqlType.TEXT)), plan, List.of(SortKey.ascending(0)), none, none);
         Bindings now = new Bindings(List.of(), cluster.env().wallMicros());
         return job.offload(() -> new CompiledQuery(select, cluster.catalog(), _ -> true))
                 .thenCompose(query -> QueryRunner.run(cluster, job, scope, SystemRows.NONE, query, now))
                 .thenCompose(answer -> {
                     List<String> rows = new ArrayList<>();
-                    return new RowCursor(answer.rows()).read(job, RowCursor.ALL, row -> rows.add(row.text(0)), Futures::done).thenApply(_ -> rows);
+                    return new RowCursor(answer.rows())
+                            .read(job, RowCursor.ALL, row -> rows.add(row.text(0)), Futures::done)
+                            .thenApply(_ -> rows);
                 });
     }
 

@@ -1,16 +1,17 @@
 package io.freshet.gateway.query;
 
+import io.freshet.core.Check;
+import io.freshet.plan.OperatorProfile;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import io.freshet.core.Check;
 import java.util.Deque;
-import java.util.function.Function;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import io.freshet.plan.OperatorProfile;
 import java.util.Set;
+import java.util.function.Function;
+
 /** Draws operators as an indented tree. One that has several readers is drawn once, and then referred to by number. */
 final class PlanTree {
     private record Branch(OperatorProfile operator, int depth) {}
@@ -41,8 +42,14 @@ final class PlanTree {
                 lines.add(start + label + "as above");
                 continue;
             }
-            lines.add(start + (readers.getOrDefault(operator.number(), 0) > 1 ? label : "") + operator.description() + figures.apply(operator));
-            operator.inputs().reversed().forEach(input -> pending.push(new Branch(Check.notNull(byNumber.get(input), "an input"), branch.depth + 1)));
+            lines.add(start
+                    + (readers.getOrDefault(operator.number(), 0) > 1 ? label : "")
+                    + operator.description()
+                    + figures.apply(operator));
+            operator.inputs()
+                    .reversed()
+                    .forEach(input ->
+                            pending.push(new Branch(Check.notNull(byNumber.get(input), "an input"), branch.depth + 1)));
         }
         return lines;
     }

@@ -10,7 +10,9 @@ import java.util.concurrent.CompletableFuture;
 @FunctionalInterface
 public interface SystemRows {
     /** For a query that is known to read none. */
-SystemRows NONE = (_, schema, name, _) -> { throw new IllegalStateException("unexpected scan of " + schema + "." + name); };
+    SystemRows NONE = (_, schema, name, _) -> {
+        throw new IllegalStateException("unexpected scan of " + schema + "." + name);
+    };
 
-CompletableFuture<RowSource> open(Job job, String schema, String name, List<Datum> arguments);
+    CompletableFuture<RowSource> open(Job job, String schema, String name, List<Datum> arguments);
 }

@@ -1,30 +1,31 @@
 package io.freshet.gateway.query;
 
-import java.util.ArrayList;
-import io.freshet.runtime.net.CallClient;
-import io.freshet.plan.Catalog;
-import io.freshet.gateway.cluster.Cluster;
-import java.util.concurrent.CompletableFuture;
+import io.freshet.controller.load.RunLoad;
+import io.freshet.controller.load.ViewLoad;
+import io.freshet.controller.protocol.Profiling;
 import io.freshet.dataflow.Dataflow;
-import java.time.Duration;
 import io.freshet.gateway.async.Futures;
-import java.util.HashMap;
-import java.util.stream.IntStream;
 import io.freshet.gateway.async.Job;
+import io.freshet.gateway.auth.User;
+import io.freshet.gateway.cluster.Cluster;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.OperatorProfile;
+import io.freshet.plan.Plan;
+import io.freshet.plan.ViewDef;
+import io.freshet.runtime.net.CallClient;
+import io.freshet.runtime.net.Outcome;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import io.freshet.plan.OperatorProfile;
-import io.freshet.runtime.net.Outcome;
-import io.freshet.plan.Plan;
-import io.freshet.controller.protocol.Profiling;
-import io.freshet.controller.load.RunLoad;
-import java.util.stream.Stream;
 import java.util.StringJoiner;
-import io.freshet.gateway.auth.User;
-import io.freshet.plan.ViewDef;
-import io.freshet.controller.load.ViewLoad;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /** Says how a view is kept up: its operators as the workers run them, whom it shares them with, and what they cost. */
 public final class ViewExplainer {
     private static final Duration WORKER_TIMEOUT = Duration.ofSeconds(2);
@@ -53,7 +54,9 @@ public final class ViewExplainer {
                 lines.add("Its plan is shown to those who may read all that it is made from.");
                 return CompletableFuture.completedFuture(lines);
             }
-            return (load == null ? CompletableFuture.completedFuture(List.<OperatorProfile>of()) : profile(load.run(), view))
+            return (load == null
+                            ? CompletableFuture.completedFuture(List.<OperatorProfile>of())
+                            : profile(load.run(), view))
                     .thenCompose(operators -> {
                         if (load == null || operators.isEmpty()) {
                             lines.add("No worker reports on it now, so this is its plan alone.");
@@ -73,7 +76,11 @@ public final class ViewExplainer {
         List<ViewDef> peers = user.views(catalog).stream()
                 .filter(other -> other.sources().equals(view.sources()) && other.relation() != view.relation())
                 .toList();
-        return planned(view, peers, new ArrayList<>(List.of("Materialized view " + view.name() + ", if it were in one group with the " + peers.size() + " others over its sources")));
+        return planned(
+                view,
+                peers,
+                new ArrayList<>(List.of("Materialized view " + view.name() + ", if it were in one group with the "
+                        + peers.size() + " others over its sources")));
     }
 
     private CompletableFuture<List<String>> planned(ViewDef view, List<ViewDef> peers, List<String> lines) {
@@ -83,37 +90,60 @@ public final class ViewExplainer {
             tableRows.putAll(load == null ? Map.of() : load.run().tableRows());
         }
         List<ViewDef> group = Stream.concat(peers.stream(), Stream.of(view)).toList();
-        return job.offload(() -> Dataflow.compile(group, catalog.runningViews(), 1, tableRows).newProfiler().operatorsOf(view.id()))
+        return job.offload(() -> Dataflow.compile(group, catalog.runningViews(), 1, tableRows)
+                        .newProfiler()
+                        .operatorsOf(view.id()))
                 .thenApply(operators -> draw(view, operators, false, lines));
     }
 
     /** The plan spells out the definitions of the views below this one. */
     private boolean maySeeInside(ViewDef view) {
-        List<ViewDef> inputs = view.plan().find(Plan.ViewScan.class).stream().flatMap(scan -> catalog.view(scan.viewId()).stream()).toList();
-        return user.mayReadInputs(catalog, view) && catalog.withDependencies(inputs).stream().allMatch(below -> user.mayReadInputs(catalog, below));
+        List<ViewDef> inputs = view.plan().find(Plan.ViewScan.class).stream()
+                .flatMap(scan -> catalog.view(scan.viewId()).stream())
+                .toList();
+        return user.mayReadInputs(catalog, view)
+                && catalog.withDependencies(inputs).stream().allMatch(below -> user.mayReadInputs(catalog, below));
     }
 
     /** The sum over the run's key ranges, or nothing unless all of them answer. */
     private CompletableFuture<List<OperatorProfile>> profile(RunLoad run, ViewDef view) {
-        return Futures.all(run.ranges().stream().map(range -> ask(range.worker(), new Profiling.Request(run.run(), view.id()))).toList())
+        return Futures.all(run.ranges().stream()
+                        .map(range -> ask(range.worker(), new Profiling.Request(run.run(), view.id())))
+                        .toList())
                 .thenApply(ranges -> ranges.stream()
-                        .reduce((a, b) -> a.size() != b.size() ? List.of() : IntStream.range(0, a.size()).mapToObj(i -> a.get(i).plus(b.get(i))).toList())
+                        .reduce((a, b) -> a.size() != b.size()
+                                ? List.of()
+                                : IntStream.range(0, a.size())
+                                        .mapToObj(i -> a.get(i).plus(b.get(i)))
+                                        .toList())
                         .orElseThrow());
     }
 
     private CompletableFuture<List<OperatorProfile>> ask(String worker, Profiling.Request request) {
         CompletableFuture<List<OperatorProfile>> answer = job.newWait();
-        CallClient<Profiling.Request, Profiling.Reply> client = new CallClient<>(cluster.env(), worker, Profiling.PROTOCOL);
-        client.call(request, WORKER_TIMEOUT, outcome -> answer.complete(
-                outcome instanceof Outcome.Done<Profiling.Reply>(Profiling.Reply reply) ? reply.operators() : List.of()));
+        CallClient<Profiling.Request, Profiling.Reply> client =
+                new CallClient<>(cluster.env(), worker, Profiling.PROTOCOL);
+        client.call(
+                request,
+                WORKER_TIMEOUT,
+                outcome -> answer.complete(
+                        outcome instanceof Outcome.Done<Profiling.Reply>(Profiling.Reply reply)
+                                ? reply.operators()
+                                : List.of()));
         return Futures.andFinally(answer, client::close);
     }
 
     private static String describe(ViewLoad load) {
         RunLoad run = load.run();
-        return "Its group: %s on %s, %s of state, %s%s".formatted(
-                count(run.views().size(), "view"), String.join(", ", run.ranges().stream().map(RunLoad.Range::worker).toList()),
-                size(run.stateBytes()), cores(run.cores()), load.fillPercent() == null ? "" : ", " + load.fillPercent() + "% filled");
+        return "Its group: %s on %s, %s of state, %s%s"
+                .formatted(
+                        count(run.views().size(), "view"),
+                        String.join(
+                                ", ",
+                                run.ranges().stream().map(RunLoad.Range::worker).toList()),
+                        size(run.stateBytes()),
+                        cores(run.cores()),
+                        load.fillPercent() == null ? "" : ", " + load.fillPercent() + "% filled");
     }
 
     private List<String> draw(ViewDef view, List<OperatorProfile> operators, boolean measured, List<String> heading) {
@@ -131,7 +161,9 @@ public final class ViewExplainer {
                 .toList();
         if (!sharers.isEmpty()) {
             int more = sharers.size() - NAMES_SHOWN;
-            lines.add("Shares operators with " + String.join(", ", sharers.stream().limit(NAMES_SHOWN).toList()) + (more > 0 ? " and " + more + " more" : ""));
+            lines.add("Shares operators with "
+                    + String.join(", ", sharers.stream().limit(NAMES_SHOWN).toList())
+                    + (more > 0 ? " and " + more + " more" : ""));
         }
         return lines;
     }

@@ -1,16 +1,11 @@
 package io.freshet.gateway.session;
 
-import java.util.Locale;
-import io.freshet.gateway.query.QueryExplainer;
-import io.freshet.core.row.RowBatch;
-import io.freshet.core.row.RowBuilder;
-import java.util.stream.Stream;
-import io.freshet.plan.ViewDef;
-import io.freshet.gateway.query.ViewExplainer;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.core.row.RowBatch;
+import io.freshet.core.row.RowBuilder;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.eval.Bindings;
@@ -20,7 +15,9 @@ import io.freshet.gateway.async.Job;
 import io.freshet.gateway.copy.CopyEncoder;
 import io.freshet.gateway.copy.CopyOptionsParser;
 import io.freshet.gateway.query.Constants;
+import io.freshet.gateway.query.QueryExplainer;
 import io.freshet.gateway.query.QueryRunner;
+import io.freshet.gateway.query.ViewExplainer;
 import io.freshet.gateway.rows.RowCursor;
 import io.freshet.gateway.rows.RowSource;
 import io.freshet.gateway.settings.Setting;
@@ -34,9 +31,12 @@ import io.freshet.gateway.transaction.Transaction;
 import io.freshet.gateway.wire.Formats;
 import io.freshet.mirror.SubscriptionRequest;
 import io.freshet.plan.ColumnDef;
+import io.freshet.plan.ViewDef;
 import io.freshet.sql.bound.Bound;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** SELECT and SUBSCRIBE: on their own, in a COPY, or behind a cursor. */
@@ -58,12 +58,17 @@ final class Reads {
     }
 
     CompletableFuture<RowSource> select(Job job, Planned planned, Bindings bindings) {
-        return namingRows(job, planned.query().views(), QueryRunner.run(
-                        session.cluster,
+        return namingRows(
                         job,
-                        session.transactions.current(),
-                        SystemCatalog.rowsFor(session.caller),
-                        planned.query(), bindings)).thenApply(answer -> {
+                        planned.query().views(),
+                        QueryRunner.run(
+                                session.cluster,
+                                job,
+                                session.transactions.current(),
+                                SystemCatalog.rowsFor(session.caller),
+                                planned.query(),
+                                bindings))
+                .thenApply(answer -> {
                     Moment moment = answer.moment();
                     if (moment != null) {
                         session.settings.record(
@@ -77,37 +82,57 @@ final class Reads {
     }
 
     CompletableFuture<Result> explain(Job job, Bound.Explain statement, Planned planned, Bindings bindings) {
-ViewExplainer views = new ViewExplainer(session.cluster, job, planned.catalog(), session.caller.user());
-CompletableFuture<List<String>> lines = switch (statement) {
-case Bound.ExplainView(ViewDef view) -> views.explain(view);
-case Bound.ExplainCreate(ViewDef view) -> views.explainNew(view);
-case Bound.ExplainQuery explain -> {
-List<String> plan = QueryExplainer.explain(session.cluster, job, session.transactions.current(), planned.query(), bindings);
-yield (explain.analyze() ? analyze(job, planned, bindings) : CompletableFuture.completedFuture(List.<String>of()))
-.thenCompose(timing -> Futures.all(planned.query().views().stream().map(views::explain).toList())
-.thenApply(ofViews -> Stream.concat(Stream.concat(plan.stream(), timing.stream()), ofViews.stream().flatMap(own -> Stream.concat(Stream.of(""), own.stream()))).toList()));
-}
-};
-return lines.thenApply(text -> {
-RowBatch.Builder rows = RowBatch.builder();
-text.forEach(line -> rows.add(1, new RowBuilder().addText(line)));
-return new Result.Rows(Bound.Explain.COLUMNS, Formats.TEXT, new RowCursor(RowSource.of(List.of(rows.build()))), _ -> "EXPLAIN");
-});
-}
+        ViewExplainer views = new ViewExplainer(session.cluster, job, planned.catalog(), session.caller.user());
+        CompletableFuture<List<String>> lines = switch (statement) {
+            case Bound.ExplainView(ViewDef view) -> views.explain(view);
+            case Bound.ExplainCreate(ViewDef view) -> views.explainNew(view);
+            case Bound.ExplainQuery explain -> {
+                List<String> plan = QueryExplainer.explain(
+                        session.cluster, job, session.transactions.current(), planned.query(), bindings);
+                yield (explain.analyze()
+                                ? analyze(job, planned, bindings)
+                                : CompletableFuture.completedFuture(List.<String>of()))
+                        .thenCompose(timing -> Futures.all(planned.query().views().stream()
+                                        .map(views::explain)
+                                        .toList())
+                                .thenApply(ofViews -> Stream.concat(
+                                                Stream.concat(plan.stream(), timing.stream()),
+                                                ofViews.stream()
+                                                        .flatMap(own -> Stream.concat(Stream.of(""), own.stream())))
+                                        .toList()));
+            }
+        };
+        return lines.thenApply(text -> {
+            RowBatch.Builder rows = RowBatch.builder();
+            text.forEach(line -> rows.add(1, new RowBuilder().addText(line)));
+            return new Result.Rows(
+                    Bound.Explain.COLUMNS,
+                    Formats.TEXT,
+                    new RowCursor(RowSource.of(List.of(rows.build()))),
+                    _ -> "EXPLAIN");
+        });
+    }
 
-private CompletableFuture<List<String>> analyze(Job job, Planned planned, Bindings bindings) {
-long start = session.cluster.env().nanoTime();
-return select(job, planned, bindings).thenApply(RowCursor::new)
-.thenCompose(cursor -> Futures.andFinally(cursor.read(job, RowCursor.ALL, _ -> {}, job::share), cursor::close))
-.thenApply(rows -> List.of("Rows: " + rows, String.format(Locale.ROOT, "Execution Time: %.3f ms", (session.cluster.env().nanoTime() - start) / 1e6)));
-}
+    private CompletableFuture<List<String>> analyze(Job job, Planned planned, Bindings bindings) {
+        long start = session.cluster.env().nanoTime();
+        return select(job, planned, bindings)
+                .thenApply(RowCursor::new)
+                .thenCompose(cursor ->
+                        Futures.andFinally(cursor.read(job, RowCursor.ALL, _ -> {}, job::share), cursor::close))
+                .thenApply(rows -> List.of(
+                        "Rows: " + rows,
+                        String.format(
+                                Locale.ROOT,
+                                "Execution Time: %.3f ms",
+                                (session.cluster.env().nanoTime() - start) / 1e6)));
+    }
 
-/** A view's own error is passed on with the rows that cause it. */
-private <T> CompletableFuture<T> namingRows(Job job, List<ViewDef> views, CompletableFuture<T> read) {
-return session.cluster.failingRows().name(job, session.caller.user(), views, read);
-}
+    /** A view's own error is passed on with the rows that cause it. */
+    private <T> CompletableFuture<T> namingRows(Job job, List<ViewDef> views, CompletableFuture<T> read) {
+        return session.cluster.failingRows().name(job, session.caller.user(), views, read);
+    }
 
-private CompletableFuture<Feed> subscribe(Job job, Bound.Subscribe statement, Bindings bindings) {
+    private CompletableFuture<Feed> subscribe(Job job, Bound.Subscribe statement, Bindings bindings) {
         if (!session.transactions.current().isStored(statement.view())) {
             throw new SqlException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -120,9 +145,13 @@ private CompletableFuture<Feed> subscribe(Job job, Bound.Subscribe statement, Bi
                 after(statement.after(), bindings),
                 session.cluster.minFrontier(session.settings),
                 session.settings.progressInterval());
-        return namingRows(job, List.of(statement.view()), session.server.feeds().open(job, session.caller.user(), request, lag -> {
-            session.notice(lag.message());
-            session.output.flush(); }));
+        return namingRows(
+                job,
+                List.of(statement.view()),
+                session.server.feeds().open(job, session.caller.user(), request, lag -> {
+                    session.notice(lag.message());
+                    session.output.flush();
+                }));
     }
 
     private static @Nullable Frontier after(@Nullable Expr after, Bindings bindings) {
@@ -142,8 +171,15 @@ private CompletableFuture<Feed> subscribe(Job job, Bound.Subscribe statement, Bi
                 subscribe(job, subscribe, bindings)
                         .thenApply(feed -> new Result.Transfer(() -> {
                             encoder.begin(session.output.buffer());
-                            return namingRows(job, List.of(subscribe.view()), FeedWriter.stream(
-                                            job, feed, FeedRows.format(feed, encoder, copy.options()), session.output)).thenApply(_ -> new Result.Tag("COPY"));
+                            return namingRows(
+                                            job,
+                                            List.of(subscribe.view()),
+                                            FeedWriter.stream(
+                                                    job,
+                                                    feed,
+                                                    FeedRows.format(feed, encoder, copy.options()),
+                                                    session.output))
+                                    .thenApply(_ -> new Result.Tag("COPY"));
                         }));
         };
     }

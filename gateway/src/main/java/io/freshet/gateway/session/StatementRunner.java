@@ -126,7 +126,7 @@ final class StatementRunner {
             case Bound.ManageSource manage -> new SourceChanges(session).run(job, manage, planned.catalog());
             case Bound.Rows rows -> reads.rows(job, rows, planned, bindings).thenApply(result -> result);
             case Bound.Explain explain -> reads.explain(job, explain, planned, bindings);
-case Bound.CopyOut copy -> reads.copyOut(job, copy, planned, bindings);
+            case Bound.CopyOut copy -> reads.copyOut(job, copy, planned, bindings);
             case Bound.DeclareCursor cursor -> reads.declare(job, cursor, planned, bindings);
         };
     }

@@ -51,7 +51,10 @@ public final class CachedStatement {
                     Statement.Truncate _,
                     Statement.CopyIn _,
                     Statement.CopyOut _,
-                    Statement.Subscribe _, Statement.ExplainView _, Statement.ExplainQuery _, Statement.ExplainCreate _,
+                    Statement.Subscribe _,
+                    Statement.ExplainView _,
+                    Statement.ExplainQuery _,
+                    Statement.ExplainCreate _,
                     Statement.DeclareCursor _ -> false;
             default -> true;
         };

@@ -1,9 +1,9 @@
 package io.freshet.gateway.statement;
 
-import io.freshet.plan.ViewDef;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.plan.Plan;
+import io.freshet.plan.ViewDef;
 import io.freshet.plan.Write;
 import io.freshet.plan.access.Privilege;
 import io.freshet.sql.bound.Bound;
@@ -22,9 +22,9 @@ record Need(Privilege privilege, long relation) {
             case Bound.CopyIn copy ->
                 Stream.of(new Need(Privilege.INSERT, copy.table().id()));
             case Bound.ExplainView(ViewDef view) -> of(view.scan());
-case Bound.ExplainQuery explain -> of(explain.query());
-case Bound.ExplainCreate(ViewDef view) -> of(view.plan());
-case Bound.CopyOut copy -> of(copy.rows());
+            case Bound.ExplainQuery explain -> of(explain.query());
+            case Bound.ExplainCreate(ViewDef view) -> of(view.plan());
+            case Bound.CopyOut copy -> of(copy.rows());
             case Bound.DeclareCursor cursor -> of(cursor.rows());
             // Only a superuser gets as far as planning one.
             case Bound.Define _, Bound.ManageSource _ -> Stream.empty();

@@ -50,8 +50,10 @@ public record Planned(
         if (statement instanceof Bound.Modification write && !write.returned().isEmpty()) {
             return write.returned();
         }
-        if (statement instanceof Bound.Explain) { return Bound.Explain.COLUMNS; }
-return statement instanceof Bound.Rows rows
+        if (statement instanceof Bound.Explain) {
+            return Bound.Explain.COLUMNS;
+        }
+        return statement instanceof Bound.Rows rows
                 ? rows.columns().stream()
                         .map(column -> ColumnDef.of(column.name(), column.type()))
                         .toList()
@@ -65,7 +67,13 @@ return statement instanceof Bound.Rows rows
             case Bound.CopyOut copy -> select(copy.rows());
             case Bound.DeclareCursor cursor -> select(cursor.rows());
             case Bound.ExplainQuery explain -> explain.query();
-case Bound.ExplainView _, Bound.ExplainCreate _, Bound.Subscribe _, Bound.Modify _, Bound.Define _, Bound.ManageSource _, Bound.CopyIn _ -> null;
+            case Bound.ExplainView _,
+                    Bound.ExplainCreate _,
+                    Bound.Subscribe _,
+                    Bound.Modify _,
+                    Bound.Define _,
+                    Bound.ManageSource _,
+                    Bound.CopyIn _ -> null;
         };
     }
 }

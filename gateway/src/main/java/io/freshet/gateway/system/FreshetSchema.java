@@ -1,11 +1,11 @@
 package io.freshet.gateway.system;
 
-import io.freshet.expr.Datum;
-import io.freshet.expr.SqlType;
 import static io.freshet.expr.SqlType.BOOLEAN;
 import static io.freshet.expr.SqlType.INT8;
 import static io.freshet.expr.SqlType.TEXT;
 
+import io.freshet.expr.Datum;
+import io.freshet.expr.SqlType;
 import io.freshet.gateway.async.Job;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,8 +23,14 @@ final class FreshetSchema {
                         .column("waiting_for", TEXT, ViewState::waitingFor)
                         .column("workers", TEXT.array(), ViewState::workers)
                         .column("settled", BOOLEAN, ViewState::settled)
-                        .column("cpu_cores", SqlType.FLOAT8, state -> state.cpuCores() == null ? null : Datum.ofDouble(state.cpuCores())).column("state_bytes", INT8, ViewState::stateBytes).column("fill_percent", SqlType.INT4, ViewState::fillPercent).column("replacement", TEXT, ViewState::replacement)
-.column("sources", TEXT.array(), state -> state.view().sources())
+                        .column(
+                                "cpu_cores",
+                                SqlType.FLOAT8,
+                                state -> state.cpuCores() == null ? null : Datum.ofDouble(state.cpuCores()))
+                        .column("state_bytes", INT8, ViewState::stateBytes)
+                        .column("fill_percent", SqlType.INT4, ViewState::fillPercent)
+                        .column("replacement", TEXT, ViewState::replacement)
+                        .column("sources", TEXT.array(), state -> state.view().sources())
                         .column("definition", TEXT, state -> state.view().sql())
                         .build(),
                 SourceRow.RELATION,

@@ -1,12 +1,10 @@
 package io.freshet.gateway.system;
 
-import io.freshet.expr.ExprText;
 import io.freshet.expr.Expr;
+import io.freshet.expr.ExprText;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeKind;
-import io.freshet.expr.value.ValueType;
 import java.util.List;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,5 +29,7 @@ final class Types {
     }
 
     /** A default for people to read. */
-static @Nullable String describe(@Nullable Expr expr) { return expr == null ? null : ExprText.of(expr, List.of()); }
+    static @Nullable String describe(@Nullable Expr expr) {
+        return expr == null ? null : ExprText.of(expr, List.of());
+    }
 }

@@ -1,7 +1,5 @@
 package io.freshet.gateway.system;
 
-import java.util.Objects;
-import java.util.Optional;
 import io.freshet.controller.load.ViewLoad;
 import io.freshet.core.Moment;
 import io.freshet.gateway.async.Job;
@@ -10,6 +8,8 @@ import io.freshet.plan.ViewDef;
 import io.freshet.store.ViewStatus;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +29,11 @@ public record ViewState(
         @Nullable Long lagMillis,
         @Nullable String waitingFor,
         List<String> workers,
-        boolean settled, @Nullable Double cpuCores, @Nullable Long stateBytes, @Nullable Integer fillPercent, @Nullable String replacement) {
+        boolean settled,
+        @Nullable Double cpuCores,
+        @Nullable Long stateBytes,
+        @Nullable Integer fillPercent,
+        @Nullable String replacement) {
 
     /** Asks the view stores, which takes a second at most. */
     public static CompletableFuture<List<ViewState>> fetch(Cluster cluster, Job job, Collection<ViewDef> views) {
@@ -45,20 +49,27 @@ public record ViewState(
             published = null;
         }
         ViewLoad load = cluster.controller().lastLoad(view.id());
-Optional<ViewDef> draft = cluster.catalog().replacements().draftOf(view);
-return new ViewState(
+        Optional<ViewDef> draft = cluster.catalog().replacements().draftOf(view);
+        return new ViewState(
                 view,
                 published == null ? null : published.frontier().toString(),
                 published == null ? null : cluster.controller().lagMillis(published),
                 cluster.waitingFor(view, published),
                 cluster.controller().workers(view.id()),
                 published != null && cluster.controller().isSettled(view.id()),
-load == null ? null : load.cores(), load == null ? null : load.stateBytes(),
-draft.or(() -> Optional.of(view).filter(_ -> status != null && status.published() == null)).map(filling -> fillPercent(cluster, filling)).orElse(null),
-draft.map(next -> "waiting for " + Objects.requireNonNullElse(cluster.controller().waitingFor(next.id()), "the switch")).orElse(null)); }
+                load == null ? null : load.cores(),
+                load == null ? null : load.stateBytes(),
+                draft.or(() -> Optional.of(view).filter(_ -> status != null && status.published() == null))
+                        .map(filling -> fillPercent(cluster, filling))
+                        .orElse(null),
+                draft.map(next -> "waiting for "
+                                + Objects.requireNonNullElse(
+                                        cluster.controller().waitingFor(next.id()), "the switch"))
+                        .orElse(null));
+    }
 
-private static int fillPercent(Cluster cluster, ViewDef view) {
-ViewLoad load = cluster.controller().lastLoad(view.id());
-return load == null ? 0 : load.run().fillPercent();
-}
+    private static int fillPercent(Cluster cluster, ViewDef view) {
+        ViewLoad load = cluster.controller().lastLoad(view.id());
+        return load == null ? 0 : load.run().fillPercent();
+    }
 }

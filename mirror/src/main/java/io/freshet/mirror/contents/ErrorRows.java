@@ -8,9 +8,9 @@ import io.freshet.core.row.RowReader;
 /** A view's errors travel among its rows, each as a row of one ERROR value. */
 public final class ErrorRows {
     /** The detail of a view's own error, by which it is told from a filter's. */
-public static final String DETAIL = "The view's query fails on a row. It recovers when the row is mended.";
+    public static final String DETAIL = "The view's query fails on a row. It recovers when the row is mended.";
 
-private ErrorRows() {}
+    private ErrorRows() {}
 
     public static boolean isError(RowBatch.Cursor row) {
         return row.length() > 0 && RowFormat.tag(row.data(), row.offset()) == RowFormat.ERROR;
@@ -27,6 +27,6 @@ private ErrorRows() {}
 
     static SqlError errorOf(RowBatch.Cursor row) {
         SqlError error = new RowReader().wrap(row).error(0);
-return new SqlError(error.state(), error.message(), DETAIL);
+        return new SqlError(error.state(), error.message(), DETAIL);
     }
 }

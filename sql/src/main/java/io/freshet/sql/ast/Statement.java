@@ -20,7 +20,11 @@ public sealed interface Statement permits Command, Statement.Unbound {
                     CreateView,
                     CreateIndex,
                     DropIndex,
-                    CreateSchema, Drop, ExplainView, ExplainQuery, ExplainCreate,
+                    CreateSchema,
+                    Drop,
+                    ExplainView,
+                    ExplainQuery,
+                    ExplainCreate,
                     CopyIn,
                     CopyOut,
                     DeclareCursor {}
@@ -98,11 +102,11 @@ public sealed interface Statement permits Command, Statement.Unbound {
 
     record ExplainView(Name view) implements Unbound {}
 
-record ExplainQuery(Select query, boolean analyze) implements Unbound {}
+    record ExplainQuery(Select query, boolean analyze) implements Unbound {}
 
-record ExplainCreate(CreateView view) implements Unbound {}
+    record ExplainCreate(CreateView view) implements Unbound {}
 
-record CreateSchema(String name, boolean ifNotExists) implements Unbound {}
+    record CreateSchema(String name, boolean ifNotExists) implements Unbound {}
 
     /** DROP MATERIALIZED VIEW or DROP TABLE. */
     record Drop(boolean views, List<Name> names, boolean ifExists, boolean cascade) implements Unbound {}

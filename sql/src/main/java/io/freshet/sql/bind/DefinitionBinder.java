@@ -98,13 +98,21 @@ final class DefinitionBinder {
     }
 
     Bound createView(Statement.CreateView create) {
-String tag = "CREATE MATERIALIZED VIEW";
-ViewDef view = view(create);
-if (create.ifNotExists() && relations.findView(create.name()).isPresent()) { return skip(tag, "relation \"" + view.name() + "\" already exists"); }
-return define(tag, List.of(view.relation() == view.id() ? new CatalogChange.CreateView(view) : new CatalogChange.ReplaceView(view)), List.of());
-}
+        String tag = "CREATE MATERIALIZED VIEW";
+        ViewDef view = view(create);
+        if (create.ifNotExists() && relations.findView(create.name()).isPresent()) {
+            return skip(tag, "relation \"" + view.name() + "\" already exists");
+        }
+        return define(
+                tag,
+                List.of(
+                        view.relation() == view.id()
+                                ? new CatalogChange.CreateView(view)
+                                : new CatalogChange.ReplaceView(view)),
+                List.of());
+    }
 
-ViewDef view(Statement.CreateView create) {
+    ViewDef view(Statement.CreateView create) {
         Name name = create.name();
         if (!Relations.isInViewSchema(name)) {
             throw catalog.sources().contains(name.schema())
@@ -113,7 +121,7 @@ ViewDef view(Statement.CreateView create) {
         }
         context.storeIn("a view");
         Selection query = new QueryBinder(context).bind(create.query(), Scope.root(Clause.FROM));
-        
+
         if (create.columns().size() > query.fields().size()) {
             throw new SqlException(SqlState.SYNTAX_ERROR, "too many column names were specified");
         }
@@ -135,7 +143,6 @@ ViewDef view(Statement.CreateView create) {
                 catalog.sourcesOf(plan),
                 replaced == null ? id : replaced.relation(),
                 null);
-        
     }
 
     /** Each source is a schema already, and there are no others. */

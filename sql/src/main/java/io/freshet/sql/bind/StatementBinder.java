@@ -53,9 +53,11 @@ public final class StatementBinder {
             case Statement.CreateIndex create -> new IndexBinder(context).create(create);
             case Statement.DropIndex drop -> new IndexBinder(context).drop(drop);
             case Statement.ExplainView(Name view) -> new Bound.ExplainView(new Relations(context).view(view));
-case Statement.ExplainQuery explain -> new Bound.ExplainQuery((Bound.Select) rows(explain.query()), explain.analyze());
-case Statement.ExplainCreate(Statement.CreateView create) -> new Bound.ExplainCreate(new DefinitionBinder(context).view(create));
-case Statement.CreateSchema create -> new DefinitionBinder(context).createSchema(create);
+            case Statement.ExplainQuery explain ->
+                new Bound.ExplainQuery((Bound.Select) rows(explain.query()), explain.analyze());
+            case Statement.ExplainCreate(Statement.CreateView create) ->
+                new Bound.ExplainCreate(new DefinitionBinder(context).view(create));
+            case Statement.CreateSchema create -> new DefinitionBinder(context).createSchema(create);
             case Statement.Drop drop -> new DefinitionBinder(context).drop(drop);
             case SourceStatement source -> new SourceBinder(context).bind(source);
             case Access access -> new AccessBinder(context).bind(access);

@@ -51,17 +51,19 @@ public sealed interface Bound {
     }
 
     /** EXPLAIN, which gives lines of text. */
-sealed interface Explain extends Bound { List<ColumnDef> COLUMNS = List.of(ColumnDef.of("QUERY PLAN", SqlType.TEXT)); }
+    sealed interface Explain extends Bound {
+        List<ColumnDef> COLUMNS = List.of(ColumnDef.of("QUERY PLAN", SqlType.TEXT));
+    }
 
-record ExplainView(ViewDef view) implements Explain {}
+    record ExplainView(ViewDef view) implements Explain {}
 
-/** With {@code analyze} the query is run too. */
-record ExplainQuery(Select query, boolean analyze) implements Explain {}
+    /** With {@code analyze} the query is run too. */
+    record ExplainQuery(Select query, boolean analyze) implements Explain {}
 
-/** A view that is not in the catalog. */
-record ExplainCreate(ViewDef view) implements Explain {}
+    /** A view that is not in the catalog. */
+    record ExplainCreate(ViewDef view) implements Explain {}
 
-/** A statement that changes rows. */
+    /** A statement that changes rows. */
     sealed interface Modification extends Bound {
         /** The columns of RETURNING, or none. */
         List<ColumnDef> returned();

@@ -114,7 +114,7 @@ public final class Parser {
             case "truncate" -> writes::truncate;
             case "create" -> definitions::create;
             case "explain" -> this::explain;
-case "alter" -> definitions::alter;
+            case "alter" -> definitions::alter;
             case "drop" -> definitions::drop;
 
             default -> null;
@@ -127,27 +127,40 @@ case "alter" -> definitions::alter;
     }
 
     private Statement explain() {
-boolean analyze = in.sees("(") && !in.seesParenthesizedQuery() ? in.parenthesizedList(this::explainOption).contains(true) : in.acceptAny("analyze", "analyse");
-in.accept("verbose");
-if (in.accept("materialized", "view") || in.accept("view") || (in.peek().isName() && (in.peek(1).is(".") || in.peek(1).is(";") || in.peek(1).kind() == Kind.END))) {
-return new Statement.ExplainView(in.qualifiedName());
-}
-return switch (in.accept("create") ? definitions.create() : queryOrWrite()) {
-case Statement.Select select -> new Statement.ExplainQuery(select, analyze);
-case Statement.CreateView create when !analyze -> new Statement.ExplainCreate(create);
-default -> throw SqlException.unsupported("EXPLAIN of anything but a query, a view or, without ANALYZE, its creation");
-};
-}
+        boolean hasOptions = in.sees("(") && !in.seesParenthesizedQuery();
+        boolean analyze = hasOptions
+                ? in.parenthesizedList(this::explainOption).contains(true)
+                : in.acceptAny("analyze", "analyse");
+        in.accept("verbose");
+        if (in.accept("materialized", "view")
+                || in.accept("view")
+                || (in.peek().isName()
+                        && (in.peek(1).is(".")
+                                || in.peek(1).is(";")
+                                || in.peek(1).kind() == Kind.END))) {
+            return new Statement.ExplainView(in.qualifiedName());
+        }
+        return switch (in.accept("create") ? definitions.create() : queryOrWrite()) {
+            case Statement.Select select -> new Statement.ExplainQuery(select, analyze);
+            case Statement.CreateView create when !analyze -> new Statement.ExplainCreate(create);
+            default ->
+                throw SqlException.unsupported(
+                        "EXPLAIN of anything but a query, a view or, without ANALYZE, its creation");
+        };
+    }
 
-/** Whether the option turns ANALYZE on. The others choose among details that Freshet always gives, or lacks. */
-private boolean explainOption() {
-String option = in.label();
-String value = in.sees(",") || in.sees(")") ? "on" : in.next().text();
-if (option.equals("format") && !value.equalsIgnoreCase("text")) { throw SqlException.unsupported("EXPLAIN in a format other than text"); }
-return Set.of("analyze", "analyse").contains(option) && !Set.of("off", "false", "0").contains(value);
-}
+    /** Whether the option turns ANALYZE on. The others choose among details that Freshet always gives, or lacks. */
+    private boolean explainOption() {
+        String option = in.label();
+        String value = in.sees(",") || in.sees(")") ? "on" : in.next().text();
+        if (option.equals("format") && !value.equalsIgnoreCase("text")) {
+            throw SqlException.unsupported("EXPLAIN in a format other than text");
+        }
+        return Set.of("analyze", "analyse").contains(option)
+                && !Set.of("off", "false", "0").contains(value);
+    }
 
-private Statement queryOrWrite() {
+    private Statement queryOrWrite() {
         Query.With with = queries.with();
         if (in.accept("insert")) {
             return writes.insert(with);

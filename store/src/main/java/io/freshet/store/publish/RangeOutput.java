@@ -13,7 +13,9 @@ import java.util.List;
  * @param evicted views that the range has given up on. The run must not publish this step of them, or any later one.
  */
 public record RangeOutput(Moment moment, List<ViewChanges> changes, boolean last, List<Long> evicted) {
-public RangeOutput(Moment moment, List<ViewChanges> changes, boolean last) { this(moment, changes, last, List.of()); }
+    public RangeOutput(Moment moment, List<ViewChanges> changes, boolean last) {
+        this(moment, changes, last, List.of());
+    }
 
     /**
      * Changes to one view. The batches may be of any size.

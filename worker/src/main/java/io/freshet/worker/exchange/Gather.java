@@ -1,13 +1,13 @@
 package io.freshet.worker.exchange;
 
-import java.util.Set;
-import java.util.TreeSet;
 import io.freshet.core.Moment;
 import io.freshet.store.publish.RangeOutput;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +21,7 @@ final class Gather {
 
     private List<RangeOutput.ViewChanges> changes = new ArrayList<>();
     private final Set<Long> evicted = new TreeSet<>();
-private long bytes;
+    private long bytes;
     private int open;
 
     Gather(int branches) {
@@ -57,7 +57,7 @@ private long bytes;
             bytes += view.rows().byteSize() + view.errors().byteSize();
         }
         evicted.addAll(piece.evicted());
-if (piece.last()) {
+        if (piece.last()) {
             finished[branch] = true;
             open--;
         }
@@ -65,7 +65,7 @@ if (piece.last()) {
 
     private RangeOutput cut(Moment moment) {
         RangeOutput piece = new RangeOutput(moment, changes, open == 0, List.copyOf(evicted));
-evicted.clear();
+        evicted.clear();
         changes = new ArrayList<>();
         bytes = 0;
         if (open == 0) {

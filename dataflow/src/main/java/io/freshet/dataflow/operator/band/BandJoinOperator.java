@@ -56,9 +56,13 @@ public final class BandJoinOperator extends Operator {
     }
 
     @Override
-public void stop() { super.stop(); pointSide.stop(); intervalSide.stop(); }
+    public void stop() {
+        super.stop();
+        pointSide.stop();
+        intervalSide.stop();
+    }
 
-@Override
+    @Override
     public void accept(Chunk changes) {
         throw new IllegalStateException("a join takes its changes from its two inputs");
     }

@@ -1,10 +1,8 @@
-package io.freshet.gateway.query;
+package io.freshet.plan;
 
 import io.freshet.expr.Comparison;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
-import io.freshet.plan.JoinKind;
-import io.freshet.plan.Plan;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -14,10 +12,10 @@ import java.util.stream.Stream;
  * Copies the conditions of a one-off query down to its scans, where an index or a replica can use them. Only those that
  * can't fail on a row go down, and the originals stay, so the answer and its errors are the same.
  */
-final class Pushdown {
+public final class Pushdown {
     private Pushdown() {}
 
-    static Plan apply(Plan plan) {
+    public static Plan apply(Plan plan) {
         return push(plan, List.of());
     }
 
