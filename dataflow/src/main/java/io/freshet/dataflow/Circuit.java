@@ -5,6 +5,7 @@ import io.freshet.core.Hashing;
 import io.freshet.core.KeyRange;
 import io.freshet.core.row.RowBatch;
 import io.freshet.dataflow.StageMessage.Parcel;
+import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.batch.Layout;
 import io.freshet.dataflow.graph.Band;
 import io.freshet.dataflow.graph.JoinKey;
@@ -104,7 +105,7 @@ final class Circuit {
         });
     }
 
-    /** Gives each exchange its parcels as one batch, since a chunk costs much the same however few its rows. */
+    /** Gives each exchange its small parcels as one batch, since a chunk costs much the same however few its rows. */
     void deliver(List<Parcel> parcels) {
         Map<Integer, List<RowBatch>> byExchange = new TreeMap<>();
         parcels.forEach(parcel -> byExchange
@@ -113,7 +114,14 @@ final class Circuit {
         byExchange.forEach((exchange, batches) -> {
             workspace.checkpoint().run();
             RowBatch.Builder arrived = RowBatch.builder();
-            batches.forEach(arrived::addAll);
+            for (RowBatch batch : batches) {
+                if (batch.size() < Chunk.ROWS / 4) {
+                    arrived.addAll(batch);
+                } else {
+                    exchanges.get(exchange).receive(arrived.build());
+                    exchanges.get(exchange).receive(batch);
+                }
+            }
             exchanges.get(exchange).receive(arrived.build());
         });
     }

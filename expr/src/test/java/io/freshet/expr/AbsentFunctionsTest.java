@@ -25,7 +25,7 @@ class AbsentFunctionsTest {
         SELECT p.* FROM pg_proc p
         WHERE pronamespace = 'pg_catalog'::regnamespace AND proname !~ 'send$|^binary_upgrade|^_'
           AND NOT (proargtypes::oid[] || prorettype) && '{internal, cstring, trigger}'::regtype[]::oid[]
-          AND p.oid NOT IN (SELECT oprcode FROM pg_operator UNION SELECT amproc FROM pg_amproc
+          AND p.oid NOT IN (SELECT oprcode FROM pg_operator UNION SELECT amproc FROM pg_amproc WHERE amproc::text !~ '^hash(text|int)'
                             UNION SELECT unnest(ARRAY[aggtransfn, aggfinalfn, aggcombinefn, aggmtransfn, aggminvtransfn]) FROM pg_aggregate)""";
 
     private static final String LIST = """

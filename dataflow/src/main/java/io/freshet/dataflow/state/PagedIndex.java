@@ -4,10 +4,14 @@ import static io.freshet.dataflow.state.StateStore.NONE;
 
 import io.freshet.core.Hashing;
 import io.freshet.core.row.RowBuilder;
+import io.freshet.dataflow.state.RowIndex.KeyChange;
 
 /**
  * The rows of one key form a doubly linked list. Its head is found by the key's hash and the others by the whole row's,
  * so no change walks the list, and a unique key costs one slot.
+ *
+ * <p>Long rows are costly to hash and rarely repeat. So while a key has only ever gained such rows, they are just linked in.
+ * They are hashed when it first gets another change, or before there are so many that doing so would hold up a step.
  */
 final class PagedIndex implements RowIndex {
     private static final int COUNT = 0;
@@ -15,6 +19,13 @@ final class PagedIndex implements RowIndex {
     private static final int PREVIOUS = 12;
     private static final int LENGTH = 16;
     private static final int ROW = 20;
+
+    /** What a head has in place of {@link #PREVIOUS}: the number of its followers, or {@link #HASHED}. */
+    private static final int UNHASHED = PREVIOUS;
+
+    private static final int HASHED = -1;
+    private static final int MOST_UNHASHED = 4000;
+    private static final int LONG_ROW = 64;
 
     private final Arena arena;
     private final Slots heads;
@@ -53,13 +64,17 @@ final class PagedIndex implements RowIndex {
         if (heads.startsWith(head, row, offset, rowLength)) {
             return addCount(head, diff) == 0 ? removeHead(head, keyHash) : KeyChange.NEITHER;
         }
+        int unhashed = arena.getInt(head, UNHASHED);
+        if (unhashed != HASHED && diff > 0 && rowLength >= LONG_ROW && unhashed < MOST_UNHASHED) {
+            addFollower(head, row, offset, rowLength, diff);
+            arena.putInt(head, UNHASHED, unhashed + 1);
+            return KeyChange.NEITHER;
+        }
+        hashFollowers(head);
         int rowHash = (int) Hashing.hash(row, offset, rowLength);
         int entry = followers.find(row, offset, rowLength, rowHash);
         if (entry == NONE) {
-            entry = create(row, offset, rowLength, diff);
-            link(entry, next(head));
-            link(head, entry);
-            followers.insert(rowHash, entry);
+            followers.insert(rowHash, addFollower(head, row, offset, rowLength, diff));
         } else if (addCount(entry, diff) == 0) {
             link(arena.getInt(entry, PREVIOUS), next(entry));
             followers.remove(rowHash, entry);
@@ -88,14 +103,46 @@ final class PagedIndex implements RowIndex {
         out.addEncoded(arena.page(entry), Arena.offset(entry) + ROW, arena.getInt(entry, LENGTH));
     }
 
+    private int addFollower(int head, byte[] row, int offset, int length, long count) {
+        int entry = create(row, offset, length, count);
+        link(entry, next(head));
+        link(head, entry);
+        return entry;
+    }
+
+    /** Makes a key's followers findable, and merges those that repeat. */
+    private void hashFollowers(int head) {
+        if (arena.getInt(head, UNHASHED) == HASHED) {
+            return;
+        }
+        arena.putInt(head, UNHASHED, HASHED);
+        for (int entry = next(head); entry != NONE; ) {
+            int following = next(entry);
+            int hash = rowHash(entry);
+            int same = followers.find(arena.page(entry), Arena.offset(entry) + ROW, arena.getInt(entry, LENGTH), hash);
+            if (same == NONE) {
+                followers.insert(hash, entry);
+            } else {
+                addCount(same, count(entry));
+                link(arena.getInt(entry, PREVIOUS), following);
+                free(entry);
+            }
+            entry = following;
+        }
+    }
+
+    private int rowHash(int entry) {
+        return (int) Hashing.hash(arena.page(entry), Arena.offset(entry) + ROW, arena.getInt(entry, LENGTH));
+    }
+
     private KeyChange removeHead(int head, int keyHash) {
+        hashFollowers(head);
         int successor = next(head);
         if (successor == NONE) {
             heads.remove(keyHash, head);
         } else {
-            long rowHash =
-                    Hashing.hash(arena.page(successor), Arena.offset(successor) + ROW, arena.getInt(successor, LENGTH));
-            followers.remove((int) rowHash, successor);
+            followers.remove(rowHash(successor), successor);
+            arena.putInt(successor, UNHASHED, HASHED);
             heads.replace(keyHash, head, successor);
         }
         free(head);
@@ -106,6 +153,7 @@ final class PagedIndex implements RowIndex {
         int entry = arena.allocate(ROW + length);
         arena.putLong(entry, COUNT, count);
         arena.putInt(entry, NEXT, NONE);
+        arena.putInt(entry, UNHASHED, 0);
         arena.putInt(entry, LENGTH, length);
         arena.putBytes(entry, ROW, row, offset, length);
         return entry;

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
+import org.junit.jupiter.api.Test;
 
 class PagedIndexTest {
     private final RowIndex index = StateStore.inMemory().index();
@@ -31,6 +32,19 @@ class PagedIndexTest {
         }
     }
 
+    @Test
+    void longRowsThatRepeatAreMergedBeforeAnyIsTakenBack() {
+        Random random = new Random(1);
+        for (int i = 0; i < 30_000; i++) {
+            add(random.nextBoolean() ? 0 : random.nextInt(500), "v".repeat(100 + random.nextInt(20)), 1);
+        }
+        model.forEach((key, rows) -> {
+            assertThat(rowsOf(key)).isEqualTo(rows);
+            Map.copyOf(rows).forEach((value, count) -> add(key, value, -count));
+            assertThat(rowsOf(key)).isEmpty();
+        });
+    }
+
     private void add(int key, String value, long diff) {
         Map<String, Long> rows = model.computeIfAbsent(key, _ -> new HashMap<>());
         boolean wasEmpty = rows.isEmpty();
@@ -48,7 +62,7 @@ class PagedIndexTest {
         for (; entry != StateStore.NONE; entry = index.next(entry)) {
             RowBuilder row = new RowBuilder();
             index.appendRow(entry, row);
-            rows.put(new RowReader().wrap(row.toBytes()).text(1), index.count(entry));
+            rows.merge(new RowReader().wrap(row.toBytes()).text(1), index.count(entry), Long::sum);
         }
         return rows;
     }

@@ -6,6 +6,7 @@ import io.freshet.e2e.TestCluster;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -16,10 +17,12 @@ class ClusterDifferentialTest {
     private static final long CASES = Long.getLong("differential.cluster.cases", 10);
 
     @Test
-    void randomCasesEqualPostgres() throws SQLException {
-        assertAgreement(LongStream.range(FIRST, FIRST + CASES)
-                .mapToObj(CaseGenerator::generate)
-                .toList());
+    void randomCasesEqualPostgresWhileAColumnComesAndGoes() throws SQLException {
+        assertAgreement(
+                LongStream.range(FIRST, FIRST + CASES)
+                        .mapToObj(CaseGenerator::generate)
+                        .toList(),
+                Map.of(2, "ALTER TABLE s.t0 ADD COLUMN z integer DEFAULT 7", 5, "ALTER TABLE s.t0 DROP COLUMN z"));
     }
 
     @Test
@@ -28,18 +31,20 @@ class ClusterDifferentialTest {
         List<Case.View> views = IntStream.range(0, queries.size())
                 .mapToObj(i -> new Case.View("written" + i, Fragment.of(queries.get(i)), List.of(), List.of(0)))
                 .toList();
-        assertAgreement(List.of(CaseGenerator.around(views.getFirst(), QueriesTest.COLUMNS, FIRST + 1)
-                .withViews(views)));
+        assertAgreement(
+                List.of(CaseGenerator.around(views.getFirst(), QueriesTest.COLUMNS, FIRST + 1)
+                        .withViews(views)),
+                Map.of());
     }
 
-    private static void assertAgreement(List<Case> cases) throws SQLException {
+    private static void assertAgreement(List<Case> cases, Map<Integer, String> alterations) throws SQLException {
         try (Oracle oracle = new Oracle();
-                ClusterTrial trial = new ClusterTrial(TestCluster.shared(), oracle)) {
+                ClusterTrial trial = new ClusterTrial(TestCluster.shared(), oracle, alterations)) {
             int agreed = 0;
             for (Case subject : cases) {
                 Outcome outcome = trial.run(subject);
                 if (outcome instanceof Outcome.Failed failed) {
-                    System.out.println(failed + "\n" + subject);
+                    System.out.println("Shrinking " + failed);
                     throw new AssertionError(Shrinker.report(subject, failed, trial::run));
                 }
                 agreed += outcome instanceof Outcome.Agreed ? 1 : 0;

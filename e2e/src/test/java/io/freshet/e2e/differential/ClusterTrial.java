@@ -25,23 +25,24 @@ import org.postgresql.PGResultSetMetaData;
 import org.postgresql.PGStatement;
 
 /**
- * Runs one case on a running cluster and on PostgreSQL, through JDBC. Both run the writes, whose outcomes must agree too, and
- * a column is added and dropped meanwhile. Views are read by prepared statements, which the driver switches to binary
+ * Runs one case on a running cluster and on PostgreSQL, through JDBC. Both run the writes, whose outcomes must agree too. Views are read by prepared statements, which the driver switches to binary
  * results on their sixth run.
  */
 final class ClusterTrial implements AutoCloseable {
     private static final String TABLES = "orders.random";
-    private static final Map<Integer, String> ALTERATIONS =
-            Map.of(2, "ALTER TABLE s.t0 ADD COLUMN z integer DEFAULT 7", 5, "ALTER TABLE s.t0 DROP COLUMN z");
+
     private static final Pattern KEY = Pattern.compile("(?<=WHERE id = )\\d+");
     private static final Pattern TIME = Pattern.compile("time:(\\d+)");
 
     private final Oracle oracle;
     private final Connection writer;
     private final Connection reader;
+    private final Map<Integer, String> alterations;
     private long binaryReads;
 
-    ClusterTrial(TestCluster cluster, Oracle oracle) throws SQLException {
+    /** @param alterations the statements to run before some of the transactions, by their places */
+    ClusterTrial(TestCluster cluster, Oracle oracle, Map<Integer, String> alterations) throws SQLException {
+        this.alterations = alterations;
         this.oracle = oracle;
         this.writer = cluster.connect(1);
         this.reader = cluster.connect(2);
@@ -81,9 +82,9 @@ final class ClusterTrial implements AutoCloseable {
         Map<String, PreparedStatement> reads = new HashMap<>();
         int nonEmpty = 0;
         for (int step = 0; step < subject.transactions().size(); step++) {
-            if (ALTERATIONS.containsKey(step)) {
-                oracle.execute(ALTERATIONS.get(step));
-                execute(writer, ALTERATIONS.get(step));
+            if (alterations.containsKey(step)) {
+                oracle.execute(alterations.get(step));
+                execute(writer, alterations.get(step));
             }
             List<String> statements = subject.transactions().get(step);
             List<Object> expected = transaction(oracle.connection(), statements, UnaryOperator.identity());

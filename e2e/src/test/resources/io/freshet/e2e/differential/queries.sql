@@ -147,3 +147,8 @@ SELECT id FROM s.t0 x WHERE b >= (SELECT avg(b) FROM s.t1 y WHERE y.a = x.a) OR 
 SELECT id FROM s.t0 x WHERE b < (SELECT count(*) + 1 FROM s.t1 y WHERE y.d = x.d AND y.c IS NOT DISTINCT FROM x.c)
 SELECT id, mean FROM (SELECT id, b, avg(b) OVER (PARTITION BY a) AS mean FROM s.t0) x WHERE b > mean
 SELECT x.id FROM s.t0 x JOIN (SELECT a, min(c) AS first FROM s.t1 GROUP BY a) y ON y.a = x.a AND x.c <> y.first
+
+-- Spellings from dashboards that were once refused
+SELECT a, string_agg(DISTINCT c, ', ' ORDER BY c) FROM (SELECT a, c::varchar(5) FROM s.t0) x GROUP BY a
+SELECT array_to_json(array_agg(x ORDER BY id))::text FROM (SELECT id, c FROM s.t1) x
+SELECT id, (SELECT j FROM (SELECT id, to_json(b) AS j FROM s.t1) y WHERE y.id = x.a)::text AS p, e::timestamptz AT LOCAL AS q FROM s.t0 x

@@ -19,7 +19,8 @@ final class KernelCompiler {
 
     private KernelCompiler() {}
 
-    static Kernel.Operand compile(Expr expr) {
+    static Kernel.Operand compile(Expr written) {
+        Expr expr = written instanceof Expr.Call call ? Builtins.specialise(call) : written;
         if (expr instanceof Expr.Or or && isMembership(or)) {
             return membership(or);
         }

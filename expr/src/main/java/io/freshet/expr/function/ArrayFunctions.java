@@ -82,15 +82,8 @@ final class ArrayFunctions {
         library.strict(
                 Builtins.SLICE + "(anyarray, int4, int4) anyarray",
                 a -> slice(a.elements(0), a.word(1) - 1, a.word(2)));
-        library.strict("trim_array(anyarray, int4) anyarray", a -> {
-            List<Datum> elements = a.elements(0);
-            if (a.word(1) < 0 || a.word(1) > elements.size()) {
-                throw new SqlException(
-                        SqlState.ARRAY_SUBSCRIPT_ERROR,
-                        "number of elements to trim must be between 0 and " + elements.size());
-            }
-            return slice(elements, 0, elements.size() - a.word(1));
-        });
+
+        library.strict("width_bucket(anyelement, anyarray) int4", ArrayFunctions::bucket);
         library.strict(
                 "array_reverse(anyarray) anyarray",
                 a -> ArrayValues.of(a.elements(0).reversed()));
@@ -100,6 +93,25 @@ final class ArrayFunctions {
     private static Datum slice(List<Datum> elements, long from, long to) {
         int start = Math.clamp(from, 0, elements.size());
         return ArrayValues.of(elements.subList(start, Math.clamp(to, start, elements.size())));
+    }
+
+    /** How many of the thresholds, which should be sorted, a value has reached. */
+    private static Datum bucket(Arguments a) {
+        List<Datum> thresholds = a.elements(1);
+        if (thresholds.contains(Datum.NULL)) {
+            throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "thresholds array must not contain NULLs");
+        }
+        int low = 0;
+        int high = thresholds.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (a.valueType(0).compare(a.get(0), thresholds.get(middle)) < 0) {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+        }
+        return Datum.of(low);
     }
 
     private static Datum sort(Arguments a) {

@@ -50,6 +50,7 @@ public final class Builtins {
         FormatFunctions.define(library);
         SetFunctions.define(library);
         AggregateParts.define(library);
+        FixedSpans.define(library);
         return library.overloads;
     }
 
@@ -61,6 +62,11 @@ public final class Builtins {
     /** The overloads of a name; none if there is no such function. */
     public static List<Signature> signatures(String name) {
         return List.copyOf(OVERLOADS.getOrDefault(name, Map.of()).keySet());
+    }
+
+    /** The call of a cheaper function that its constant arguments allow, or else the call itself. */
+    public static Expr.Call specialise(Expr.Call call) {
+        return FixedSpans.specialise(call);
     }
 
     /** Whether a NULL argument makes the result NULL. ANY and ALL have no body, and are false or true of an empty array. */

@@ -8,6 +8,8 @@ import io.freshet.expr.value.Errors;
 import io.freshet.expr.value.Numerics;
 import io.freshet.expr.value.Times;
 import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Iterator;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -45,6 +47,7 @@ final class FormatFunctions {
         library.strict(
                 "to_char(interval, text) text",
                 a -> a.interval(0).isFinite() ? orNull(TimeFormatter.format(a.interval(0), template(a))) : Datum.NULL);
+        library.strict("pg_size_pretty(#) text", List.of("int8", "numeric"), FormatFunctions::size);
         library.strict(
                 "to_number(text, text) numeric",
                 a -> a.text(1).isEmpty()
@@ -113,6 +116,26 @@ final class FormatFunctions {
             case "*" -> throw SqlException.unsupported("%* in format()");
             default -> throw Errors.invalidParameter("unrecognized format() type specifier \"" + style + "\"");
         };
+    }
+
+    /** In the largest unit of which there are at least 10, with half a unit rounded up. */
+    private static Datum size(Arguments a) {
+        if (a.type(0).kind() == TypeKind.NUMERIC && !Numerics.isFinite(a.get(0))) {
+            return Datum.of(a.formatted(0) + " PB");
+        }
+        BigDecimal size = new BigDecimal(a.formatted(0));
+        if (size.abs().compareTo(BigDecimal.valueOf(10 * 1024)) < 0) {
+            return Datum.of(a.formatted(0) + " bytes");
+        }
+        Iterator<String> units = List.of("kB", "MB", "GB", "TB", "PB").iterator();
+        String unit = units.next();
+        BigInteger halves = size.toBigInteger().abs().shiftRight(9);
+        while (units.hasNext() && halves.compareTo(BigInteger.valueOf(20 * 1024 - 1)) >= 0) {
+            halves = halves.shiftRight(10);
+            unit = units.next();
+        }
+        return Datum.of(
+                (size.signum() < 0 ? "-" : "") + halves.add(BigInteger.ONE).shiftRight(1) + " " + unit);
     }
 
     private static String identifier(Arguments a, int index) {

@@ -24,8 +24,8 @@ final class NumberTemplate {
     private static final Pattern TOKEN = Pattern.compile(
             "FM|MI|PL|PR|SG|RN|TH|EEEE|fm|mi|pl|pr|sg|rn|th|eeee|" + TimeTemplate.LITERAL, Pattern.DOTALL);
     private static final Set<String> SYMBOLS =
-            Set.of("9", "0", ".", "D", ",", "G", "S", "MI", "PL", "SG", "PR", "FM", "L");
-    private static final Set<String> UNSUPPORTED = Set.of("RN", "TH", "EEEE", "V", "B", "C");
+            Set.of("9", "0", ".", "D", ",", "G", "S", "MI", "PL", "SG", "PR", "FM", "L", "TH");
+    private static final Set<String> UNSUPPORTED = Set.of("RN", "EEEE", "V", "B", "C");
 
     /** A symbol, in upper case, or else text to copy. */
     private record Token(String symbol, String text) {
@@ -71,7 +71,7 @@ final class NumberTemplate {
         symbols.add(symbol);
         tokens.add(
                 SYMBOLS.contains(symbol)
-                        ? new Token(symbol.equals("D") ? "." : symbol, "")
+                        ? new Token(symbol.equals("D") ? "." : symbol, symbol.equals("TH") ? text : "")
                         : new Token("", TimeTemplate.unquote(text)));
     }
 
@@ -132,7 +132,9 @@ final class NumberTemplate {
         int place = 0;
         for (Token token : tokens) {
             if (!token.isPlace()) {
-                String text = decoration(token, negative, started);
+                String text = token.symbol().equals("TH")
+                        ? ordinal(token, cells, negative)
+                        : decoration(token, negative, started);
                 out.append(compact && text.equals(" ") && !token.symbol().matches("L?") ? "" : text);
             } else if (place < cells.length()) {
                 char cell = cells.charAt(place++);
@@ -164,6 +166,16 @@ final class NumberTemplate {
             cells.setCharAt(wholePlaces - 1, ' ');
         }
         return cells.toString();
+    }
+
+    /** Only a whole number that fits and isn't negative has a suffix. */
+    private String ordinal(Token token, String cells, boolean negative) {
+        if (negative || places.contains(".") || cells.contains("#") || cells.isBlank()) {
+            return "";
+        }
+        return TimeFormatter.ordinal(
+                token.text(),
+                Long.parseLong(cells.substring(Math.max(0, cells.length() - 2)).strip()));
     }
 
     private static String decoration(Token token, boolean negative, boolean started) {

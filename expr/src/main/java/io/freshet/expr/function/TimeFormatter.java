@@ -129,9 +129,14 @@ final class TimeFormatter {
     }
 
     private static String ordinal(TimeTemplate.Part part, long value) {
+        return ordinal(part.ordinal(), value);
+    }
+
+    /** A number's English suffix, if the field is {@code TH} or {@code th}. */
+    static String ordinal(String field, long value) {
         int last = Math.abs(value % 100) / 10 == 1 ? 0 : (int) Math.abs(value % 10);
         String suffix = List.of("th", "st", "nd", "rd").get(last <= 3 ? last : 0);
-        return switch (part.ordinal()) {
+        return switch (field) {
             case "th" -> suffix;
             case "TH" -> Ascii.upper(suffix);
             default -> "";

@@ -37,6 +37,7 @@ final class TimeScanner {
     private int minute;
     private int second;
     private long micros;
+    private int precision = 6;
     private boolean twelveHourClock;
     private boolean afternoon;
     private int zoneSign = 1;
@@ -105,7 +106,8 @@ final class TimeScanner {
 
     long timestamp() {
         long minutes = hour * 60L + minute - zoneSign * zoneMinutes;
-        return Times.timestamp(date(), minutes * MICROS_PER_MINUTE + second * MICROS_PER_SECOND + micros);
+        return Times.round(
+                Times.timestamp(date(), minutes * MICROS_PER_MINUTE + second * MICROS_PER_SECOND + micros), precision);
     }
 
     private static boolean startsWithDigit(TimeTemplate.Part part) {
@@ -143,16 +145,22 @@ final class TimeScanner {
             case "SS" -> second = number(field, 2, delimited);
             case "MS" -> micros += 1000 * fraction(field, 3, delimited);
             case "US", "FF6" -> micros += fraction(field, 6, delimited);
+            case "FF1", "FF2", "FF3", "FF4", "FF5" -> {
+                precision = field.charAt(2) - '0';
+                int start = at;
+                micros += number(field, precision, delimited) * Math.powExact(10L, Math.max(0, 6 - (at - start)));
+            }
             case "AM", "PM" -> {
                 afternoon = name(field, Stream.of("AM", "PM"), false) == 1;
                 twelveHourClock = true;
             }
-            case "TZH" -> {
-                // A separator in the template may have taken the sign.
-                boolean taken = text.startsWith("-", at - 1);
-                zoneSign = taken || text.startsWith("-", at) ? -1 : 1;
-                at += text.startsWith("-", at) || text.startsWith("+", at) ? 1 : 0;
-                zoneMinutes += 60 * zonePart(number(field, 2, delimited), 15);
+            case "TZH" -> readZoneHours(field, delimited);
+            case "OF" -> {
+                readZoneHours(field, delimited);
+                if (text.startsWith(":", at)) {
+                    at++;
+                    zoneMinutes += zonePart(number(field, 2, delimited), 59);
+                }
             }
             case "TZM" -> zoneMinutes += zonePart(number(field, 2, delimited), 59);
             default -> throw SqlException.unsupported(field + " in a template for input");
@@ -183,6 +191,14 @@ final class TimeScanner {
     private long fraction(String field, int digits, boolean delimited) {
         int start = at;
         return number(field, digits, delimited) * Math.powExact(10L, Math.max(0, digits - (at - start)));
+    }
+
+    private void readZoneHours(String field, boolean delimited) {
+        // A separator in the template may have taken the sign.
+        boolean taken = text.startsWith("-", at - 1);
+        zoneSign = taken || text.startsWith("-", at) ? -1 : 1;
+        at += text.startsWith("-", at) || text.startsWith("+", at) ? 1 : 0;
+        zoneMinutes += 60 * zonePart(number(field, 2, delimited), 15);
     }
 
     private long zonePart(int value, int most) {

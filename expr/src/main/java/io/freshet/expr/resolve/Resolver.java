@@ -334,6 +334,7 @@ public final class Resolver {
             case "localtimestamp" -> SqlType.TIMESTAMP;
             case "current_date" -> SqlType.DATE;
             case "localtime" -> SqlType.TIME;
+            case "current_time" -> throw SqlException.unsupported("current_time, which has a zone,");
             case "random", "gen_random_uuid", "uuidv4", "uuidv7", "clock_timestamp", "timeofday" ->
                 throw SqlException.unsupported(name + "(), which gives a different result each time,");
             default -> null;

@@ -94,7 +94,7 @@ public final class Times {
     }
 
     /** Rounds half away from zero to so many digits after the seconds' point. */
-    static long round(long micros, int precision) {
+    public static long round(long micros, int precision) {
         long unit = Math.powExact(10L, 6 - precision);
         return Math.addExact(micros, Long.signum(micros) * (unit / 2)) / unit * unit;
     }

@@ -35,7 +35,6 @@ final class Macros {
                         + " pg_get_statisticsobjdef_columns/1 pg_get_function_result/1 pg_get_function_arguments/1",
                 "NULL::text");
         define("pg_table_size/1 pg_relation_size/1 pg_total_relation_size/1", "NULL::bigint");
-        define("pg_size_pretty/1", "$1 || ' bytes'");
 
         // A cast to one of the reg types: from a name it gives the OID, and from an OID the name.
         define("text::regclass/1", "\"$regclass\"($1)");

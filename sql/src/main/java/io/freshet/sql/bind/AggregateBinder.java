@@ -58,13 +58,22 @@ final class AggregateBinder {
         }
         List<Sort> order = Lists.map(call.options().order(), expressions::sort);
         return express(call, aggregate -> {
-            if (aggregate.distinct() && !aggregate.arguments().containsAll(Lists.map(order, Sort::value))) {
+            if (aggregate.distinct() && !order.stream().allMatch(sort -> isArgument(sort.value(), aggregate))) {
                 throw new SqlException(
                         SqlState.INVALID_COLUMN_REFERENCE,
                         "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
             }
             return register(aggregate, order);
         });
+    }
+
+    /** The call may have cast it, as {@code string_agg} does a varchar. */
+    private static boolean isArgument(Expr value, AggregateCall call) {
+        return call.arguments().stream()
+                .anyMatch(argument -> argument.equals(value)
+                        || (argument instanceof Expr.Cast cast
+                                && !cast.explicit()
+                                && cast.operand().equals(value)));
     }
 
     /** The call, without its ORDER BY, in terms of plain aggregates whose results the function gives. */

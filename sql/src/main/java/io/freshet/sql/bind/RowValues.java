@@ -5,17 +5,19 @@ import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.function.AggregateParts;
 import io.freshet.sql.ast.Expression;
+import io.freshet.sql.ast.Name;
 import io.freshet.sql.rel.Lists;
 import java.util.List;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Binds the arguments of the functions that take rows, which have no type of their own here: those that make JSON, and {@code count}. */
 final class RowValues {
     private static final Pattern MAKES_JSON =
-            Pattern.compile("row_to_json|to_jsonb?|jsonb?_(build_(array|object)|(object_)?agg)");
+            Pattern.compile("(row|array)_to_json|to_jsonb?|jsonb?_(build_(array|object)|(object_)?agg)");
 
     private final Context context;
     private final Scope scope;
@@ -50,18 +52,29 @@ final class RowValues {
                     .mapToObj(i -> new Field("f" + (i + 1), context.resolver.settle(bind(fields.get(i), form))))
                     .toList());
         }
-        Namespace.Range range = switch (argument) {
-            case Expression.Star(List<String> qualifier) when !qualifier.isEmpty() -> scope.range(qualifier);
-            case Expression.ColumnName(List<String> qualifier, String name)
-            when qualifier.isEmpty() -> scope.wholeRow(name);
-            default -> null;
-        };
+        if (argument instanceof Expression.Call(Name name, List<Expression> values, Expression.CallOptions options)
+                && name.name().equals("array_agg")
+                && values.size() == 1
+                && range(values.getFirst()) != null) {
+            // An array of rows has no type either, but as JSON it is the same as an array of their JSON.
+            return expressions.bind(new Expression.Call(name, List.of(Expression.Call.of("to_json", values)), options));
+        }
+        Namespace.Range range = range(argument);
         if (range == null || range.fields().isEmpty()) {
             return expressions.bind(argument);
         }
         return context.rows
                 .scalar(range)
                 .orElseGet(() -> context.rows.unlessPadded(range.fields(), form.apply(range.fields())));
+    }
+
+    private Namespace.@Nullable Range range(Expression value) {
+        return switch (value) {
+            case Expression.Star(List<String> qualifier) when !qualifier.isEmpty() -> scope.range(qualifier);
+            case Expression.ColumnName(List<String> qualifier, String name)
+            when qualifier.isEmpty() -> scope.wholeRow(name);
+            default -> null;
+        };
     }
 
     private Expr json(List<Field> fields) {

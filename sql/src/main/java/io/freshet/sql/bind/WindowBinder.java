@@ -145,6 +145,12 @@ final class WindowBinder {
     }
 
     private Expr pick(Window window, Expr value, long place, Frame frame) {
+        boolean lacksCurrentRow = (frame.start() instanceof Edge.Rows(long start) && start > 0)
+                || (frame.end() instanceof Edge.Rows(long end) && end < 0);
+        if (lacksCurrentRow && frame.exclusion() == WindowCall.Exclusion.TIES) {
+            // PostgreSQL 18 then gives NULL for a row that its own manual says is in the frame.
+            throw SqlException.unsupported("picking a value with EXCLUDE TIES from a frame without the current row");
+        }
         Expr picked = add(window, new WindowCall.Pick(resolver.settle(value), place, frame));
         return picked.type().hasModifier() ? new Expr.Cast(picked, picked.type().withoutModifier(), false) : picked;
     }

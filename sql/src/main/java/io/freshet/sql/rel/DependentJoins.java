@@ -1,6 +1,5 @@
 package io.freshet.sql.rel;
 
-import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Comparison;
 import io.freshet.expr.Expr;
@@ -117,9 +116,7 @@ final class DependentJoins {
             Rel row = rows.project(Lists.<Expr>append(needed, Exprs.int8(1)), columns);
             return finish(leftJoin(row), new Expr.Case(List.of(none), value, result.type()), result);
         }
-        if (!needed.stream().allMatch(column -> column.type().isComparable())) {
-            throw SqlException.unsupported("a scalar subquery over a json column");
-        }
+
         List<AggregateCall> calls = Lists.append(
                 Lists.map(needed, column -> AggregateCall.of(AggregateKind.MIN, List.of(column), column.type())),
                 AggregateCall.of(AggregateKind.COUNT, List.of(), SqlType.INT8));

@@ -40,6 +40,16 @@ final class CallParser {
             case "substring" -> special(name, this::substring);
             case "overlay" -> special(name, this::overlay);
             case "trim" -> in.parenthesized(() -> trim());
+            case "json",
+                    "json_array",
+                    "json_arrayagg",
+                    "json_objectagg",
+                    "json_exists",
+                    "json_query",
+                    "json_value",
+                    "json_scalar",
+                    "json_serialize",
+                    "json_object" -> throw SqlException.unsupported("the SQL/JSON function " + name.name());
             case "make_interval" -> special(name, this::intervalFields);
             default -> general(name);
         };
@@ -62,6 +72,9 @@ final class CallParser {
     }
 
     private List<Expression> substring() {
+        if (in.peek(1).is("similar") && !in.peek(2).is("to")) {
+            throw SqlException.unsupported("SUBSTRING ... SIMILAR");
+        }
         List<Expression> arguments = expressions.list();
         Expression length = expressions.after("for");
         Expression start = expressions.after("from");

@@ -80,8 +80,11 @@ final class ExpressionParser {
             case IS -> test(left);
             case MEMBERSHIP -> in.accept("not") ? negatedMembership(left) : membership(left, "");
             case AT_TIME_ZONE -> {
-                in.expect("at", "time", "zone");
-                yield Call.of("timezone", List.of(tighterThan(precedence), left));
+                boolean local = in.accept("at", "local");
+                if (!local) {
+                    in.expect("at", "time", "zone");
+                }
+                yield Call.of("timezone", List.of(local ? new Expression.Text("UTC") : tighterThan(precedence), left));
             }
             case COLLATE -> {
                 types.collation();

@@ -32,7 +32,7 @@ enum Precedence {
             case "+", "-" -> ADDITION;
             case "*", "/", "%" -> MULTIPLICATION;
             case "^" -> POWER;
-            case "at" -> second.is("time") ? AT_TIME_ZONE : NONE;
+            case "at" -> second.is("time") || second.is("local") ? AT_TIME_ZONE : NONE;
             case "collate" -> COLLATE;
             case "::", "[" -> CAST;
             default -> first.kind() == Token.Kind.OPERATOR ? OTHER : isMembership(first) ? MEMBERSHIP : NONE;
