@@ -47,7 +47,7 @@ public final class NodeProcess implements AutoCloseable {
      * Locks the node's folder, opens its port, and starts the program on a new loop. Any exception that escapes a loop
      * from then on ends the JVM.
      *
-     * @throws IOException with a one-line message, if the folder or the port is taken
+     * @throws IOException with a one-line message, if the folder or the port is taken, or the folder is of another format
      */
     public static NodeProcess start(
             ClusterConfig config, String name, Path folder, Function<Env, ? extends Node> program) throws IOException {
@@ -68,6 +68,7 @@ public final class NodeProcess implements AutoCloseable {
         NettyEnv main = new NettyEnv(host, "main");
         AdminService admin = new AdminService(door, main, host, host.metrics);
         try {
+            FolderFormat.check(folder);
             listen(host, door);
         } catch (IOException e) {
             process.close();

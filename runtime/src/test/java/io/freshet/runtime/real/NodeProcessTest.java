@@ -36,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
@@ -154,6 +155,15 @@ class NodeProcessTest {
         config = withCertificate(authority, authority.issue(List.of("elsewhere")));
         start("worker-1");
         assertThat(echoTo(config)).isEqualTo(CLOSED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"raft, 1", "format-99, 99"})
+    void aFolderOfAnotherFormatIsRefused(String entry, String format) throws IOException {
+        Path old = Files.createDirectories(folder.resolve("old"));
+        Files.createFile(old.resolve(entry));
+        assertThatThrownBy(() -> NodeProcess.start(config, "worker-1", old, _ -> null))
+                .hasMessageContaining("holds data of format " + format + ",");
     }
 
     @Test

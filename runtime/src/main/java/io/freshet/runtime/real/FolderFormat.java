@@ -1,0 +1,50 @@
+package io.freshet.runtime.real;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * The version of everything in a node's folder, kept as the name of an empty file, which no torn write or flipped bit
+ * can change. A build opens only the version that it writes, so it never misreads another's data.
+ */
+final class FolderFormat {
+    /** Raise it with any change to a stored format that this build's readers could not take both ways. */
+    static final int VERSION = 2;
+
+    /** Folders of this version had no stamp. */
+    private static final String UNSTAMPED = "1";
+
+    private static final String PREFIX = "format-";
+    private static final Set<String> NOT_DATA = Set.of("lock", "lost+found");
+
+    private FolderFormat() {}
+
+    /**
+     * Stamps an empty folder, and checks any other.
+     *
+     * @throws IOException with a one-line message, if the folder is of another version
+     */
+    static void check(Path folder) throws IOException {
+        List<String> names;
+        try (Stream<Path> entries = Files.list(folder)) {
+            names = entries.map(entry -> entry.getFileName().toString())
+                    .filter(name -> !NOT_DATA.contains(name))
+                    .toList();
+        }
+        if (names.isEmpty()) {
+            new FolderDisk(folder).open(PREFIX + VERSION).close();
+        } else if (!names.contains(PREFIX + VERSION)) {
+            String found = names.stream()
+                    .filter(name -> name.startsWith(PREFIX))
+                    .map(name -> name.substring(PREFIX.length()))
+                    .findFirst()
+                    .orElse(UNSTAMPED);
+            throw new IOException(folder + " holds data of format " + found + ", and this build reads format " + VERSION
+                    + ": run the version of Freshet that wrote it, or give the node an empty folder");
+        }
+    }
+}
