@@ -4,6 +4,7 @@ import io.freshet.core.Check;
 import io.freshet.core.KeyRange;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.core.row.Allowance;
 import io.freshet.core.row.RowBatch;
 import io.freshet.dataflow.StageMessage.Parcel;
 import io.freshet.dataflow.batch.Layout;
@@ -157,8 +158,10 @@ final class RunningRange implements RangeDataflow {
     }
 
     private void checkpoint() {
-        limits.checkpoint().run();
-        if (stateBytes() > limits.stateBytes()) {
+        long bytes = stateBytes();
+        limits.checkpoint().accept(bytes);
+        Allowance.renew();
+        if (bytes > limits.stateBytes()) {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "the query needs more than its limit of " + (limits.stateBytes() >> 20) + " MB of memory");

@@ -46,7 +46,7 @@ class OneShotTest {
 
     @Test
     void canBeCancelled() {
-        Limits cancelled = new Limits(Long.MAX_VALUE, () -> {
+        Limits cancelled = new Limits(Long.MAX_VALUE, _ -> {
             throw new CancellationException();
         });
         assertThatThrownBy(() -> evaluate("SELECT * FROM s.t", cancelled)).isInstanceOf(CancellationException.class);

@@ -174,7 +174,7 @@ class ScaleTest {
         return new Ranges(
                 Dataflow.compile(List.of(view), schema.views(), count, hints),
                 count,
-                new Limits(maxBytes, () -> chunks++));
+                new Limits(maxBytes, _ -> chunks++));
     }
 
     private static RowBatch rows(int count, IntUnaryOperator key) {

@@ -6,6 +6,7 @@ import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.cluster.Meters;
 import io.freshet.gateway.console.Exhibitor;
 import io.freshet.gateway.http.HttpServer;
+import io.freshet.gateway.limit.Throttle;
 import io.freshet.gateway.monitor.Metrics;
 import io.freshet.gateway.monitor.Monitor;
 import io.freshet.gateway.net.ClientTls;
@@ -38,9 +39,10 @@ public final class GatewayNode implements Node {
         controller = new ControllerClient(env, mirror::adopt);
         mirror.adopt(controller.catalog());
         meters = Meters.in(env.metrics());
+        Throttle throttle = new Throttle(env, controller, mirror);
         Metrics metrics = new Metrics(env.metrics());
         NettyEnv watching = env.fork("monitor");
-        Monitor monitor = new Monitor(new Cluster(watching, controller, mirror, meters));
+        Monitor monitor = new Monitor(new Cluster(watching, controller, mirror, meters, throttle));
         Exhibitor exhibitor = new Exhibitor(watching);
         Users users =
                 new Users(env.config().setting("password", ""), env.config().secret());
@@ -50,7 +52,7 @@ public final class GatewayNode implements Node {
         List<Listener.Server> http = new ArrayList<>();
         for (int i = 1; i <= loopCount(env); i++) {
             NettyEnv loop = env.fork("clients-" + i);
-            Cluster cluster = new Cluster(loop, controller, mirror, meters);
+            Cluster cluster = new Cluster(loop, controller, mirror, meters, throttle);
             Feeds feeds = new Feeds(cluster);
             sql.add(new Listener.Server(loop, new SqlServer(cluster, feeds, users, cancelKeys, tls)::serve));
             HttpServer web = new HttpServer(cluster, feeds, users, monitor, metrics, exhibitor);

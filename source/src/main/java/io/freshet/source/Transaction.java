@@ -21,6 +21,12 @@ public interface Transaction {
     /** Runs the last operations, if there are any, and commits, all in one round trip. */
     void commit(List<Operation> operations, Consumer<TransactionResult> callback);
 
+    /** About the memory that it holds in order to be run again, after a conflict, a failover or a partial rollback. */
+    long historyBytes();
+
+    /** Gives that up from the next answer on, as a transaction does by itself once it is big. */
+    void forgetHistory();
+
     /** Where the transaction stands, for {@link #rollBackTo}. Every call so far must have been answered. */
     long mark();
 

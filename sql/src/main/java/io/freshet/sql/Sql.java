@@ -13,11 +13,19 @@ import java.util.Optional;
 
 /** Parses and binds statements. Whatever is refused is a {@code SqlException} with PostgreSQL's SQLSTATE. */
 public final class Sql {
+    private static final int BYTES_PER_TOKEN = 250;
+    private static final int BYTES_PER_CHARACTER = 6;
+
     private Sql() {}
 
     /** The statements of a text, without empty ones. A {@link Command} among them needs no binding. */
     public static List<Parsed> parse(String text) {
         return Parser.parse(text);
+    }
+
+    /** About the most memory that a text takes while it is parsed and bound. Finding that out takes none. */
+    public static long memoryFor(String text) {
+        return (long) BYTES_PER_TOKEN * Parser.countTokens(text) + (long) BYTES_PER_CHARACTER * text.length();
     }
 
     /**

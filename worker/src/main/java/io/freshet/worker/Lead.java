@@ -1,9 +1,11 @@
 package io.freshet.worker;
 
+
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.controller.placement.RangeReport.Phase;
 import io.freshet.controller.placement.Run;
 import io.freshet.controller.protocol.Schedule;
+import io.freshet.controller.protocol.Watch;
 import io.freshet.controller.protocol.Work;
 import io.freshet.core.Moment;
 import io.freshet.plan.ViewDef;
@@ -44,11 +46,13 @@ final class Lead {
     private final LeaderLink<Schedule.Follow, Schedule.Event> schedule;
     private final Runnable onProgress;
     private final ArrayDeque<Pending> backlog = new ArrayDeque<>();
+    private final Overrun overrun = new Overrun();
     private final Set<Long> dropped = new TreeSet<>();
     /** How many steps each branch of the ranges has yet to deliver, of those released. The fill is the first. */
     private final int[] owed;
 
     private Moment scheduled;
+    private long scheduledNanos;
     private int filledBranches;
     private Phase phase = Phase.FILLING;
     private boolean outOfLog;
@@ -59,10 +63,12 @@ final class Lead {
         this.env = env;
         this.onProgress = onProgress;
         this.scheduled = run.start();
+        this.scheduledNanos = env.nanoTime();
         this.owed = IntStream.range(0, branches).map(_ -> 1).toArray();
         this.publisher =
                 new Publisher(env, run.id(), views.stream().map(ViewRef::of).toList(), owed.length, onProgress);
         this.start = run.start();
+
         this.schedule = new LeaderLink<>(env, env.config().names(Role.CONTROLLER), Schedule.PROTOCOL, new Follower());
     }
 
@@ -137,6 +143,12 @@ final class Lead {
         publisher.offer(branch, piece);
         if (piece.last()) {
             owed[branch]--;
+            if (branch == 0) { // While a long step is computed, the schedule goes unread.
+                long unreadMicros = (env.nanoTime() - scheduledNanos) / 1000;
+                overrun.stepFinished(
+                        env.nanoTime(),
+                        unreadMicros + scheduled.tickMicros() - piece.moment().tickMicros());
+            }
             if (piece.moment().seq() == start.seq() && ++filledBranches == owed.length) {
                 phase = Phase.CATCHING_UP;
             }
@@ -179,8 +191,18 @@ final class Lead {
         return publisher.status().holdsAllLeases();
     }
 
+    /** Why the run is behind, given the replicas that its gate is stalled on, if any. */
     @Nullable
-    String waitingFor() {
+    String waitingFor(@Nullable String replicas) {
+        if (replicas != null || phase != Phase.READY) {
+            overrun.excuse();
+        }
+        if (replicas != null) {
+            return replicas;
+        }
+        if (overrun.holds(env.nanoTime())) {
+            return Watch.OVERRUN;
+        }
         return publisher.hasRoom() ? null : "the view stores, which are behind or out of reach";
     }
 
@@ -218,6 +240,7 @@ final class Lead {
                     long now = env.nanoTime();
                     next.entries().forEach(entry -> backlog.add(new Pending(entry.moment(), entry.awaited(), now)));
                     scheduled = backlog.getLast().moment();
+                    scheduledNanos = env.nanoTime();
                     onProgress.run();
                 }
                 case Schedule.NotKept _ -> outOfLog = true;

@@ -9,6 +9,7 @@ import io.freshet.controller.protocol.Work;
 import io.freshet.core.Frontier;
 import io.freshet.core.KeyRange;
 import io.freshet.core.Moment;
+import io.freshet.core.row.Allowance;
 import io.freshet.dataflow.Dataflow;
 import io.freshet.dataflow.Limits;
 import io.freshet.dataflow.RangeDataflow;
@@ -110,7 +111,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
     private static Limits limits(Env env, Ending ending) {
         return new Limits(
                 stateLimitBytes(env),
-                () -> {
+                _ -> {
                     if (ending.isStopping()) {
                         throw new CancellationException("its run was stopped");
                     }
@@ -134,7 +135,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
                 run.id(),
                 lead.phase(),
                 leased,
-                waitingFor == null ? lead.waitingFor() : waitingFor,
+                lead.waitingFor(waitingFor),
                 peer,
                 lead.dropped());
     }
@@ -226,7 +227,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
         }
         try {
             int actions = 0;
-            while (act()) {
+            while (Allowance.within(this::act)) {
                 if (++actions == ACTIONS_PER_TURN) {
                     onProgress();
                     break;

@@ -13,6 +13,9 @@ public final class Watch {
     public static final Protocol<Request, Event> PROTOCOL =
             Protocol.of("controller/watch", 2, Request.class, Event.class);
 
+    /** What views wait for while writes outrun them. Gateways then slow the writers of their sources down. */
+    public static final String OVERRUN = "its workers, which can't keep up with the writes";
+
     private Watch() {}
 
     public sealed interface Request {}

@@ -127,7 +127,7 @@ public record RowBatch(int size, byte[] data) {
         }
 
         public Builder add(long diff, byte[] row, int offset, int count) {
-            data = ByteArrays.grow(data, Math.addExact(length, count + 2 * RowFormat.SLACK), length);
+            data = Allowance.grow(data, Math.addExact(length, count + 2 * RowFormat.SLACK), length);
             length = RowFormat.putWord(data, length, diff);
             length = RowFormat.putWord(data, length, count);
             System.arraycopy(row, offset, data, length, count);
@@ -137,7 +137,7 @@ public record RowBatch(int size, byte[] data) {
         }
 
         public Builder addAll(RowBatch batch) {
-            data = ByteArrays.grow(data, Math.addExact(length, batch.data.length), length);
+            data = Allowance.grow(data, Math.addExact(length, batch.data.length), length);
             System.arraycopy(batch.data, 0, data, length, batch.data.length);
             length += batch.data.length;
             size += batch.size;

@@ -3,7 +3,6 @@ package io.freshet.core.row;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.core.SqlError;
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.util.Arrays;
 
 /** A reusable buffer that builds one row or key, a value at a time. */
@@ -70,9 +69,13 @@ public final class RowBuilder {
     }
 
     private void reserve(int payload) {
+        if (payload >= Allowance.BIG_BYTES) {
+            // The buffer is used again for each row, but whoever takes the rows keeps them all.
+            Allowance.spend(payload);
+        }
         int needed = length + payload + RowFormat.SLACK;
         if (needed > data.length) {
-            data = ByteArrays.grow(data, needed, length);
+            data = Allowance.grow(data, needed, length);
         }
     }
 

@@ -166,7 +166,7 @@ public final class Vector {
             start = heapEnd < 0 ? heap.length : heapEnd;
             int end = Math.addExact(start, length);
             // A borrowed heap has no room, so growing it makes a copy that is this vector's own.
-            heap = ByteArrays.grow(heap, end, start);
+            heap = Allowance.grow(heap, end, start);
             System.arraycopy(bytes, offset, heap, start, length);
             heapEnd = end;
         }

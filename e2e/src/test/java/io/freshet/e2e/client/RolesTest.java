@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.e2e.TestCluster;
+import java.net.http.HttpClient;
 import java.net.http.HttpResponse;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -68,6 +71,15 @@ class RolesTest {
             strings = {
                 "SELECT * FROM pay_secret",
                 "SELECT * FROM orders.pay",
+                "SELECT no_such_column FROM pay_secret",
+                "SELECT amount + true FROM orders.pay",
+                "SELECT * FROM pay_secret LIMIT 0",
+                "WITH unused AS (TABLE pay_secret) SELECT 1",
+                "PREPARE p AS TABLE pay_secret",
+                "CREATE INDEX ON pay_total (sum)",
+                "ALTER TABLE orders.pay ADD COLUMN n integer",
+                "CREATE OR REPLACE MATERIALIZED VIEW pay_total AS SELECT 1",
+                "CREATE SOURCE p FROM POSTGRES (primary 'postgres://localhost:1/p', publication 'p')",
                 "SELECT * FROM pay_total WHERE EXISTS (SELECT FROM pay_secret)",
                 "COPY orders.pay TO STDOUT",
                 "COPY orders.pay FROM STDIN",
@@ -101,6 +113,99 @@ class RolesTest {
             admin.run("GRANT SELECT ON orders.notes TO wim");
             assertThat(writer.rows("SELECT DISTINCT table_name FROM freshet.changes('orders', 0, 1000000)"))
                     .containsExactly("notes");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/metrics", "/console/state", "/console/view?name=pay_total"})
+    void noPageNamesWhatWasNotGranted(String path) throws Exception {
+        TestCluster.await("the page has the granted view", () -> body(path).contains("pay_total"));
+        assertThat(body(path)).doesNotContain("pay_secret", "shipments", "notes", "controller-");
+        assertThat(get("/console/view?name=pay_secret").statusCode()).isEqualTo(404);
+    }
+
+    private static String body(String path) {
+        try {
+            return get(path).body();
+        } catch (Exception e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    @Test
+    void noCatalogNamesWhatWasNotGranted() throws SQLException {
+        for (String catalog : List.of(
+                "pg_class",
+                "pg_attribute",
+                "pg_constraint",
+                "pg_namespace",
+                "pg_tables",
+                "pg_matviews",
+                "pg_roles",
+                "pg_settings",
+                "information_schema.tables",
+                "information_schema.columns",
+                "information_schema.schemata",
+                "freshet.views",
+                "freshet.sources")) {
+            assertThat(ana.value("TABLE " + catalog))
+                    .as(catalog)
+                    .doesNotContain(
+                            "pay_secret",
+                            "pay_pkey",
+                            "shipments",
+                            "notes",
+                            "clerks",
+                            TestCluster.shared().gateway(1).password());
+        }
+        assertThatThrownBy(() -> admin.run("TABLE notes")).hasMessageContaining("orders.notes");
+        assertThatThrownBy(() -> ana.run("TABLE notes")).hasMessageNotContaining("orders");
+    }
+
+    @Test
+    void anErrorShowsARowOnlyToThoseWhoMayReadIt() throws Exception {
+        admin.run(
+                "CREATE TABLE orders.diary (id integer PRIMARY KEY, entry text, n integer NOT NULL)",
+                "INSERT INTO orders.diary VALUES (1, 'private', 0)",
+                "CREATE MATERIALIZED VIEW diary_ratio AS SELECT length(entry) / n AS ratio FROM orders.diary");
+        String update = "UPDATE orders.diary SET n = NULL";
+        assertThatThrownBy(() -> admin.run(update)).hasMessageContaining("private");
+        try (Client writer = newUser("ulf", "UPDATE ON orders.diary")) {
+            admin.run("GRANT SELECT ON diary_ratio TO ulf");
+            assertThatThrownBy(() -> writer.run(update))
+                    .hasMessageContaining("not-null")
+                    .hasMessageNotContaining("private");
+            assertThatThrownBy(() -> writer.run("TABLE diary_ratio"))
+                    .hasMessageContaining("division by zero")
+                    .hasMessageNotContaining("private");
+            assertThat(writer.value("TABLE freshet.views")).doesNotContain("private");
+            assertThat(HttpTest.send(HttpTest.request("/views/diary_ratio", "ulf", PASSWORD))
+                            .body())
+                    .contains("division by zero")
+                    .doesNotContain("private");
+        }
+    }
+
+    @Test
+    void aRevokeEndsEventsAndCursorsToo() throws Exception {
+        try (Client reader = newUser("eve", "SELECT ON pay_total");
+                HttpClient http = HttpClient.newHttpClient()) {
+            reader.run(
+                    "DECLARE c CURSOR FOR SUBSCRIBE pay_total",
+                    "FETCH 2 c",
+                    "PREPARE p AS TABLE pay_total",
+                    "EXECUTE p");
+            Stream<String> events = http.send(
+                            HttpTest.request("/views/pay_total/changes", "eve", PASSWORD)
+                                    .build(),
+                            HttpResponse.BodyHandlers.ofLines())
+                    .body();
+            admin.run("REVOKE SELECT ON pay_total FROM eve");
+            assertThat(events.filter(line -> !line.isEmpty()).toList().getLast())
+                    .contains(DENIED);
+            TestCluster.await(
+                    "the cursor ends", () -> reader.error("FETCH 1000 c").equals(DENIED));
+            assertThat(reader.error("EXECUTE p")).isEqualTo(DENIED);
         }
     }
 

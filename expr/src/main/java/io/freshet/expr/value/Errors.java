@@ -2,6 +2,7 @@ package io.freshet.expr.value;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.core.row.Allowance;
 import io.freshet.expr.TypeKind;
 
 /** The failures that several types and functions share, in PostgreSQL's words. */
@@ -51,6 +52,8 @@ public final class Errors {
         if (bytes > MAX_VALUE_BYTES) {
             throw limitExceeded("a computed value is larger than " + (MAX_VALUE_BYTES >> 20) + " MB");
         }
+        // A value is copied once or twice while it is built.
+        Allowance.require(2 * bytes);
     }
 
     public static SqlException zoneOutOfRange(String text) {

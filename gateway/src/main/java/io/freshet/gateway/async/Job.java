@@ -1,6 +1,8 @@
 package io.freshet.gateway.async;
 
 import io.freshet.core.SqlError;
+import io.freshet.core.row.Allowance;
+import io.freshet.gateway.limit.Claim;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import java.time.Duration;
@@ -17,11 +19,17 @@ public final class Job {
     private final Env env;
     private final List<CompletableFuture<?>> waits = new ArrayList<>(0);
     private volatile @Nullable SqlError cancelled;
+    private final Claim memory = new Claim();
     private long turnStart;
 
     public Job(Env env) {
         this.env = env;
         this.turnStart = env.nanoTime();
+    }
+
+    /** The memory that the job holds. Any thread may add to it, and it is given back when the job is cancelled. */
+    public Claim memory() {
+        return memory;
     }
 
     /** A future for the caller to complete on the loop. It fails if the job is cancelled first. */
@@ -45,14 +53,14 @@ public final class Job {
     public <T> CompletableFuture<T> offload(Supplier<T> work) {
         CompletableFuture<T> wait = newWait();
         env.offload(
-                () -> Futures.attempt(() -> CompletableFuture.completedFuture(work.get())),
+                () -> Futures.attempt(() -> CompletableFuture.completedFuture(Allowance.within(work))),
                 result -> Futures.forward(result, wait));
         return wait;
     }
 
     /** Runs the work here if it is light, and otherwise on another thread. */
     public <T> CompletableFuture<T> compute(boolean heavy, Supplier<T> work) {
-        return heavy ? offload(work) : CompletableFuture.completedFuture(work.get());
+        return heavy ? offload(work) : CompletableFuture.completedFuture(Allowance.within(work));
     }
 
     public CompletableFuture<Done> sleep(Duration duration) {
@@ -82,6 +90,7 @@ public final class Job {
     public void cancel(SqlError reason) {
         if (cancelled == null) {
             cancelled = reason;
+            memory.close();
             for (CompletableFuture<?> wait : waits) {
                 if (!wait.isDone()) {
                     wait.completeExceptionally(reason.toException());

@@ -8,6 +8,7 @@ import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.plan.access.Privilege;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A client that has logged in. What it may do is looked up each time, so a REVOKE needs no new login. */
 public record User(long role, String name) {
@@ -24,6 +25,12 @@ public record User(long role, String name) {
         return view.plan().find(Plan.TableScan.class).stream()
                         .allMatch(scan -> mayRead(catalog, scan.table().id()))
                 && view.plan().find(Plan.ViewScan.class).stream().allMatch(scan -> mayRead(catalog, scan.relation()));
+    }
+
+    /** Whether the user has any privilege on a table or view. */
+    public boolean mayUse(Catalog catalog, long relation) {
+        return Stream.of(Privilege.values())
+                .anyMatch(privilege -> catalog.roles().allows(role, privilege, catalog.relationOf(relation)));
     }
 
     /** Fails with 42501 unless the user has a privilege on a table or view. */
@@ -54,8 +61,7 @@ public record User(long role, String name) {
     /** The tables on which the user has any privilege. */
     public List<TableDef> tables(Catalog catalog) {
         return catalog.tables().stream()
-                .filter(table -> List.of(Privilege.values()).stream()
-                        .anyMatch(privilege -> catalog.roles().allows(role, privilege, table.id())))
+                .filter(table -> mayUse(catalog, table.id()))
                 .toList();
     }
 

@@ -7,6 +7,8 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
+import io.freshet.gateway.limit.Pace;
+import io.freshet.gateway.limit.Throttle;
 import io.freshet.gateway.query.FailingRows;
 import io.freshet.gateway.settings.Settings;
 import io.freshet.mirror.Mirror;
@@ -34,13 +36,17 @@ public final class Cluster {
     /** A view that is this close is not waiting, whatever holds up one of its group's runs. */
     private static final long FRESH_MILLIS = 1000;
 
-    private static final long DEFAULT_MAX_CONNECTIONS = 100_000;
+    /** Each connection may hold a little memory that nothing else counts. */
+    private static final long DEFAULT_MAX_CONNECTIONS =
+            Math.min(100_000, Runtime.getRuntime().maxMemory() / (32 << 10));
+
     private static final Duration HEAD_TIMEOUT = Duration.ofSeconds(2);
 
     private final Env env;
     private final ControllerClient controller;
     private final Mirror mirror;
     private final Meters meters;
+    private final Throttle throttle;
     private final FailingRows failingRows = new FailingRows(this);
     private final long maxConnections;
     private final long historyBase;
@@ -48,11 +54,12 @@ public final class Cluster {
     private final Map<String, SourceProbe> probes = new HashMap<>();
     private final Map<Long, CaptureClient> captures = new HashMap<>();
 
-    public Cluster(Env env, ControllerClient controller, Mirror mirror, Meters meters) {
+    public Cluster(Env env, ControllerClient controller, Mirror mirror, Meters meters, Throttle throttle) {
         this.env = env;
         this.controller = controller;
         this.mirror = mirror;
         this.meters = meters;
+        this.throttle = throttle;
         this.historyBase = env.config().setting("history.base", 0);
         this.maxConnections = env.config().setting("gateway.max_connections", DEFAULT_MAX_CONNECTIONS);
     }
@@ -113,6 +120,10 @@ public final class Cluster {
 
     public SourceWriter writer(String source) {
         return writers.computeIfAbsent(source, name -> SourceWriter.connect(env, name));
+    }
+
+    public Pace pace(String source) {
+        return throttle.paceOf(source);
     }
 
     public SourceReader reader(String source) {

@@ -1,5 +1,6 @@
 package io.freshet.gateway.cluster;
 
+import io.freshet.gateway.limit.Claim;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -19,6 +20,9 @@ public record Meters(
         Counter plans) {
 
     public static Meters in(MeterRegistry registry) {
+        Gauge.builder("freshet.gateway.claimed.bytes", Claim::takenBytes)
+                .description("Memory held for clients' big messages, statements, queries and cursors")
+                .register(registry);
         return new Meters(
                 gauge(registry, "connections", "Open SQL and HTTP connections"),
                 gauge(registry, "subscriptions", "Running subscriptions"),

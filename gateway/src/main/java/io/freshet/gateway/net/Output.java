@@ -1,9 +1,11 @@
 package io.freshet.gateway.net;
 
+import io.freshet.core.row.RowReader;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.async.Signal;
+import io.freshet.gateway.limit.Claim;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** What is on its way to one client. It gathers in a buffer, which an idle connection doesn't have. */
 public final class Output {
     private static final int FLUSH_BYTES = 64 << 10;
+    private static final int BIG_ROW_BYTES = 128 << 10;
     private static final int FIRST_CAPACITY = 256;
 
     /** How long a closing connection waits for a client that has stopped reading. */
@@ -24,6 +27,9 @@ public final class Output {
     private final Function<ByteBuf, Object> framing;
     private final Signal writable = new Signal();
     private @Nullable ByteBuf buffer;
+
+    /** For the big rows that the client has yet to take. */
+    private @Nullable Claim unsent;
 
     public Output(Channel channel) {
         this(channel, bytes -> bytes);
@@ -38,6 +44,27 @@ public final class Output {
     /** The buffer to append to. It is valid until the next flush. */
     public ByteBuf buffer() {
         return buffer(FIRST_CAPACITY);
+    }
+
+    /** Like {@link #buffer()}, for this many columns of a row. It fails if they are big and the gateway has no room. */
+    public ByteBuf bufferFor(RowReader row, int columns) {
+        int bytes = row.start(columns) - row.start(0);
+        if (bytes >= BIG_ROW_BYTES) {
+            if (unsent == null) {
+                Claim claim = new Claim();
+                var _ = channel.closeFuture().addListener(_ -> claim.close());
+                unsent = claim;
+            }
+            // As text a value may be twice as long.
+            unsent.add(2L * bytes);
+        }
+        return buffer();
+    }
+
+    private void releaseIfSent() {
+        if (unsent != null && buffer == null && channel.isWritable()) {
+            unsent.release();
+        }
     }
 
     public void write(byte[] bytes) {
@@ -70,6 +97,7 @@ public final class Output {
         buffer = null;
         if (full != null) {
             var _ = channel.writeAndFlush(framing.apply(full), channel.voidPromise());
+            releaseIfSent();
         }
     }
 
@@ -89,6 +117,7 @@ public final class Output {
     /** The channel's handler calls this when Netty says that the channel's writability has changed. */
     public void writabilityChanged() {
         if (channel.isWritable()) {
+            releaseIfSent();
             // Netty may be in the middle of a flush, and would then ignore the next one.
             channel.eventLoop().execute(writable::fire);
         }

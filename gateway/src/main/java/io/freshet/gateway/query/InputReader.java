@@ -2,6 +2,7 @@ package io.freshet.gateway.query;
 
 import io.freshet.core.KeyRange;
 import io.freshet.core.Moment;
+import io.freshet.core.row.Allowance;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowReader;
@@ -120,6 +121,7 @@ final class InputReader {
         return scope.read(job, primary, reads).thenApply(results -> {
             Map<Input, List<RowBatch>> rows = new HashMap<>();
             for (int i = 0; i < own.size(); i++) {
+                job.memory().add(Rows.byteSize(results.get(i)));
                 rows.put(own.get(i), results.get(i));
             }
             return rows;
@@ -151,7 +153,7 @@ final class InputReader {
     }
 
     private CompletableFuture<ViewRows> readView(Input.View input, Snapshot.@Nullable Pinned at) {
-        Expr filter = Constants.fix(input.filter(), bindings);
+        Expr filter = Allowance.within(() -> Constants.fix(input.filter(), bindings));
         return job.await(
                 at == null
                         ? cluster.mirror().read(input.view(), filter, top, scope.minFrontier())
@@ -199,8 +201,10 @@ final class InputReader {
     private RowSource compute(Input.Values input) {
         RowBatch.Builder batch = RowBatch.builder();
         for (List<Evaluator> row : input.rows()) {
-            batch.add(1, Constants.encode(new Bindings(values(row), bindings.nowMicros())));
+            batch.add(1, Allowance.within(() -> Constants.encode(new Bindings(values(row), bindings.nowMicros()))));
+            Rows.checkMemory(batch.byteSize());
         }
+        job.memory().add(batch.byteSize());
         return RowSource.of(List.of(batch.build()));
     }
 

@@ -37,6 +37,7 @@ public final class QueryRunner {
     private final Bindings bindings;
     private final long offset;
     private final long limit;
+    private long heldBytes;
 
     QueryRunner(Job job, CompiledQuery query, Bindings bindings) {
         this.job = job;
@@ -97,8 +98,9 @@ public final class QueryRunner {
 
     /** The inputs stream through the operators, so only those take memory. */
     private CompletableFuture<RowSource> evaluate(List<Answer> inputs) {
+
         CompletableFuture<RowSource> result = job.offload(
-                        () -> new OneShot(fixedPlan(), new Limits(Rows.MAX_QUERY_BYTES, job::checkpoint)))
+                        () -> new OneShot(fixedPlan(), new Limits(Rows.MAX_QUERY_BYTES, this::checkpoint)))
                 .thenCompose(operators -> {
                     Iterator<Plan> leaves = operators.leaves().iterator();
                     return Futures.repeat(() -> leaves.hasNext()
@@ -106,9 +108,19 @@ public final class QueryRunner {
                                     : Futures.stop())
                             .thenCompose(_ -> job.offload(operators::finish));
                 })
-                .thenApply(rows -> RowSource.of(List.of(rows)));
+                .thenApply(rows -> {
+                    checkpoint(rows.byteSize());
+                    return RowSource.of(List.of(rows));
+                });
         return Futures.andFinally(
                 result, () -> inputs.forEach(input -> input.rows().close()));
+    }
+
+    /** Claims what the operators hold now, in place of what they held before. */
+    private void checkpoint(long bytes) {
+        job.checkpoint();
+        job.memory().add(bytes - heldBytes);
+        heldBytes = bytes;
     }
 
     private CompletableFuture<Done> feed(OneShot operators, Plan leaf, List<Answer> inputs) {
@@ -139,9 +151,10 @@ public final class QueryRunner {
             return CompletableFuture.completedFuture(Rows.cut(rows, offset, limit));
         }
         return Rows.gather(job, rows)
-                .thenCompose(batches -> job.compute(
-                        Rows.byteSize(batches) > LIGHT_SORT_BYTES,
-                        () -> Sorter.sort(batches, query.plan.types(), query.select.order(), wanted())))
+                .thenCompose(batches -> job.compute(Rows.byteSize(batches) > LIGHT_SORT_BYTES, () -> {
+                    job.memory().add(Sorter.memoryFor(batches, query.select.order()));
+                    return Sorter.sort(batches, query.plan.types(), query.select.order(), wanted());
+                }))
                 .thenApply(sorted -> Rows.cut(RowSource.of(sorted), offset, limit));
     }
 

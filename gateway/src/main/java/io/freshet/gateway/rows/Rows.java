@@ -118,6 +118,7 @@ public final class Rows {
                             batches.add(batch);
                             bytes[0] += batch.byteSize();
                             checkMemory(bytes[0]);
+                            job.memory().add(batch.byteSize());
                             return Futures.againAfter(job.share());
                         }),
                         input::close)

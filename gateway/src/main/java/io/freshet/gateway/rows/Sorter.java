@@ -13,6 +13,7 @@ import java.util.List;
 
 /** Sorts encoded rows where they lie. Ties break by the rows' bytes, so every gateway gives the same order. */
 public final class Sorter {
+    private static final int INDEX_BYTES_PER_ROW = 32;
     private static final int BATCH_BYTES = 64 << 10;
 
     private final ValueOrder[] orders;
@@ -53,6 +54,13 @@ public final class Sorter {
     public static List<RowBatch> sort(List<RowBatch> batches, List<SqlType> types, List<SortKey> keys, long wanted) {
         Sorter sorter = new Sorter(batches, types, keys);
         return sorter.pack(wanted < sorter.data.length / 4 ? sorter.first((int) wanted) : sorter.all());
+    }
+
+    /** About what sorting takes besides its input: an index of the rows, and a copy of them. */
+    public static long memoryFor(List<RowBatch> batches, List<SortKey> keys) {
+        return Rows.byteSize(batches)
+                + batches.stream().mapToLong(RowBatch::size).sum()
+                        * (INDEX_BYTES_PER_ROW + (long) Integer.BYTES * keys.size());
     }
 
     private int[] all() {

@@ -1,5 +1,6 @@
 package io.freshet.gateway.rows;
 
+import io.freshet.core.row.Allowance;
 import io.freshet.core.row.RowBatch;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Job;
@@ -19,7 +20,7 @@ abstract class Stage implements RowSource {
     @Override
     public final @Nullable RowBatch poll() {
         RowBatch batch = ended() ? null : input.poll();
-        return batch == null || batch.isEmpty() ? batch : apply(batch);
+        return batch == null || batch.isEmpty() ? batch : Allowance.within(() -> apply(batch));
     }
 
     @Override

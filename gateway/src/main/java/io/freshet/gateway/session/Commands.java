@@ -225,6 +225,7 @@ final class Commands {
                             if (!fetch.move()) {
                                 rows.add(1, row.data(), row.start(0), row.start(width) - row.start(0));
                                 Rows.checkMemory(rows.byteSize());
+                                job.memory().add(row.start(width) - row.start(0));
                             }
                         },
                         Futures::done);

@@ -138,6 +138,8 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
         }
         session.transactions.rollback();
         session.portals.closeAll();
+        session.prepared.clear();
+        session.inbox.close();
         session.server.cancelKeys().remove(key);
         if (failure != null && !gone) {
             report(Backend.Severity.FATAL, failure);

@@ -82,6 +82,9 @@ final class CopyInput {
     }
 
     private CompletableFuture<Boolean> load(RowBatch batch) {
+        if (rows == batch.size()) {
+            job.memory().add((MAX_UNANSWERED_LOADS + 2L) * CHUNK_BYTES);
+        }
         loading.add(source.write(job, List.of(new Operation.Load(table, batch))));
         return loading.size() < MAX_UNANSWERED_LOADS ? Futures.again() : Futures.againAfter(loading.remove());
     }

@@ -101,6 +101,7 @@ final class ExtendedProtocol {
         // The portal belongs to a transaction, and goes when that ends.
         session.transactions.current();
         session.portals.add(message.portal(), new Portal(statement, parameters, message.results()));
+        session.portals.hold(message.portal(), Inbox.weight(message));
         return signal(Signal.BIND_COMPLETE);
     }
 
@@ -164,6 +165,7 @@ final class ExtendedProtocol {
                 return runner.complete(job, result, last);
             }
             portal.rows = rows;
+            session.portals.hold(message.portal(), job.memory().release());
             return runner.send(job, rows, portal.formats, limit, last);
         });
     }

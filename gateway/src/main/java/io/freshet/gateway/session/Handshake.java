@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** Takes a connection from its first byte through authentication, and then hands it to a {@link Connection}. */
 final class Handshake extends SimpleChannelInboundHandler<Frontend.Greeting> {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration REFUSAL_TIMEOUT = Duration.ofSeconds(5);
     private static final String PROTOCOL_OPTION = "_pq_.";
 
     private final SqlServer server;
@@ -55,7 +56,10 @@ final class Handshake extends SimpleChannelInboundHandler<Frontend.Greeting> {
         this.decoder = decoder;
         this.channel = channel;
         this.output = new Output(channel);
-        this.deadline = server.cluster().env().schedule(TIMEOUT, output::close);
+        // Past the limit a client gets only the time that it takes to be told so.
+        this.deadline = server.cluster()
+                .env()
+                .schedule(server.cluster().isOverConnectionLimit() ? REFUSAL_TIMEOUT : TIMEOUT, output::close);
     }
 
     @Override

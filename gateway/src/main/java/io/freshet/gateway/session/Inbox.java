@@ -3,6 +3,7 @@ package io.freshet.gateway.session;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.async.Signal;
+import io.freshet.gateway.limit.Claim;
 import io.freshet.gateway.wire.Frontend;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
@@ -10,7 +11,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** The messages that a client has sent ahead. The socket isn't read while there are too many. */
+/** The messages that a client has sent ahead. The socket isn't read while there are too many, or memory is short. */
 final class Inbox {
     private static final long CAPACITY_BYTES = 2 << 20;
     private static final int MESSAGE_OVERHEAD = 64;
@@ -18,6 +19,7 @@ final class Inbox {
     private final Channel channel;
     private final Queue<Frontend.Request> waiting = new ArrayDeque<>(4);
     private final Signal arrived = new Signal();
+    private final Claim memory = new Claim();
     private long bytes;
 
     Inbox(Channel channel) {
@@ -27,7 +29,7 @@ final class Inbox {
     void add(Frontend.Request request) {
         waiting.add(request);
         bytes += weight(request);
-        if (bytes > CAPACITY_BYTES) {
+        if (!memory.tryResize(bytes) || bytes > CAPACITY_BYTES) {
             channel.config().setAutoRead(false);
         }
     }
@@ -43,11 +45,17 @@ final class Inbox {
         Frontend.Request request = waiting.poll();
         if (request != null) {
             bytes -= weight(request);
-            if (bytes <= CAPACITY_BYTES / 2 && !channel.config().isAutoRead()) {
+            if (memory.tryResize(bytes)
+                    && bytes <= CAPACITY_BYTES / 2
+                    && !channel.config().isAutoRead()) {
                 channel.config().setAutoRead(true);
             }
         }
         return request;
+    }
+
+    void close() {
+        memory.close();
     }
 
     boolean nextIsSync() {
@@ -70,7 +78,7 @@ final class Inbox {
                 };
     }
 
-    private static long weight(Frontend.Bind bind) {
+    static long weight(Frontend.Bind bind) {
         long total =
                 bind.parameterFormats().codes().length + (long) bind.results().codes().length;
         for (byte[] value : bind.values()) {

@@ -23,6 +23,9 @@ final class Portal {
     Life life = Life.TRANSACTION;
     boolean started;
 
+    /** About the memory that its parameters and rows take. */
+    long bytes;
+
     /** How many portals its session had added before it. */
     long number;
 

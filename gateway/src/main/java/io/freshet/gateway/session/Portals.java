@@ -2,6 +2,7 @@ package io.freshet.gateway.session;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.gateway.limit.Claim;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ final class Portals {
     private static final int MAX_PORTALS = 10_000;
 
     private final Map<String, Portal> byName = new HashMap<>(2);
+    private final Claim memory = new Claim();
     private long added;
 
     /** Fails unless a portal of this name can be added. The unnamed one is simply replaced. */
@@ -32,6 +34,21 @@ final class Portals {
         byName.put(name, portal);
     }
 
+    /** Counts memory that a portal holds until it is closed. If there is no room, it is closed now. */
+    void hold(String name, long bytes) {
+        Portal portal = byName.get(name);
+        if (portal == null) {
+            return;
+        }
+        try {
+            memory.add(bytes);
+            portal.bytes += bytes;
+        } catch (SqlException e) {
+            close(name);
+            throw e;
+        }
+    }
+
     @Nullable
     Portal find(String name) {
         return byName.get(name);
@@ -49,12 +66,12 @@ final class Portals {
     void close(String name) {
         Portal portal = byName.remove(name);
         if (portal != null) {
-            portal.close();
+            release(portal);
         }
     }
 
     void closeAll() {
-        byName.values().forEach(Portal::close);
+        byName.values().forEach(this::release);
         byName.clear();
     }
 
@@ -72,9 +89,14 @@ final class Portals {
                 portal.life = Portal.Life.SESSION;
             }
             if (portal.life != Portal.Life.SESSION) {
-                portal.close();
+                release(portal);
             }
             return portal.life != Portal.Life.SESSION;
         });
+    }
+
+    private void release(Portal portal) {
+        portal.close();
+        memory.add(-portal.bytes);
     }
 }

@@ -8,9 +8,6 @@ import org.jspecify.annotations.Nullable;
  * A statement as a client has prepared it. The catalog may change under it, but not its shape.
  *
  * @param statement null for an empty query
+ * @param bytes about the memory that it takes
  */
-record PreparedStatement(@Nullable CachedStatement statement, Shape shape) {
-    int length() {
-        return statement == null ? 0 : statement.length();
-    }
-}
+record PreparedStatement(@Nullable CachedStatement statement, Shape shape, long bytes) {}

@@ -2,16 +2,16 @@ package io.freshet.gateway.session;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.gateway.limit.Claim;
 import java.util.HashMap;
 import java.util.Map;
 
 /** A session's prepared statements. */
 final class PreparedStatements {
     private static final int MAX_STATEMENTS = 20_000;
-    private static final long MAX_CHARACTERS = 64 << 20;
 
     private final Map<String, PreparedStatement> byName = new HashMap<>(2);
-    private long characters;
+    private final Claim memory = new Claim();
 
     /** Adds a statement. Only the unnamed one may be replaced. */
     void add(String name, PreparedStatement statement) {
@@ -20,14 +20,12 @@ final class PreparedStatements {
                     SqlState.DUPLICATE_PREPARED_STATEMENT, "prepared statement \"" + name + "\" already exists");
         }
         remove(name);
-        if (byName.size() >= MAX_STATEMENTS || characters + statement.length() > MAX_CHARACTERS) {
+        if (byName.size() >= MAX_STATEMENTS) {
             throw new SqlException(
-                    SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    "a session may keep " + MAX_STATEMENTS + " prepared statements, of " + MAX_CHARACTERS
-                            + " characters in all");
+                    SqlState.PROGRAM_LIMIT_EXCEEDED, "a session may keep " + MAX_STATEMENTS + " prepared statements");
         }
+        memory.add(statement.bytes());
         byName.put(name, statement);
-        characters += statement.length();
     }
 
     PreparedStatement get(String name) {
@@ -43,11 +41,13 @@ final class PreparedStatements {
 
     void remove(String name) {
         PreparedStatement removed = byName.remove(name);
-        characters -= removed == null ? 0 : removed.length();
+        if (removed != null) {
+            memory.add(-removed.bytes());
+        }
     }
 
     void clear() {
         byName.clear();
-        characters = 0;
+        memory.release();
     }
 }

@@ -17,6 +17,8 @@ import java.util.stream.IntStream;
 
 /** Prepares statements, for the Parse message and for PREPARE, and works out what an EXECUTE stands for. */
 final class Preparer {
+    private static final int BYTES_PER_CHARACTER = 40;
+
     private final Session session;
 
     Preparer(Session session) {
@@ -51,13 +53,17 @@ final class Preparer {
         }
         CachedStatement statement = statements.isEmpty() ? null : statements.getFirst();
         session.checkRunnable(statement);
+        // Only a long text has been weighed.
+        long bytes = Math.max(
+                job.memory().release(), statement == null ? 0 : (long) BYTES_PER_CHARACTER * statement.length());
         if (statement == null || statement.syntax() instanceof Command || statement.isDefinition()) {
-            return CompletableFuture.completedFuture(new PreparedStatement(statement, new Shape(declared, null)));
+            return CompletableFuture.completedFuture(
+                    new PreparedStatement(statement, new Shape(declared, null), bytes));
         }
         return session.cluster
                 .withCurrentCatalog(
                         job, () -> session.server.statements().plan(job, statement, session.transactions.current()))
-                .thenApply(planned -> new PreparedStatement(statement, planned.shape()));
+                .thenApply(planned -> new PreparedStatement(statement, planned.shape(), bytes));
     }
 
     /**

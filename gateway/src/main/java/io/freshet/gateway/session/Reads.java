@@ -166,7 +166,8 @@ final class Reads {
         return switch (copy.rows()) {
             case Bound.Select _ ->
                 select(job, planned, bindings)
-                        .thenApply(rows -> new Result.Transfer(() -> copyRows(job, new RowCursor(rows), encoder)));
+                        .thenApply(rows ->
+                                new Result.Transfer(() -> copyRows(job, new RowCursor(rows), encoder, columns.size())));
             case Bound.Subscribe subscribe ->
                 subscribe(job, subscribe, bindings)
                         .thenApply(feed -> new Result.Transfer(() -> {
@@ -184,12 +185,12 @@ final class Reads {
         };
     }
 
-    private CompletableFuture<Result> copyRows(Job job, RowCursor cursor, CopyEncoder encoder) {
+    private CompletableFuture<Result> copyRows(Job job, RowCursor cursor, CopyEncoder encoder, int width) {
         encoder.begin(session.output.buffer());
         CompletableFuture<Long> sent = cursor.read(
                 job,
                 RowCursor.ALL,
-                row -> encoder.encode(row, session.output.buffer()),
+                row -> encoder.encode(row, session.output.bufferFor(row, width)),
                 () -> session.output.room(job));
         return Futures.andFinally(sent, cursor::close).thenApply(count -> {
             encoder.end(session.output.buffer());
@@ -208,12 +209,13 @@ final class Reads {
         session.portals.checkFree(cursor.name());
         return rows(job, cursor.rows(), planned, bindings).thenApply(rows -> {
             Portal portal = new Portal(
-                    new PreparedStatement(null, new Shape(List.of(), rows.columns())),
+                    new PreparedStatement(null, new Shape(List.of(), rows.columns()), 0),
                     List.of(),
                     cursor.binary() ? Formats.BINARY : Formats.TEXT);
             portal.rows = rows;
             portal.life = hold ? Portal.Life.HOLD_IF_COMMITTED : Portal.Life.TRANSACTION;
             session.portals.add(cursor.name(), portal);
+            session.portals.hold(cursor.name(), job.memory().release());
             return new Result.Tag("DECLARE CURSOR");
         });
     }

@@ -8,6 +8,7 @@ import io.freshet.expr.value.ValueType;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
+import io.freshet.gateway.limit.Claim;
 import io.freshet.gateway.rows.RowCursor;
 import io.freshet.gateway.statement.CachedStatement;
 import io.freshet.gateway.statement.Statements;
@@ -33,8 +34,14 @@ final class SimpleProtocol {
     CompletableFuture<Done> query(String text) {
         session.prepared.remove("");
         session.portals.close("");
-        return session.step(job -> prepare(job, text))
-                .thenCompose(this::runAll)
+        // The statements outlive the step that parses them.
+        Claim parsed = new Claim();
+        CompletableFuture<Done> ran = session.step(job -> prepare(job, text).thenApply(invocations -> {
+                    parsed.add(job.memory().release());
+                    return invocations;
+                }))
+                .thenCompose(this::runAll);
+        return Futures.andFinally(ran, parsed::close)
                 .thenCompose(_ -> session.step(session.transactions::sync))
                 .thenApply(done -> {
                     session.readyForQuery();

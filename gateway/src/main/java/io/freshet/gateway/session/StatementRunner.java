@@ -139,7 +139,10 @@ final class StatementRunner {
         return Futures.repeat(() -> cursor.read(
                                 job,
                                 limit - sent[0],
-                                row -> encoder.encode(row, session.output.buffer()),
+                                row -> encoder.encode(
+                                        row,
+                                        session.output.bufferFor(
+                                                row, rows.columns().size())),
                                 () -> session.output.room(job))
                         .thenApply(count -> {
                             sent[0] += count;

@@ -12,8 +12,8 @@ public final class CachedStatement {
     final Parsed parsed;
     final List<SqlType> declared;
 
-    @Nullable
-    Planned planned;
+    /** A long statement, which belongs to one session, is planned off its loop. */
+    volatile @Nullable Planned planned;
 
     CachedStatement(Parsed parsed, List<SqlType> declared) {
         this.parsed = parsed;

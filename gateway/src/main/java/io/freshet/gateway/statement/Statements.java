@@ -2,6 +2,7 @@ package io.freshet.gateway.statement;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.core.row.Allowance;
 import io.freshet.expr.SqlType;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Meters;
@@ -58,7 +59,10 @@ public final class Statements {
         }
         Key key = new Key(text, declared);
         if (text.length() > LIGHT_TEXT_CHARACTERS) {
-            return job.offload(() -> parse(key));
+            return job.offload(() -> {
+                job.memory().add(Sql.memoryFor(text));
+                return parse(key);
+            });
         }
         List<CachedStatement> statements = cache.get(key);
         if (statements == null) {
@@ -96,17 +100,22 @@ public final class Statements {
             transaction.user().checkSuperuser(catalog, "change the catalog");
         }
         meters.plans().increment();
-        Environment environment =
-                new Environment(catalog, system, () -> IDS.nextLong(FIRST_ID, Long.MAX_VALUE), transaction.nowMicros());
-        return job.compute(
-                        statement.length() > LIGHT_TEXT_CHARACTERS,
-                        () -> Planned.of(
-                                catalog,
-                                Sql.bind(statement.parsed, environment, statement.declared),
-                                transaction::isStored))
-                .thenApply(planned -> {
-                    statement.planned = statement.isDefinition() ? null : planned;
-                    return planned.allowedFor(transaction.user());
-                });
+        Environment environment = new Environment(
+                catalog,
+                system,
+                () -> IDS.nextLong(FIRST_ID, Long.MAX_VALUE),
+                transaction.nowMicros(),
+                id -> transaction.user().mayUse(catalog, id));
+        return job.compute(statement.length() > LIGHT_TEXT_CHARACTERS, () -> {
+                    Planned planned = Planned.of(
+                            catalog,
+                            Sql.bind(statement.parsed, environment, statement.declared),
+                            transaction::isStored);
+                    // A short text can hold big constants, which the cache doesn't weigh.
+                    job.memory().add(Allowance.spent());
+                    statement.planned = statement.isDefinition() || Allowance.spent() > 0 ? null : planned;
+                    return planned;
+                })
+                .thenApply(planned -> planned.allowedFor(transaction.user()));
     }
 }

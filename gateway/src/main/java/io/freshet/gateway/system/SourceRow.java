@@ -18,13 +18,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param reachable whether the primary answered; if not, the head is the last that the controller saw
  * @param status null for a built-in source, and for one whose capture nodes don't answer
+ * @param showsServers whether the caller may know the servers' addresses, and the names of all their tables
  */
 record SourceRow(
         String name,
         @Nullable Long head,
         boolean reachable,
         @Nullable SourceDef followed,
-        @Nullable SourceStatus status) {
+        @Nullable SourceStatus status,
+        boolean showsServers) {
     static final SystemRelation RELATION = SystemRelation.fetched("freshet.sources", SourceRow::fetch)
             .column("name", SqlType.TEXT, SourceRow::name)
             .column("head", SqlType.INT8, SourceRow::head)
@@ -38,14 +40,16 @@ record SourceRow(
             .column(
                     "primary_server",
                     SqlType.TEXT,
-                    row -> row.ofPrimary(primary -> primary.server().toString()))
+                    row -> row.showsServers
+                            ? row.ofPrimary(primary -> primary.server().toString())
+                            : null)
             .column("primary_position", SqlType.INT8, row -> row.ofPrimary(SourceStatus.Primary::position))
-            .column("decoding_server", SqlType.TEXT, row -> row.of(SourceStatus::decoding))
+            .column("decoding_server", SqlType.TEXT, row -> row.showsServers ? row.of(SourceStatus::decoding) : null)
             .column("hold", SqlType.BOOLEAN, row -> row.ofPrimary(SourceStatus.Primary::hasHold))
             .column("slot_bytes", SqlType.INT8, row -> row.of(SourceStatus::slotBytes))
             .column("snapshot_rows", SqlType.INT8, row -> row.ofSnapshot(SourceStatus::snapshotRows))
             .column("snapshot_percent", SqlType.INT8, row -> row.ofSnapshot(status -> (long) status.snapshotPercent()))
-            .column("left_out", SqlType.TEXT.array(), row -> row.of(SourceStatus::leftOut))
+            .column("left_out", SqlType.TEXT.array(), row -> row.showsServers ? row.of(SourceStatus::leftOut) : null)
             .build();
 
     private static CompletableFuture<List<SourceRow>> fetch(Caller caller, Job job) {
@@ -62,7 +66,13 @@ record SourceRow(
                             || (status != null
                                     && status.primary() != null
                                     && status.primary().answers());
-                    return new SourceRow(name, head, summary.isPresent() && answers, followed, status);
+                    return new SourceRow(
+                            name,
+                            head,
+                            summary.isPresent() && answers,
+                            followed,
+                            status,
+                            caller.user().isSuperuser(caller.catalog()));
                 }))
                 .toList());
     }

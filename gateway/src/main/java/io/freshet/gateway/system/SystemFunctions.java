@@ -7,6 +7,7 @@ import static io.freshet.expr.SqlType.NAME;
 import static io.freshet.expr.SqlType.TEXT;
 
 import io.freshet.core.Check;
+import io.freshet.core.row.Allowance;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.eval.Bindings;
@@ -115,9 +116,9 @@ public final class SystemFunctions {
     }
 
     private static CompletableFuture<Datum> call(Caller caller, Job job, SessionCall call, Bindings bindings) {
-        List<Datum> arguments = call.arguments().stream()
+        List<Datum> arguments = Allowance.within(() -> call.arguments().stream()
                 .map(argument -> Evaluator.compile(argument).value(bindings))
-                .toList();
+                .toList());
         if (arguments.stream().anyMatch(Datum::isNull)) {
             return CompletableFuture.completedFuture(Datum.NULL);
         }

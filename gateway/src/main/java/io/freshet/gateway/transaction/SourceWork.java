@@ -8,10 +8,13 @@ import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
+import io.freshet.gateway.limit.Claim;
+import io.freshet.gateway.limit.Pace;
 import io.freshet.gateway.net.Output;
 import io.freshet.source.Operation;
 import io.freshet.source.TransactionResult;
 import io.freshet.source.TransactionResult.Effect;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class SourceWork {
     private static final int MAX_QUEUED_OPERATIONS = 1024;
     private static final int MAX_QUEUED_BYTES = 1 << 20;
+    private static final String CONSTRAINT_CLASS = "23";
 
     private final Cluster cluster;
     private final Output output;
@@ -34,7 +38,13 @@ public final class SourceWork {
     private List<Operation> queued = new ArrayList<>();
     private List<Reply> replies = new ArrayList<>();
     private long queuedBytes;
+    private final Claim histories = new Claim();
+
+    /** The rows that the writes answered so far have changed. */
+    private long changedRows;
+
     private boolean statementFailed;
+    private boolean hidesRows;
 
     /** The answer to one statement's operations, which belongs at {@code offset} in the output. */
     private record Reply(int offset, int operations, Consumer<List<Effect>> writer) {}
@@ -58,6 +68,11 @@ public final class SourceWork {
                             + "\", and can't write to \"" + source + "\"");
         }
         target = source;
+    }
+
+    /** A broken constraint's detail shows the row, which would let a user read a table by updating it. */
+    void hideRowsInErrors() {
+        hidesRows = true;
     }
 
     boolean isUntouched() {
@@ -94,7 +109,7 @@ public final class SourceWork {
         if (!hasQueued()) {
             return Futures.done();
         }
-        return call(job, transaction(written()), queued, false).thenApply(result -> {
+        return call(job, written(), queued, false).thenApply(result -> {
             deliver(result, false);
             return Done.DONE;
         });
@@ -107,7 +122,7 @@ public final class SourceWork {
 
     CompletableFuture<List<Effect>> execute(Job job, String source, List<Operation> operations) {
         Check.that(!hasQueued(), "operations would overtake queued writes");
-        return call(job, transaction(source), operations, false).thenApply(SourceWork::effects);
+        return call(job, source, operations, false).thenApply(SourceWork::effects);
     }
 
     /** Runs operations as a transaction of their own. */
@@ -125,8 +140,21 @@ public final class SourceWork {
         if (target == null) {
             return CompletableFuture.completedFuture(TransactionResult.NO_POSITION);
         }
+        Pace pace = cluster.pace(target);
+        long expected = changedRows + queued.size();
+        long wait = pace.book(cluster.env().nanoTime(), expected);
+        return (wait == 0 ? Futures.done() : job.sleep(Duration.ofNanos(wait)))
+                .thenCompose(_ -> commitNow(job, implicit))
+                .thenApply(position -> {
+                    pace.committed(changedRows);
+                    var _ = pace.book(cluster.env().nanoTime(), Math.max(0, changedRows - expected));
+                    return position;
+                });
+    }
+
+    private CompletableFuture<Long> commitNow(Job job, boolean implicit) {
         long start = cluster.env().nanoTime();
-        return call(job, transaction(target), queued, true).thenApply(result -> {
+        return call(job, written(), queued, true).thenApply(result -> {
             deliver(result, implicit);
             cluster.meters().commits().record(cluster.env().nanoTime() - start, TimeUnit.NANOSECONDS);
             return ((TransactionResult.Done) result).position();
@@ -151,7 +179,7 @@ public final class SourceWork {
             if (!transaction.rollBackTo(marks.getOrDefault(source, 0L))) {
                 throw new SqlException(
                         SqlState.PROGRAM_LIMIT_EXCEEDED,
-                        "a transaction of over 32 MB, or one whose COMMIT was cancelled, can only be rolled back whole");
+                        "this transaction can only be rolled back whole: it is too big to run again, or its COMMIT was cancelled");
             }
         });
     }
@@ -159,6 +187,7 @@ public final class SourceWork {
     void abandon() {
         open.values().forEach(io.freshet.source.Transaction::abandon);
         open.clear();
+        histories.close();
     }
 
     private String written() {
@@ -188,6 +217,35 @@ public final class SourceWork {
                     boolean harmless = !commit || transaction.abandon() || onlyReads;
                     return new TransactionResult.Failed(List.of(), harmless ? reason : unknown(reason));
                 });
+    }
+
+    /** A call of this transaction, whose rows and memory are counted. */
+    private CompletableFuture<TransactionResult> call(
+            Job job, String source, List<Operation> operations, boolean commit) {
+        return call(job, transaction(source), operations, commit)
+                .thenApply(result -> account(operations, result, commit));
+    }
+
+    private TransactionResult account(List<Operation> operations, TransactionResult result, boolean ended) {
+        if (result instanceof TransactionResult.Done done) {
+            for (int i = 0; i < operations.size(); i++) {
+                changedRows += operations.get(i) instanceof Operation.Read
+                        ? 0
+                        : done.effects().get(i).count();
+            }
+        }
+        if (!ended
+                && !histories.tryResize(open.values().stream()
+                        .mapToLong(io.freshet.source.Transaction::historyBytes)
+                        .sum())) {
+            open.values().forEach(io.freshet.source.Transaction::forgetHistory);
+        }
+        if (hidesRows
+                && result instanceof TransactionResult.Failed(List<Effect> effects, SqlError error)
+                && error.state().code().startsWith(CONSTRAINT_CLASS)) {
+            return new TransactionResult.Failed(effects, new SqlError(error.state(), error.message()));
+        }
+        return result;
     }
 
     static SqlError unknown(SqlError reason) {

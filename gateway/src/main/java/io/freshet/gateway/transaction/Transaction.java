@@ -130,6 +130,9 @@ public final class Transaction implements ReadScope {
         checkWritable(command);
         Definitions.checkOwn(table, cluster.catalog());
         sources.claim(table.source());
+        if (!user.mayRead(catalog(), table.id())) {
+            sources.hideRowsInErrors();
+        }
         if (definitions == null) {
             wroteExistingTable = true;
         } else if (!definitions.created(table.id())) {

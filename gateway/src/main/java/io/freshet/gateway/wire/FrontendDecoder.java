@@ -2,6 +2,7 @@ package io.freshet.gateway.wire;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.gateway.limit.Claim;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -15,6 +16,9 @@ public final class FrontendDecoder extends ByteToMessageDecoder {
     /** The longest message from a client that has not yet proved who it is. PostgreSQL's limit is the same. */
     private static final int MAX_GREETING_BYTES = 10_000;
 
+    /** The bytes as they arrive, the message made of them, and its values. */
+    private static final int COPIES = 3;
+
     private static final int LENGTH_BYTES = Integer.BYTES;
     private static final String REQUEST_TYPES = "QPBDECHSdcfXF";
 
@@ -26,6 +30,7 @@ public final class FrontendDecoder extends ByteToMessageDecoder {
     }
 
     private Phase phase = Phase.STARTUP;
+    private final Claim memory = new Claim();
     private int copyBytesLeft;
     private int refusedBytesLeft;
 
@@ -53,6 +58,11 @@ public final class FrontendDecoder extends ByteToMessageDecoder {
             in.skipBytes(in.readableBytes());
             out.add(new Frontend.Garbled(error));
         }
+    }
+
+    @Override
+    protected void handlerRemoved0(ChannelHandlerContext context) {
+        memory.close();
     }
 
     private void decodeStartup(ByteBuf in, List<Object> out) {
@@ -109,11 +119,15 @@ public final class FrontendDecoder extends ByteToMessageDecoder {
         if (type == 'd') {
             in.skipBytes(1 + LENGTH_BYTES);
             copyBytesLeft = length;
-        } else if (length > MAX_MESSAGE_BYTES) {
+        } else if (length > MAX_MESSAGE_BYTES
+                || !memory.tryResize((long) COPIES * Math.min(length, in.readableBytes()))) {
+            memory.release();
             in.skipBytes(1 + LENGTH_BYTES);
             refusedBytesLeft = length;
-            out.add(refused(type, tooLong(length)));
+            out.add(refused(
+                    type, length > MAX_MESSAGE_BYTES ? tooLong(length) : Claim.refusal((long) COPIES * length)));
         } else if (in.readableBytes() >= 1 + LENGTH_BYTES + length) {
+            memory.release();
             MessageBody body = new MessageBody(in.skipBytes(1 + LENGTH_BYTES).readSlice(length));
             try {
                 out.add(body.request(type));

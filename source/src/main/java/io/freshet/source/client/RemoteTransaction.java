@@ -44,6 +44,7 @@ final class RemoteTransaction implements Transaction {
     private long number;
 
     private long historyBytes;
+    private long maxHistoryBytes = MAX_HISTORY_BYTES;
     private long forgottenSteps;
     /** How many operations the primary's workspace holds. */
     private long keptSteps;
@@ -90,6 +91,16 @@ final class RemoteTransaction implements Transaction {
             dropWork();
         }
         return !committed;
+    }
+
+    @Override
+    public long historyBytes() {
+        return forgottenSteps > 0 ? 0 : historyBytes;
+    }
+
+    @Override
+    public void forgetHistory() {
+        maxHistoryBytes = MAX_SHORT_BYTES;
     }
 
     @Override
@@ -284,7 +295,7 @@ final class RemoteTransaction implements Transaction {
         for (int i = 0; i < effects.size(); i++) {
             remember(new Recorded(operations.get(i), WriterProtocol.digest(effects.get(i)), null));
         }
-        if (forgottenSteps > 0 || historyBytes > MAX_HISTORY_BYTES) {
+        if (forgottenSteps > 0 || historyBytes > maxHistoryBytes) {
             forgottenSteps += history.size();
             history.clear();
         }

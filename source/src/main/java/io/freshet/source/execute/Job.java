@@ -3,6 +3,7 @@ package io.freshet.source.execute;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.core.row.Allowance;
 import io.freshet.core.row.RowBatch;
 import io.freshet.expr.Datum;
 import io.freshet.expr.eval.Bindings;
@@ -72,7 +73,7 @@ public final class Job {
             while (next < calls.size()) {
                 Call call = calls.get(next);
                 WriterProtocol.Undo undo = call.step().undo();
-                if (!(undo == null ? advance(call, turn) : advance(call, undo, turn))) {
+                if (!Allowance.within(() -> undo == null ? advance(call, turn) : advance(call, undo, turn))) {
                     return false;
                 }
                 next++;

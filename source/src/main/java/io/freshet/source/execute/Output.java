@@ -1,5 +1,6 @@
 package io.freshet.source.execute;
 
+import io.freshet.core.row.Allowance;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.Vector;
@@ -70,6 +71,7 @@ final class Output {
         }
         bytes += pending.byteSize();
         context.checkSize(bytes, "the statement returns");
+        Allowance.renew();
         if (batches.isEmpty()) {
             batches = new ArrayList<>();
         }

@@ -12,15 +12,20 @@ import org.jspecify.annotations.Nullable;
 final class Capacity {
     private static final long MEASURE_NANOS = Duration.ofMillis(100).toNanos();
 
+    /** An open transaction of this size is not worth measuring for. */
+    private static final long LIGHT_BYTES = 32 << 10;
+
     private final Env env;
     private final Database database;
     private final KeptWorkspaces kept;
     private final Proposer proposer;
     private final long maxBytes;
+    private final long maxOpenBytes;
     private long tableBytes;
+    private long keptBytes;
     private long measuredNanos;
 
-    Capacity(Env env, Database database, KeptWorkspaces kept, Proposer proposer) {
+    Capacity(Env env, Database database, KeptWorkspaces kept, Proposer proposer, long maxTransactionBytes) {
         this.env = env;
         this.database = database;
         this.kept = kept;
@@ -28,12 +33,13 @@ final class Capacity {
         // Pages take about half as much again as their rows.
         this.maxBytes =
                 env.config().setting("source.data_bytes", Runtime.getRuntime().maxMemory() / 2);
+        this.maxOpenBytes = Math.max(maxTransactionBytes, Runtime.getRuntime().maxMemory() / 4);
         this.measuredNanos = env.nanoTime() - MEASURE_NANOS;
     }
 
     /** Why the transaction can't go on, or null if there is room for it. */
     @Nullable
-    SqlError refusalOf(Workspace workspace) {
+    SqlError refusalOf(Workspace workspace, boolean commits) {
         if (!proposer.hasDiskRoom() && workspace.hasWrites()) {
             return new SqlError(
                     SqlState.DISK_FULL,
@@ -45,12 +51,21 @@ final class Capacity {
         if (addedRows < 0 || (small && addedRows == 0)) {
             return null;
         }
-        if (!small || env.nanoTime() - measuredNanos >= MEASURE_NANOS) {
+        boolean stays = !commits && workspace.byteSize() > LIGHT_BYTES;
+        if (!small || stays || env.nanoTime() - measuredNanos >= MEASURE_NANOS) {
             measuredNanos = env.nanoTime();
             tableBytes = database.byteSize();
+            keptBytes = kept.byteSize();
+        }
+        if (stays && keptBytes + workspace.byteSize() > maxOpenBytes) {
+            return new SqlError(
+                    SqlState.OUT_OF_MEMORY,
+                    "the source has no room for another open transaction of this size",
+                    "Those that are open may take " + (maxOpenBytes >> 20)
+                            + " MB together. Try again when some have ended.");
         }
         // While a big transaction commits, the primary has it both in its workspace and staged.
-        long needed = small ? workspace.byteSize() : 2 * workspace.byteSize() + kept.byteSize();
+        long needed = small ? workspace.byteSize() : 2 * workspace.byteSize() + keptBytes;
         return tableBytes + needed <= maxBytes
                 ? null
                 : new SqlError(

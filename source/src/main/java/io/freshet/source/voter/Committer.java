@@ -48,15 +48,21 @@ final class Committer {
         this.proposer = proposer;
         this.acknowledgements = acknowledgements;
         this.kept = kept;
-        this.capacity = new Capacity(env, context.database(), kept, proposer);
+        this.capacity = new Capacity(env, context.database(), kept, proposer, context.maxTransactionBytes());
     }
 
     /** Answers a job that failed, or that has written what the source has no room for. Returns false otherwise. */
     boolean refuse(Submission submission, Job job) {
-        SqlError error = job.error() == null ? capacity.refusalOf(job.workspace()) : job.error();
+        SqlError error = job.error() == null ? capacity.refusalOf(job.workspace(), submission.commits()) : job.error();
         SqlError refusal = error == null ? job.workspace().refusalUnder(this::latestDefinition) : error;
         if (refusal != null) {
-            proposer.whenAcknowledged(() -> submission.fail(job.effects(), refusal));
+            // The refusal is the last statement's error, or the client would hear of it only with its next.
+            boolean blamesLast = job.error() == null
+                    && !submission.commits()
+                    && !job.effects().isEmpty();
+            List<TransactionResult.Effect> effects =
+                    job.effects().subList(0, job.effects().size() - (blamesLast ? 1 : 0));
+            proposer.whenAcknowledged(() -> submission.fail(effects, refusal));
         }
         return refusal != null;
     }

@@ -66,6 +66,10 @@ final class Lane implements Committer.Guard {
         wake();
     }
 
+    long queuedBytes() {
+        return queue.stream().mapToLong(Submission::byteSize).sum();
+    }
+
     /** Whether a big transaction's position is being committed. Nothing else may run until it is in the tables. */
     boolean isSealing() {
         return current != null && current.bigCommit != null && current.bigCommit.isSealing();

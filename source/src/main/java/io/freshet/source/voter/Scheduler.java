@@ -14,6 +14,7 @@ import io.freshet.source.log.LogEntry;
 import io.freshet.source.state.Database;
 import io.freshet.source.state.Receipts;
 import io.freshet.source.wire.WriterProtocol;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -30,6 +31,10 @@ final class Scheduler {
             SqlState.STATEMENT_COMPLETION_UNKNOWN,
             "the source's primary changed, and it is unknown whether the transaction was committed");
 
+    private static final long MAX_WAITING_BYTES = Runtime.getRuntime().maxMemory() / 32;
+    private static final Duration ROOM_POLL = Duration.ofMillis(2);
+
+    private final Env env;
     private final ExecutionContext context;
     private final Proposer proposer;
     private final KeptWorkspaces kept = new KeptWorkspaces();
@@ -50,6 +55,7 @@ final class Scheduler {
         long maxTransactionBytes = env.config()
                 .setting("source.transaction_bytes", Runtime.getRuntime().maxMemory() / 5);
         this.context = new ExecutionContext(database, recentWrites, advisor, maxTransactionBytes);
+        this.env = env;
         this.proposer = proposer;
         this.slice = slice;
         this.committer = new Committer(env, context, proposer, acknowledgements, kept);
@@ -70,6 +76,15 @@ final class Scheduler {
         parked.removeIf(submission -> which.test(submission.transaction()));
         kept.forget(which);
         lane.forget(which);
+    }
+
+    /** Calls back as soon as the requests that are waiting hold little enough for another big one to be read. */
+    void whenRoom(Runnable then) {
+        if (lane.queuedBytes() + parked.stream().mapToLong(Submission::byteSize).sum() <= MAX_WAITING_BYTES) {
+            then.run();
+        } else {
+            env.schedule(ROOM_POLL, () -> whenRoom(then));
+        }
     }
 
     void stop() {

@@ -18,6 +18,16 @@ record Submission(WriterSession session, WriterProtocol.Run run, List<Job.Call> 
         return new TransactionId(session, run.transaction());
     }
 
+    /** The size of the values that came with it. */
+    long byteSize() {
+        long bytes = 0;
+        for (WriterProtocol.Step step : run.steps()) {
+            bytes += step.parameters().length
+                    + (step.rows() == null ? 0L : step.rows().byteSize());
+        }
+        return bytes;
+    }
+
     boolean commits() {
         return run.then() == WriterProtocol.Then.COMMIT;
     }

@@ -14,11 +14,13 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The primary's end of one writer's session. */
 final class WriterSession implements Link.Listener<WriterProtocol.Request> {
     private static final long MAX_REPLY_BYTES = 256 << 10;
+    private static final long BIG_REQUEST_BYTES = 64 << 10;
 
     private final Link<WriterProtocol.Reply> link;
     private final Scheduler scheduler;
@@ -30,6 +32,7 @@ final class WriterSession implements Link.Listener<WriterProtocol.Request> {
 
     private WriterProtocol.@Nullable Hello hello;
     private boolean closed;
+    private int pauses;
 
     /** A session that will register in {@code latestSessions}, which has the last one of each writer. */
     WriterSession(
@@ -65,14 +68,27 @@ final class WriterSession implements Link.Listener<WriterProtocol.Request> {
     public void onMessage(WriterProtocol.Request request) {
         switch (request) {
             case WriterProtocol.Hello greeting -> register(greeting);
-            case WriterProtocol.Run run -> scheduler.submit(new Submission(this, run, resolve(run.steps())));
+            case WriterProtocol.Run run -> submit(new Submission(this, run, resolve(run.steps())));
             case WriterProtocol.Forget forget ->
                 scheduler.forget(new Submission.TransactionId(this, forget.transaction())::equals);
         }
         if (slice.isSpent()) {
-            link.setReading(false);
-            slice.postpone(() -> link.setReading(true));
+            pauseUntil(slice::postpone);
         }
+    }
+
+    private void submit(Submission submission) {
+        scheduler.submit(submission);
+        if (submission.byteSize() > BIG_REQUEST_BYTES) {
+            pauseUntil(scheduler::whenRoom);
+        }
+    }
+
+    /** Reads no more requests until the event has called back. */
+    private void pauseUntil(Consumer<Runnable> event) {
+        pauses++;
+        link.setReading(false);
+        event.accept(() -> link.setReading(--pauses == 0));
     }
 
     @Override

@@ -67,11 +67,16 @@ final class Relations {
     }
 
     Optional<ViewDef> findView(Name name) {
-        return isInViewSchema(name) ? catalog.view(name.name()) : Optional.empty();
+        return isInViewSchema(name)
+                ? catalog.view(name.name()).map(view -> permitted(view, view.id(), "materialized view " + view.name()))
+                : Optional.empty();
     }
 
     Optional<TableDef> findTable(Name name) {
-        return name.schema() == null ? Optional.empty() : catalog.table(name.schema(), name.name());
+        return name.schema() == null
+                ? Optional.empty()
+                : catalog.table(name.schema(), name.name())
+                        .map(table -> permitted(table, table.id(), "table " + table.name()));
     }
 
     TableDef table(Name name) {
@@ -115,6 +120,13 @@ final class Relations {
         }
     }
 
+    private <T> T permitted(T relation, long id, String description) {
+        if (!context.environment.mayName().test(id)) {
+            throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for " + description);
+        }
+        return relation;
+    }
+
     private static SqlException wrongKind(Name name, String wanted) {
         return new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name.name() + "\" is not a " + wanted);
     }
@@ -122,6 +134,7 @@ final class Relations {
     private SqlException missing(Name name) {
         String hint = catalog.sources().stream()
                 .flatMap(source -> catalog.table(source, name.name()).stream())
+                .filter(table -> context.environment.mayName().test(table.id()))
                 .map(table -> "There is a table " + table.qualifiedName() + ".")
                 .findFirst()
                 .orElse(null);

@@ -1,6 +1,7 @@
 package io.freshet.sql.bound;
 
 import io.freshet.plan.Catalog;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 
 /**
@@ -8,10 +9,12 @@ import java.util.function.LongSupplier;
  *
  * @param newIds draws the id of each table and view that a statement creates
  * @param nowMicros the time for a column that is added with a default of {@code now()}
+ * @param mayName whether the user has any privilege on the table or view with this id. No error tells of the others' columns.
  */
-public record Environment(Catalog catalog, SystemObjects system, LongSupplier newIds, long nowMicros) {
-    /** For statements that need no time when they are bound. */
+public record Environment(
+        Catalog catalog, SystemObjects system, LongSupplier newIds, long nowMicros, LongPredicate mayName) {
+    /** For statements that need no time when they are bound, and no privileges. */
     public Environment(Catalog catalog, SystemObjects system, LongSupplier newIds) {
-        this(catalog, system, newIds, 0);
+        this(catalog, system, newIds, 0, _ -> true);
     }
 }

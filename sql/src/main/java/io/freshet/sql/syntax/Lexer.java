@@ -7,6 +7,7 @@ import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Cuts text into tokens as PostgreSQL does with {@code standard_conforming_strings} on. */
 final class Lexer {
@@ -16,21 +17,27 @@ final class Lexer {
     private static final String NON_STANDARD_OPERATOR_CHARACTERS = "~!@#%^&|`?";
 
     private final String text;
-    private final List<Token> tokens = new ArrayList<>();
+    private final Consumer<Token> tokens;
     private int at;
 
-    private Lexer(String text) {
+    private Lexer(String text, Consumer<Token> tokens) {
+        this.tokens = tokens;
         this.text = text;
     }
 
     /** The tokens, the last of which is the END. */
     static List<Token> tokenize(String text) {
-        Lexer lexer = new Lexer(text);
+        List<Token> tokens = new ArrayList<>();
+        scan(text, tokens::add);
+        return tokens;
+    }
+
+    static void scan(String text, Consumer<Token> tokens) {
+        Lexer lexer = new Lexer(text, tokens);
         for (lexer.skipSpace(); lexer.at < text.length(); lexer.skipSpace()) {
             lexer.token();
         }
         lexer.add(Kind.END, "", text.length());
-        return lexer.tokens;
     }
 
     private void token() {
@@ -278,7 +285,7 @@ final class Lexer {
     }
 
     private void add(Kind kind, String value, int start) {
-        tokens.add(new Token(kind, value, start, at));
+        tokens.accept(new Token(kind, value, start, at));
     }
 
     private char peek(int ahead) {

@@ -60,6 +60,12 @@ public final class Parser {
         return new Parser(text).statements();
     }
 
+    public static int countTokens(String text) {
+        int[] count = {0};
+        Lexer.scan(text, _ -> count[0]++);
+        return count[0];
+    }
+
     public static SqlException tooManyColumns(String what) {
         return new SqlException(SqlState.TOO_MANY_COLUMNS, what + " can have at most " + MAX_COLUMNS + " columns");
     }

@@ -1,0 +1,87 @@
+package io.freshet.gateway.limit;
+
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * One holder's part of the memory that all of a gateway's clients share, which is a third of the heap. A small claim
+ * always succeeds and touches nothing shared, so greedy clients can't make ordinary ones fail or wait.
+ */
+public final class Claim implements AutoCloseable {
+    /** The most that all claims together may hold. */
+    public static final long SHARED_BYTES = Runtime.getRuntime().maxMemory() / 3;
+
+    private static final long FREE_BYTES = 256 << 10;
+    private static final AtomicLong TAKEN = new AtomicLong();
+
+    private long bytes;
+    private boolean closed;
+
+    /** What all claims hold now. */
+    public static long takenBytes() {
+        return TAKEN.get();
+    }
+
+    /** Claims this much in all, if there is room. Shrinking never fails. */
+    public synchronized boolean tryResize(long wanted) {
+        long more = counted(wanted) - counted(bytes);
+        if (more > 0
+                && (closed
+                        || TAKEN.getAndUpdate(taken -> taken + (taken + more > SHARED_BYTES ? 0 : more)) + more
+                                > SHARED_BYTES)) {
+            return false;
+        }
+        if (more < 0) {
+            TAKEN.addAndGet(more);
+        }
+        bytes = wanted;
+        return true;
+    }
+
+    /**
+     * Claims more, or less if it is negative.
+     *
+     * @throws SqlException 53200 if others hold too much for now, and 54000 if it would never fit
+     */
+    public synchronized void add(long more) {
+        if (!tryResize(bytes + more)) {
+            throw refusal(bytes + more);
+        }
+    }
+
+    /** The error for a claim of this size that has failed. */
+    public static SqlException refusal(long wanted) {
+        String limit = (SHARED_BYTES >> 20) + " MiB of memory";
+        return wanted > SHARED_BYTES
+                ? new SqlError(
+                                SqlState.PROGRAM_LIMIT_EXCEEDED,
+                                "this needs more than the " + limit + " that the gateway has for all its clients",
+                                "Send less at a time, or use COPY for bulk data.")
+                        .toException()
+                : new SqlError(
+                                SqlState.OUT_OF_MEMORY,
+                                "the gateway's clients are using all of their " + limit,
+                                "Try again later, or close cursors and prepared statements.")
+                        .toException();
+    }
+
+    /** Gives everything back, and says how much that was, for a longer-lived claim to take. */
+    public synchronized long release() {
+        long held = bytes;
+        tryResize(0);
+        return held;
+    }
+
+    /** Gives everything back for good. */
+    @Override
+    public synchronized void close() {
+        tryResize(0);
+        closed = true;
+    }
+
+    private static long counted(long bytes) {
+        return bytes <= FREE_BYTES ? 0 : bytes;
+    }
+}

@@ -1,0 +1,42 @@
+package io.freshet.worker;
+
+import java.time.Duration;
+
+/**
+ * Notices that writes come faster than a run can take them: step after step, it ends up further behind. Lag that came
+ * from waiting for a replica, or all in one step, is a stall or one big transaction, for which no writer should be
+ * slowed down.
+ */
+final class Overrun {
+    /** A run that finishes no step for this long is stuck rather than slow. */
+    private static final long STUCK_NANOS = Duration.ofSeconds(60).toNanos();
+
+    private static final long BEHIND_MICROS = 2_000_000;
+    private static final long RECOVERED_MICROS = 1_000_000;
+
+    private long finishedNanos;
+    private long lagMicros;
+
+    /** How much of the lag has another cause. */
+    private long excusedMicros;
+
+    private boolean overrun;
+
+    /** A step was finished, this long after its moment. */
+    void stepFinished(long nowNanos, long newLagMicros) {
+        excusedMicros = Math.min(newLagMicros, Math.max(excusedMicros, newLagMicros - lagMicros));
+        overrun = newLagMicros > (overrun ? RECOVERED_MICROS : BEHIND_MICROS + excusedMicros);
+        lagMicros = newLagMicros;
+        finishedNanos = nowNanos;
+    }
+
+    /** The run is behind for a reason that fewer writes would not mend. */
+    void excuse() {
+        overrun = false;
+        excusedMicros = Long.MAX_VALUE;
+    }
+
+    boolean holds(long nowNanos) {
+        return overrun && nowNanos - finishedNanos < STUCK_NANOS;
+    }
+}

@@ -1,0 +1,47 @@
+package io.freshet.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.function.LongUnaryOperator;
+import org.junit.jupiter.api.Test;
+
+class OverrunTest {
+    private final Overrun overrun = new Overrun();
+    private long millis;
+
+    /** Finishes ten steps a second, each with the lag in milliseconds that the function gives for the time since the call. */
+    private boolean after(int seconds, LongUnaryOperator lag) {
+        for (long start = millis; millis < start + seconds * 1000L; ) {
+            millis += 100;
+            overrun.stepFinished(millis * 1_000_000, lag.applyAsLong(millis - start) * 1000);
+        }
+        return overrun.holds(millis * 1_000_000);
+    }
+
+    @Test
+    void aRunThatKeepsLosingGroundIsOverrunUntilItIsLevelAgain() {
+        assertThat(after(10, _ -> 100)).isFalse();
+        assertThat(after(10, time -> time / 2)).isTrue();
+        assertThat(after(3, time -> 5000 - time)).isTrue();
+        assertThat(after(1, _ -> 100)).isFalse();
+    }
+
+    @Test
+    void catchingUpAfterAStallOrOneHugeStepIsNot() {
+        after(3, _ -> 100);
+        millis += 30_000;
+        for (long lag = 30_000; lag > 0; lag -= 1000) {
+            long start = lag;
+            assertThat(after(1, time -> start - time)).isFalse();
+        }
+    }
+
+    @Test
+    void norIsWaitingForAReplicaThatFallsBehind() {
+        for (long lag = 0; lag < 30_000; lag += 500) {
+            long start = lag;
+            overrun.excuse();
+            assertThat(after(1, time -> start + time / 2)).isFalse();
+        }
+    }
+}
