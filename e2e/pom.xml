@@ -52,6 +52,17 @@
   </dependencies>
 
   <profiles>
+    <!-- For scripts/fuzz. -->
+    <profile>
+      <id>jazzer</id>
+      <dependencies>
+        <dependency>
+          <groupId>com.code-intelligence</groupId>
+          <artifactId>jazzer</artifactId>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
     <!-- The scripts take 110 MB, so they are fetched only for a run that names some. -->
     <profile>
       <id>sqllogictest</id>

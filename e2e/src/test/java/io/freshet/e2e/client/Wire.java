@@ -109,6 +109,14 @@ public final class Wire implements AutoCloseable {
         return this;
     }
 
+    /** Like {@link #await}, but up to the ReadyForQuery after a row with this text. */
+    Wire awaitRow(String text) throws IOException {
+        do {
+            await("D");
+        } while (!transcript.getLast().contains(text));
+        return await("Z");
+    }
+
     /** Every message received but ParameterStatus, with the fields that don't depend on the server. */
     List<String> transcript() {
         return transcript;

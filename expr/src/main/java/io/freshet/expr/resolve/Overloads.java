@@ -31,7 +31,7 @@ final class Overloads {
 
     private Overloads(String name, List<SqlType> arguments) {
         this.name = name;
-        this.isOperator = !Character.isJavaIdentifierStart(name.charAt(0));
+        this.isOperator = !arguments.isEmpty() && "+-*/<>=~!@#%^&|`?".indexOf(name.charAt(0)) >= 0;
         this.arguments = arguments;
     }
 

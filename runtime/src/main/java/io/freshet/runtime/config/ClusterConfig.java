@@ -2,9 +2,12 @@ package io.freshet.runtime.config;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
@@ -85,14 +88,30 @@ public record ClusterConfig(
 
     /** Reads a cluster file. The exception's message is one line that says what is wrong with it. */
     public static ClusterConfig load(Path file) throws IOException {
+        byte[] content = Files.readAllBytes(file);
         try {
-            return json().readValue(Files.readAllBytes(file), ClusterConfig.class);
-        } catch (JsonProcessingException e) {
-            String problem = e instanceof ValueInstantiationException && e.getCause() != null
-                    ? e.getCause().getMessage()
-                    : e.getOriginalMessage();
-            throw new IOException(file + " is not a valid cluster file: " + problem, e);
+            ClusterConfig config = json().readValue(content, ClusterConfig.class);
+            if (config == null) {
+                throw new IOException("it holds no object");
+            }
+            return config;
+        } catch (IOException e) {
+            throw new IOException(
+                    file + " is not a valid cluster file: " + problem(e).replaceAll("\\s+", " "), e);
         }
+    }
+
+    private static String problem(IOException failure) {
+        if (failure instanceof ValueInstantiationException && failure.getCause() != null) {
+            return String.valueOf(failure.getCause().getMessage());
+        }
+        if (failure instanceof JsonProcessingException syntax && syntax.getLocation() != null) {
+            String what = syntax instanceof UnrecognizedPropertyException unknown
+                    ? "there is no field \"" + unknown.getPropertyName() + "\""
+                    : syntax.getOriginalMessage();
+            return "line " + syntax.getLocation().getLineNr() + ": " + what;
+        }
+        return String.valueOf(failure.getMessage());
     }
 
     /** Replaces the file atomically. Only its owner can read it, because it holds the secret. */
@@ -262,6 +281,9 @@ public record ClusterConfig(
         return JsonMapper.builder()
                 .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
                 .enable(SerializationFeature.INDENT_OUTPUT)
+                .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
                 .build();
     }
 
