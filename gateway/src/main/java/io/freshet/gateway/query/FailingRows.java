@@ -107,6 +107,7 @@ public final class FailingRows {
         env.schedule(PATIENCE, () -> soon.complete(Optional.of(SEARCHING)));
         Futures.onDone(detail, () -> {
             limit.cancel();
+            job.memory().close();
             Duration took = Duration.ofNanos(env.nanoTime() - start);
             env.schedule(
                     took.compareTo(CHEAP) < 0 ? Duration.ZERO : took.multipliedBy(KEPT_FOR),
