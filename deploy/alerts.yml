@@ -51,6 +51,21 @@ groups:
           summary: "Replica {{ $labels.node }} is {{ $value | humanizeDuration }} behind"
           description: "Views stall if the other replicas of {{ $labels.source }} fall behind too. Check its CPU and disk."
 
+      - alert: FreshetPostgresSourceStopped
+        expr: max by (job, source) (freshet_postgres_stopped) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Source {{ $labels.source }} will not go on until an operator acts"
+          description: "The console, or waiting_for in freshet.sources, says why and what to do."
+
+      - alert: FreshetSlotHoldsLog
+        expr: max by (job, source) (freshet_postgres_slot_bytes) > 4e9
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The slot of {{ $labels.source }} holds back {{ $value | humanize }}B of PostgreSQL's log"
+          description: "It can fill that server's disk. Mend what the source waits for, or drop the source."
+
       - alert: FreshetNodeNotReady
         expr: max by (job, node) (freshet_node_ready) == 0
         for: 5m

@@ -28,6 +28,8 @@ tests:
       - {series: 'freshet_view_stalled{job="freshet",view="filling"}', values: 1+0x20}
       - {series: 'freshet_source_reachable{job="freshet",source="s"}', values: 0+0x20}
       - {series: 'freshet_replica_lag_seconds{job="freshet",source="s",node="r"}', values: 30+0x20}
+      - {series: 'freshet_postgres_stopped{job="freshet",source="p"}', values: 1+0x20}
+      - {series: 'freshet_postgres_slot_bytes{job="freshet",source="p"}', values: 5000000000+0x20}
       - {series: 'freshet_node_ready{job="freshet",node="n"}', values: 0+0x20}
       - {series: 'freshet_node_leader{job="freshet",group="store 1",node="n"}', values: 0+0x20}
       - {series: 'freshet_group_has_standby{job="freshet",group="1"}', values: 0+0x20}
@@ -49,3 +51,5 @@ tests:
           - {labels: '{alertname="FreshetNoStandby"}', value: 1}
           - {labels: '{alertname="FreshetHeapNearlyFull"}', value: 1}
           - {labels: '{alertname="FreshetBadDelta"}', value: 1}
+          - {labels: '{alertname="FreshetPostgresSourceStopped"}', value: 1}
+          - {labels: '{alertname="FreshetSlotHoldsLog"}', value: 1}

@@ -1,5 +1,6 @@
 package io.freshet.gateway.monitor;
 
+import io.freshet.runtime.config.Role;
 import io.freshet.controller.load.HotKey;
 import io.freshet.gateway.system.ViewState;
 import io.freshet.runtime.config.NodeSpec;
@@ -90,12 +91,12 @@ public final class Metrics {
         Vitals vitals = node.vitals();
         scrape.gauge(
                 "node.info",
-                "Where a node is, and its replicated group",
-                tags.and("machine", spec.machine(), "group", spec.group()),
-                1);
+                "Where a node is",
+                tags.and("machine", spec.machine(), "zone", spec.zone()), 1);
         scrape.flag("node.up", "Whether a node has been heard in the last 4 s", tags, vitals != null);
         scrape.flag("node.ready", "Whether a node does its job", tags, node.isReady());
-        if (spec.role().isVoter()) {
+        // Capture nodes have a group for each source that they follow, and so perhaps no leader at all.
+        if (spec.role().isVoter() && spec.role() != Role.CAPTURE) {
             scrape.flag(
                     "node.leader", "Whether a voter leads its group", tags.and("group", spec.group()), node.isLeader());
         }

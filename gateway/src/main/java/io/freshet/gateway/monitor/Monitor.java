@@ -95,7 +95,9 @@ public final class Monitor {
                 .map(node -> NodeState.of(node, heard.get(node.name()), now))
                 .toList();
         List<SourceState> sources = catalog.sources().stream()
-                .map(name -> SourceState.of(name, nodes, heard, heads))
+                .map(name -> catalog.followed(name)
+ .map(followed -> SourceState.ofFollowed(name, cluster.capture(followed).status(), heads))
+ .orElseGet(() -> SourceState.of(name, nodes, heard, heads)))
                 .toList();
         return new Sample(
                 catalog.version(),

@@ -1,5 +1,6 @@
 package io.freshet.gateway.monitor;
 
+import io.freshet.postgres.log.SourceStatus;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.roll.Heard;
 import java.util.List;
@@ -12,12 +13,35 @@ import org.jspecify.annotations.Nullable;
  * @param head its position in the last real moment
  * @param rate positions a second
  * @param reachable whether its primary is heard
+ * @param capture null for a built-in source
  */
-public record SourceState(String name, @Nullable Long head, long rate, boolean reachable, List<Replica> replicas) {
+public record SourceState(String name, @Nullable Long head, long rate, boolean reachable, List<Replica> replicas, @Nullable Capture capture) {
 
     /** A replica that is silent has no position and no lag. */
     public record Replica(
             String node, @Nullable Long replayed, @Nullable Long lagMs) {}
+
+    /**
+     * How a PostgreSQL source is being followed.
+     *
+     * @param server the one that is decoded
+     * @param behindBytes how much of the primary's log that server has yet to replay
+     */
+    public record Capture(String state, @Nullable String trouble, @Nullable String server, @Nullable Long behindBytes, @Nullable Long slotBytes) {}
+
+    /** A PostgreSQL source, whose status is null if the capture nodes don't answer. */
+    static SourceState ofFollowed(String name, @Nullable SourceStatus status, HeadHistory heads) {
+        SourceStatus.Primary primary = status == null ? null : status.primary();
+        Capture capture = status == null
+                ? new Capture("unknown", "the capture nodes have no leader", null, null, null)
+                : new Capture(
+                        status.state() == SourceStatus.State.SNAPSHOTTING ? "copying, " + status.snapshotPercent() + "%" : status.state().label(),
+                        status.trouble(),
+                        status.decoding(),
+                        primary == null ? null : Long.valueOf(Math.max(primary.position() - status.replayed(), 0)),
+                        status.slotBytes());
+        return new SourceState(name, heads.head(name), heads.rate(name), primary != null && primary.answers(), List.of(), capture);
+    }
 
     static SourceState of(String name, List<NodeState> nodes, Map<String, Heard> heard, HeadHistory heads) {
         List<NodeState> own =
@@ -27,7 +51,7 @@ public record SourceState(String name, @Nullable Long head, long rate, boolean r
                 .map(node -> replica(name, node, heard.get(node.spec().name()), heads))
                 .toList();
         return new SourceState(
-                name, heads.head(name), heads.rate(name), own.stream().anyMatch(NodeState::isLeader), replicas);
+                name, heads.head(name), heads.rate(name), own.stream().anyMatch(NodeState::isLeader), replicas, null);
     }
 
     private static Replica replica(String source, NodeState node, @Nullable Heard heard, HeadHistory heads) {

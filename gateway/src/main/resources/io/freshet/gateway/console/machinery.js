@@ -100,7 +100,7 @@ function showMap() {
   show(
     byId("node-map"),
     [...Map.groupBy(nodes, (node) => node.role)].map(([role, members]) => [
-      el("span", { class: "quiet" }, `${role}s`),
+      el("span", { class: "quiet" }, role === "capture" ? role : `${role}s`),
       el("div", { class: "cells", style: `--size: ${nodes.length > 200 ? 7 : 16}px` }, members.map(cell)),
     ]),
   );

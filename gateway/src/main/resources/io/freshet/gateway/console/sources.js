@@ -1,7 +1,7 @@
 // Each source's head, and how far its replicas trail it.
 
 import { byId, el, show } from "./dom.js";
-import { count, lagPill } from "./format.js";
+import { bytes, count, lagPill } from "./format.js";
 
 export function showSources({ sources }) {
   show(byId("sources"), sources.map(source), sources.length === 0 && el("p", { class: "empty" }, "No sources."));
@@ -9,16 +9,27 @@ export function showSources({ sources }) {
 
 const silent = () => el("span", { class: "pill bad" }, "silent");
 
-const source = ({ name, head, rate, reachable, replicas }) =>
+const source = ({ name, head, rate, reachable, replicas, capture }) =>
   el(
     "div",
     { class: "source" },
     el("strong", { class: `dot clipped ${reachable ? "good" : "bad"}` }, name),
     el("strong", { title: "Its head" }, count(head)),
-    el("span", { class: "quiet", title: "Positions a second" }, reachable ? `+${count(rate)}/s` : silent()),
+    el("span", { class: "quiet", title: "Positions a second" }, reachable ? `+${capture ? bytes(rate) : count(rate)}/s` : silent()),
     replicas.map(({ node, replayed, lag_ms }) => [
       el("span", { class: "replica quiet clipped" }, node),
       el("span", { class: "quiet", title: "Replayed, when it last reported" }, count(replayed)),
       el("span", {}, lag_ms === undefined ? silent() : lagPill(lag_ms)),
     ]),
+    capture && captureLines(capture),
   );
+
+const captureLines = ({ state, trouble, server, behind_bytes, slot_bytes }) => [
+  el("span", { class: "replica quiet clipped" }, server ?? "PostgreSQL"),
+  el("span", { class: "quiet" }, `${bytes(behind_bytes)} behind`),
+  el("span", {}, el("span", { class: `pill ${state === "streaming" ? "good" : "late"}` }, state)),
+  el("span", { class: "replica quiet clipped" }, "Log that its slot holds back"),
+  el("span", { class: "quiet" }, bytes(slot_bytes)),
+  el("span", {}),
+  trouble && el("p", { class: "notice late" }, trouble),
+];
