@@ -57,6 +57,9 @@ public final class Demo implements AutoCloseable {
 
     /** Plays a scenario to its end, on any thread. Each bulk load is half the last, so that memory stays bounded. */
     public void play(Scenario scenario, Consumer<String> notes) throws SQLException, IOException {
+        if (scenario == Scenario.ZOMBIE) {
+            cluster.takeInsides();
+        }
         int earlierLoads = scenario == Scenario.BULK_LOAD ? bulkLoads.getAndIncrement() : 0;
         scenario.play(new Stage(
                 cluster,
@@ -68,6 +71,10 @@ public final class Demo implements AutoCloseable {
                 Math.scalb(load.scale(), -earlierLoads),
                 Duration.ZERO,
                 notes));
+        if (scenario == Scenario.ZOMBIE) {
+            notes.accept("the stores refused "
+                    + cluster.takeInsides().refusedDeltas().getOrDefault("stale_token", 0L) + " stale deltas");
+        }
     }
 
     @Override

@@ -8,15 +8,20 @@ import com.microsoft.playwright.Page;
 import io.freshet.bench.Demo;
 import io.freshet.cli.cluster.Layout;
 import io.freshet.cli.cluster.Machine;
+import io.freshet.cli.cluster.Poll;
 import io.freshet.cli.cluster.Ports;
 import io.freshet.e2e.Program;
 import io.freshet.e2e.TestCluster;
+import io.freshet.testkit.PostgresCluster;
 import io.freshet.testkit.PostgresPrograms;
 import io.freshet.testkit.Tool;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -33,6 +38,7 @@ class DemoTest {
 
     private static Background demo;
     private static Site site;
+    private static PostgresCluster postgres;
 
     @BeforeAll
     static void start() throws IOException {
@@ -50,12 +56,16 @@ class DemoTest {
                         "--port=" + port,
                         "--set=password=" + PASSWORD,
                         "--dir=" + scratch.resolve("cluster")));
+        postgres = new PostgresCluster();
+        postgres.createDatabase("billing");
         demo.awaitOutput(site.consoleUrl());
+        psql(postgres.createSource("billing"));
     }
 
     @AfterAll
     static void stop() {
         demo.close();
+        postgres.close();
     }
 
     @Test
@@ -65,6 +75,9 @@ class DemoTest {
             Locator waiting = page.locator(".panel.bad h3");
             assertThat(page.locator(".panel:has-text('Orders') .bar")).hasCount(4);
             assertThat(page.locator("#hot-keys")).containsText("carrier_id");
+            assertThat(page.locator(".source:has-text('billing')")).containsText("streaming");
+            page.click("#views th:has-text('State') button");
+            assertThat(page.locator("#views .line").first()).containsText(Pattern.compile("%[\\d.]+ [kM]B"));
 
             page.click("button:has-text('Cut off carriers')");
             assertThat(page.locator("#detail-facts .notice")).containsText("It waits for source carriers");
@@ -82,14 +95,12 @@ class DemoTest {
         }
         assertThat(logs())
                 .contains("Views over 2 s behind", "No word from carriers-", "All views are fresh again")
-                .doesNotContain(PASSWORD, "Carrier 1");
+                .doesNotContain(PASSWORD, PostgresCluster.PASSWORD, "Carrier 1");
     }
 
     @Test
     void onlyAnAdministratorOnTheConsolesOwnPageSetsOffAFault() {
-        String url = "postgresql://freshet:" + PASSWORD + "@127.0.0.1:" + (site.port() - 1) + "/freshet";
-        Program.run(List.of(PostgresPrograms.find("psql").toString(), url, "-c", "CREATE USER ana PASSWORD 'secret'"))
-                .succeeded();
+        psql("CREATE USER ana PASSWORD 'secret'");
         Site ana = site.as("ana", "secret");
         TestCluster.await("the demo offers its drills", () -> site.state().has("exhibit"));
         String drill = "/console/drills/zombie";
@@ -108,12 +119,25 @@ class DemoTest {
 
     @Test
     void everyMetricThatIsNamedAnywhereIsServed() throws IOException {
-        TestCluster.await("a key is hot", () -> site.get("/metrics").contains("freshet_hot_key"));
+        Set<String> missing = Metrics.named();
+        // Some come only after a while, such as a hot key.
+        Poll.until(
+                () -> {
+                    missing.removeAll(Metrics.in(site.get("/metrics")));
+                    return missing.isEmpty();
+                },
+                Duration.ofMinutes(1));
+        assertThat(missing).isEmpty();
+
         Path scrape = Files.writeString(scratch.resolve("scrape"), site.get("/metrics"));
         Program.run(List.of("sh", "-c", "\"$0\" check metrics <\"$1\"", Tool.PROMTOOL.path(), scrape.toString()))
                 .succeeded();
+    }
 
-        assertThat(Metrics.in(Files.readString(scrape))).containsAll(Metrics.named());
+    private static void psql(String command) {
+        String url = "postgresql://freshet:" + PASSWORD + "@127.0.0.1:" + (site.port() - 1) + "/freshet";
+        Program.run(List.of(PostgresPrograms.find("psql").toString(), url, "-Xc", command))
+                .succeeded();
     }
 
     private static String logs() throws IOException {

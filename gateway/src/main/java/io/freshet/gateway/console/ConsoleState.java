@@ -30,10 +30,22 @@ public record ConsoleState(
             String name,
             List<String> sources,
             @Nullable Long lagMs,
-            @Nullable String waitingFor) {
+            @Nullable String waitingFor,
+            @Nullable Double cores,
+            @Nullable Long stateBytes,
+            @Nullable Integer fillPercent,
+            @Nullable String replacement) {
 
         static View of(ViewState state) {
-            return new View(state.view().name(), state.view().sources(), state.lagMillis(), state.waitingFor());
+            return new View(
+                    state.view().name(),
+                    state.view().sources(),
+                    state.lagMillis(),
+                    state.waitingFor(),
+                    state.cpuCores(),
+                    state.stateBytes(),
+                    state.fillPercent(),
+                    state.replacement());
         }
     }
 

@@ -1,9 +1,9 @@
 package io.freshet.gateway.monitor;
 
-import io.freshet.runtime.config.Role;
 import io.freshet.controller.load.HotKey;
 import io.freshet.gateway.system.ViewState;
 import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.config.Role;
 import io.freshet.runtime.roll.Vitals;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
@@ -59,6 +59,8 @@ public final class Metrics {
         Tags tags = Tags.of("view", state.view().name());
         scrape.seconds("view.lag", "The age of a view's frontier", tags, state.lagMillis());
         scrape.flag("view.stalled", "Whether a view is filling or stalled", tags, state.waitingFor() != null);
+        scrape.gauge("view.cores", "A view's share of its group's CPU", tags, state.cpuCores());
+        scrape.gauge("view.state.bytes", "A view's share of its group's state", tags, state.stateBytes());
     }
 
     private static void describe(LeaseState lease, Scrape scrape) {
@@ -89,10 +91,7 @@ public final class Metrics {
         NodeSpec spec = node.spec();
         Tags tags = Tags.of("node", spec.name(), "role", spec.role().label());
         Vitals vitals = node.vitals();
-        scrape.gauge(
-                "node.info",
-                "Where a node is",
-                tags.and("machine", spec.machine(), "zone", spec.zone()), 1);
+        scrape.gauge("node.info", "Where a node is", tags.and("machine", spec.machine(), "zone", spec.zone()), 1);
         scrape.flag("node.up", "Whether a node has been heard in the last 4 s", tags, vitals != null);
         scrape.flag("node.ready", "Whether a node does its job", tags, node.isReady());
         // Capture nodes have a group for each source that they follow, and so perhaps no leader at all.

@@ -96,8 +96,9 @@ public final class Monitor {
                 .toList();
         List<SourceState> sources = catalog.sources().stream()
                 .map(name -> catalog.followed(name)
- .map(followed -> SourceState.ofFollowed(name, cluster.capture(followed).status(), heads))
- .orElseGet(() -> SourceState.of(name, nodes, heard, heads)))
+                        .map(followed -> SourceState.ofFollowed(
+                                name, cluster.capture(followed).status(), heads))
+                        .orElseGet(() -> SourceState.of(name, nodes, heard, heads)))
                 .toList();
         return new Sample(
                 catalog.version(),

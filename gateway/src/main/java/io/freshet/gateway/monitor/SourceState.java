@@ -15,7 +15,13 @@ import org.jspecify.annotations.Nullable;
  * @param reachable whether its primary is heard
  * @param capture null for a built-in source
  */
-public record SourceState(String name, @Nullable Long head, long rate, boolean reachable, List<Replica> replicas, @Nullable Capture capture) {
+public record SourceState(
+        String name,
+        @Nullable Long head,
+        long rate,
+        boolean reachable,
+        List<Replica> replicas,
+        @Nullable Capture capture) {
 
     /** A replica that is silent has no position and no lag. */
     public record Replica(
@@ -27,7 +33,12 @@ public record SourceState(String name, @Nullable Long head, long rate, boolean r
      * @param server the one that is decoded
      * @param behindBytes how much of the primary's log that server has yet to replay
      */
-    public record Capture(String state, @Nullable String trouble, @Nullable String server, @Nullable Long behindBytes, @Nullable Long slotBytes) {}
+    public record Capture(
+            String state,
+            @Nullable String trouble,
+            @Nullable String server,
+            @Nullable Long behindBytes,
+            @Nullable Long slotBytes) {}
 
     /** A PostgreSQL source, whose status is null if the capture nodes don't answer. */
     static SourceState ofFollowed(String name, @Nullable SourceStatus status, HeadHistory heads) {
@@ -35,12 +46,15 @@ public record SourceState(String name, @Nullable Long head, long rate, boolean r
         Capture capture = status == null
                 ? new Capture("unknown", "the capture nodes have no leader", null, null, null)
                 : new Capture(
-                        status.state() == SourceStatus.State.SNAPSHOTTING ? "copying, " + status.snapshotPercent() + "%" : status.state().label(),
+                        status.state() == SourceStatus.State.SNAPSHOTTING
+                                ? "copying, " + status.snapshotPercent() + "%"
+                                : status.state().label(),
                         status.trouble(),
                         status.decoding(),
                         primary == null ? null : Long.valueOf(Math.max(primary.position() - status.replayed(), 0)),
                         status.slotBytes());
-        return new SourceState(name, heads.head(name), heads.rate(name), primary != null && primary.answers(), List.of(), capture);
+        return new SourceState(
+                name, heads.head(name), heads.rate(name), primary != null && primary.answers(), List.of(), capture);
     }
 
     static SourceState of(String name, List<NodeState> nodes, Map<String, Heard> heard, HeadHistory heads) {

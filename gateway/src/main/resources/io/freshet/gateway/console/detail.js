@@ -65,6 +65,9 @@ function showFacts({ view, frontier, workers, readers, graph, sql }) {
       fact("Frontier", el("span", { class: "mono" }, frontier ?? "none yet")),
       fact("Computed by", workers.join(", ") || "no worker yet"),
       view.cores !== undefined && fact("Cost", `${cpu(view.cores)} of a core, and ${bytes(view.state_bytes)} of state`),
+      view.fill_percent !== undefined &&
+        fact("Filled", [el("progress", { max: 100, value: view.fill_percent }), ` ${view.fill_percent}%`]),
+      view.replacement && fact("New definition", view.replacement),
       readers.length > 0 &&
         fact("Read by", [
           readers.slice(0, MAX_READERS).map((reader) => viewLink(reader)),

@@ -62,12 +62,12 @@ function panel({ title, view, label_column, value_column }) {
     .map(([label, rows]) => ({ label, sum: rows.reduce((sum, row) => sum + row[value_column], 0) }))
     .sort((a, b) => b.sum - a.sum || a.label.localeCompare(b.label))
     .slice(0, MAX_BARS);
-  const note = waiting_for ? `Waits for ${waiting_for}` : `from ${sources.join(" and ")}`;
+  const note = waiting_for ? `Waits for ${waiting_for.split(":")[0]}` : `from ${sources.join(" and ")}`;
   return el(
     "article",
     { class: waiting_for ? "panel bad" : "panel" },
     el("header", {}, el("h3", { class: "clipped" }, viewLink(view, title)), lagPill(lag_ms)),
-    el("p", { class: `note ${waiting_for ? "toned" : "quiet"}`, title: note }, note),
+    el("p", { class: `note ${waiting_for ? "toned" : "quiet"}`, title: waiting_for }, note),
     el(
       "div",
       { class: "bars" },
@@ -90,6 +90,10 @@ const drill = ({ name, title, description, running, notes }) =>
       {},
       el("p", { class: "quiet" }, description),
       notes.length > 0 &&
-        el("p", { class: `dot toned ${running ? "late" : "good"}`, title: notes.join("\n") }, notes.at(-1)),
+        el(
+          "p",
+          { class: `dot toned ${running ? "late" : "good"}`, title: notes.join("\n") },
+          notes.slice(running ? -1 : -2).join("; "),
+        ),
     ),
   );

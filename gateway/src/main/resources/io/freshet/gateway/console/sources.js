@@ -15,7 +15,11 @@ const source = ({ name, head, rate, reachable, replicas, capture }) =>
     { class: "source" },
     el("strong", { class: `dot clipped ${reachable ? "good" : "bad"}` }, name),
     el("strong", { title: "Its head" }, count(head)),
-    el("span", { class: "quiet", title: "Positions a second" }, reachable ? `+${capture ? bytes(rate) : count(rate)}/s` : silent()),
+    el(
+      "span",
+      { class: "quiet", title: "Positions a second" },
+      reachable ? `+${capture ? bytes(rate) : count(rate)}/s` : silent(),
+    ),
     replicas.map(({ node, replayed, lag_ms }) => [
       el("span", { class: "replica quiet clipped" }, node),
       el("span", { class: "quiet", title: "Replayed, when it last reported" }, count(replayed)),

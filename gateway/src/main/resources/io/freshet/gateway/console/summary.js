@@ -47,19 +47,22 @@ function showVerdict(tone, text) {
   document.title = tone === "good" ? "Freshet" : `${text} · Freshet`;
 }
 
+/** Reasons that differ only in a position are one reason. */
+const withoutFigures = (view) => view.waiting_for.replace(/ \d+/g, "");
+
 function showReasons(waiting) {
-  const reasons = [...Map.groupBy(waiting, (view) => view.waiting_for)].sort((a, b) => b[1].length - a[1].length);
+  const reasons = [...Map.groupBy(waiting, withoutFigures).values()].sort((a, b) => b.length - a.length);
   show(
     byId("stalls"),
     reasons
       .slice(0, MAX_REASONS)
-      .map(([reason, views]) =>
+      .map((views) =>
         el(
           "li",
           { class: `notice ${views[0].lag_ms === undefined ? "late" : "bad"}` },
           viewLink(views[0].name),
           views.length > 1 ? ` and ${counted(views.length - 1, "other")} wait for ` : " waits for ",
-          el("strong", {}, reason),
+          el("strong", {}, views[0].waiting_for),
         ),
       ),
     reasons.length > MAX_REASONS &&

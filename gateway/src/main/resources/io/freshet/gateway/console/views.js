@@ -9,7 +9,7 @@ const table = new Table(
   byId("views"),
   [
     { title: "Name", value: (view) => view.name, cell: (view) => viewLink(view.name) },
-    { title: "Lag", width: 84, number: true, value: lagToSortBy, cell: (view) => lagPill(view.lag_ms) },
+    { title: "Lag", width: 84, number: true, value: lagToSortBy, cell: lagOrProgress },
     { title: "CPU", width: 68, number: true, value: (view) => view.cores, cell: (view) => cpu(view.cores) },
     {
       title: "State",
@@ -47,6 +47,12 @@ function list() {
 /** A view that has no frontier yet is further behind than any that has. */
 function lagToSortBy(view) {
   return view.lag_ms ?? Number.POSITIVE_INFINITY;
+}
+
+function lagOrProgress({ lag_ms, fill_percent }) {
+  return lag_ms === undefined && fill_percent !== undefined
+    ? el("span", { class: "pill late", title: "Filled" }, `${fill_percent}%`)
+    : lagPill(lag_ms);
 }
 
 function standing(view) {
