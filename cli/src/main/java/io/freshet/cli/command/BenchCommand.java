@@ -17,7 +17,6 @@ import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.cluster.Ports;
 import io.freshet.cli.cluster.TemporaryCluster;
 import io.freshet.runtime.config.ClusterConfig;
-import io.freshet.runtime.real.Scheduling;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -207,8 +206,6 @@ final class BenchCommand extends LumenCommand {
 
     /** The first failure of any driver ends the run. */
     private Report measure(LocalCluster cluster, List<Bench.Options> drivers, Path scratch, Runnable afterLoad) {
-        // The time for which the driver waits for a core would count as the cluster's latency.
-        Scheduling.askForShortTurns();
         Phaser loadEnded = new Phaser(drivers.size()) {
             @Override
             protected boolean onAdvance(int phase, int parties) {

@@ -7,9 +7,7 @@ import io.freshet.postgres.probe.PostgresProbe;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.config.ClusterConfig;
-import io.freshet.runtime.config.Role;
 import io.freshet.runtime.real.NodeProcess;
-import io.freshet.runtime.real.Scheduling;
 import io.freshet.source.ReplicaNode;
 import io.freshet.source.SourceVoterNode;
 import io.freshet.store.StoreNode;
@@ -42,20 +40,11 @@ public final class NodeMain {
         if (owner != null) {
             endWith(owner);
         }
-        ClusterConfig config = ClusterConfig.load(clusterFile);
-        if (config.find(name).filter(node -> isWaitedFor(node.role())).isPresent()) {
-            Scheduling.askForShortTurns();
-        }
-        NodeProcess.start(config, name, folder, env -> {
+        NodeProcess.start(ClusterConfig.load(clusterFile), name, folder, env -> {
                     env.onMembership(() -> endIfRemoved(env));
                     return start(env);
                 })
                 .awaitClose();
-    }
-
-    /** Whether a commit or a read waits for such a node. */
-    private static boolean isWaitedFor(Role role) {
-        return role != Role.WORKER && role != Role.REPLICA;
     }
 
     private static void endIfRemoved(Env env) {
