@@ -16,6 +16,7 @@ import org.HdrHistogram.Recorder;
 /** All the timings of one run. */
 public final class Meters {
     private static final int KEPT_SECONDS = 900;
+    private static final long BURST_NANOS = Clock.MILLISECOND / 2;
     private static final long STALLED_NANOS = 2 * Clock.SECOND;
 
     private final Window window = new Window();
@@ -155,15 +156,34 @@ public final class Meters {
             if (times == null) {
                 continue;
             }
-            long last = times.lastWithin(to.positions()[i]);
-            for (long position = times.lastWithin(from.positions()[i]) + 1;
-                    position <= last;
-                    position += step - position % step) {
-                long acknowledged = acknowledgedBy(times, position, now);
-                if (window.contains(acknowledged)) {
-                    histogram.recordValueWithCount(now - acknowledged, position % step == 0 ? step : 1);
-                }
+            time(
+                    times,
+                    times.lastWithin(from.positions()[i]),
+                    times.lastWithin(to.positions()[i]),
+                    now,
+                    step,
+                    histogram);
+        }
+    }
+
+    /** Commits are acknowledged in bursts. Each burst is recorded at once, with the longest wait of any in it. */
+    private void time(Acks times, long from, long to, long now, int step, Histogram histogram) {
+        long burstStart = 0;
+        long burstSize = 0;
+        for (long position = from + 1; position <= to; position += step == 1 ? 1 : step - position % step) {
+            long acknowledged = acknowledgedBy(times, position, now);
+            if (!window.contains(acknowledged)) {
+                continue;
             }
+            if (burstSize > 0 && Math.abs(acknowledged - burstStart) > BURST_NANOS) {
+                histogram.recordValueWithCount(now - burstStart, burstSize);
+                burstSize = 0;
+            }
+            burstStart = burstSize == 0 ? acknowledged : Math.min(burstStart, acknowledged);
+            burstSize += step == 1 || position % step != 0 ? 1 : step;
+        }
+        if (burstSize > 0) {
+            histogram.recordValueWithCount(now - burstStart, burstSize);
         }
     }
 
