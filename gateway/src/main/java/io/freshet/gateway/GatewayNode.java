@@ -27,7 +27,7 @@ import java.util.Optional;
 
 /** A gateway, wired together. It serves real sockets, so it runs only on a real {@link Env}. */
 public final class GatewayNode implements Node {
-    private static final int MAX_DEFAULT_LOOPS = 4;
+    private static final int MAX_DEFAULT_LOOPS = 8;
 
     private final Mirror mirror;
     private final ControllerClient controller;
@@ -74,7 +74,10 @@ public final class GatewayNode implements Node {
 
     private static long loopCount(Env env) {
         int cores = Runtime.getRuntime().availableProcessors();
-        return Math.max(1, env.config().setting("gateway.loops", Math.min(cores / 2, MAX_DEFAULT_LOOPS)));
+        return Math.max(
+                1,
+                env.config()
+                        .setting("gateway.loops", Math.min(cores / 2, Math.clamp(cores / 5, 4, MAX_DEFAULT_LOOPS))));
     }
 
     @Override

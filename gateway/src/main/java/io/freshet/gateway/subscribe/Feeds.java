@@ -26,9 +26,15 @@ public final class Feeds {
 
     private static final long MIN_SLICE_NANOS = 200_000;
     private static final long MAX_SLICE_NANOS = 10_000_000;
+    /** Feeds that have waited for less than this give way to other work. */
+    private static final long PATIENCE_NANOS = 80_000_000;
+
+    private static final int PATIENT_SHARE = 4;
+
+    private record Woken(Feed feed, long nanos) {}
 
     private final Cluster cluster;
-    private final Queue<Feed> woken = new ConcurrentLinkedQueue<>();
+    private final Queue<Woken> woken = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean delivering = new AtomicBoolean();
     private final Set<Feed> open = new LinkedHashSet<>();
 
@@ -68,7 +74,7 @@ public final class Feeds {
 
     /** Has the loop attend to a feed soon. Any thread may call it. */
     private void wake(Feed feed) {
-        woken.add(feed);
+        woken.add(new Woken(feed, cluster.env().nanoTime()));
         if (!delivering.get() && delivering.compareAndSet(false, true)) {
             cluster.env().execute(this::deliver);
         }
@@ -76,17 +82,16 @@ public final class Feeds {
 
     /**
      * A moment wakes thousands of feeds at once, and each costs a write to a socket. They wait in a queue of their own
-     * and are served in short slices, so that commits and reads on the same loop don't wait behind them all. A
-     * slice is as long as the other work since the last one took, so a busy loop still gives the feeds half its time.
+     * and are served in short slices, so that commits and reads on the same loop don't wait behind them all.
      */
     private void deliver() {
         Env env = cluster.env();
         long start = env.nanoTime();
-        long slice = Math.clamp(yieldedAt == 0 ? 0 : start - yieldedAt, MIN_SLICE_NANOS, MAX_SLICE_NANOS);
+        long slice = sliceNanos(start);
         yieldedAt = 0;
         do {
-            for (Feed feed = woken.poll(); feed != null; feed = woken.poll()) {
-                feed.wakeReader();
+            for (Woken next = woken.poll(); next != null; next = woken.poll()) {
+                next.feed().wakeReader();
                 if (env.nanoTime() - start > slice) {
                     yieldedAt = env.nanoTime();
                     env.schedule(Duration.ZERO, this::deliver);
@@ -95,6 +100,17 @@ public final class Feeds {
             }
             delivering.set(false);
         } while (!woken.isEmpty() && delivering.compareAndSet(false, true));
+    }
+
+    /**
+     * A busy loop gives the feeds a fifth of its time, since one that waits sends several moments in one write. Once
+     * they have waited for long they get half, so that commits can't starve them.
+     */
+    private long sliceNanos(long now) {
+        long otherWork = yieldedAt == 0 ? 0 : now - yieldedAt;
+        Woken oldest = woken.peek();
+        boolean overdue = oldest != null && now - oldest.nanos() > PATIENCE_NANOS;
+        return Math.clamp(overdue ? otherWork : otherWork / PATIENT_SHARE, MIN_SLICE_NANOS, MAX_SLICE_NANOS);
     }
 
     private void forget(Feed feed) {
