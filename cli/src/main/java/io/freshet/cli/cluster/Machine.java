@@ -42,7 +42,7 @@ public record Machine(int cores, long memoryMb) {
     }
 
     int workers() {
-        return Math.clamp(Math.min(cores / 4, memoryMb / 6000), 2, 4);
+        return Math.clamp(Math.min(cores / 4, memoryMb / 6000), 2, 6);
     }
 
     int storeShards() {

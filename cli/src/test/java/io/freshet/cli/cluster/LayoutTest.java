@@ -40,7 +40,7 @@ class LayoutTest {
                 .containsExactly(1, 2);
         assertThat(Layout.suiting(BIG, null, null, null))
                 .extracting(Layout::shards, Layout::workers)
-                .containsExactly(2, 4);
+                .containsExactly(2, 6);
     }
 
     @Test

@@ -37,7 +37,7 @@ final class Sizing {
 
     /** Sizes these groups, by id, for a cluster of so many workers, of which one run can have {@code mostRanges}. */
     Sizing(ClusterConfig config, Map<Long, Demand> demands, int workers, int mostRanges) {
-        this.rangeRows = Math.max(config.setting("placement.range_rows", 3_000_000), 1);
+        this.rangeRows = Math.max(config.setting("placement.range_rows", 2_000_000), 1);
         this.spreadRows = Math.max(config.setting("placement.spread_rows", 2000), 1);
         this.leastRanges = config.setting("placement.min_ranges", 1);
         this.mostRanges = Math.max(mostRanges, 1);
