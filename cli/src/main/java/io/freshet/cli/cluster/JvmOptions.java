@@ -45,6 +45,7 @@ final class JvmOptions {
                 "-XX:-ReduceAllocationMerges", // It miscompiles: see journal/gateway.md.
                 "-XX:+PerfDisableSharedMem", // Writes to a mapped file stall the collector while the disk is busy.
                 "-Dio.netty.jfr.enabled=false",
+                "-Dio.netty.leakDetection.level=disabled",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow"));
         options.addAll(crowded ? SERIAL_COLLECTOR : collector(node.role(), heapMb, machine));
@@ -117,13 +118,14 @@ final class JvmOptions {
         if (machine.isSmall() || heapMb < MIN_HEAP_FOR_CONCURRENT_MB || role == Role.CONTROLLER) {
             return SERIAL_COLLECTOR;
         }
-        // Under G1 these two pause for 10 ms twice a second, which would be the p99 of commits and reads.
-        if (machine.hasSpareCores() && (role == Role.GATEWAY || role == Role.STORE)) {
+        // Commits and reads wait for these, and G1's pauses of 5 to 10 ms would be their p99.
+        if (machine.hasSpareCores() && (role == Role.GATEWAY || role == Role.STORE || role == Role.SOURCE)) {
             return List.of(
                     "-XX:+UseZGC",
                     "-Xms256m",
                     "-XX:ConcGCThreads=2",
-                    "-XX:ZCollectionIntervalMinor=4",
+                    "-XX:ZCollectionIntervalMinor=2",
+                    "-XX:ZCollectionIntervalMajor=30",
                     "-XX:ZUncommitDelay=20");
         }
         return List.of(
@@ -135,6 +137,7 @@ final class JvmOptions {
                 "-XX:GCTimeRatio=4", // With these three, a heap stays near the size of its contents.
                 "-XX:MinHeapFreeRatio=10",
                 "-XX:MaxHeapFreeRatio=30",
+                "-XX:-G1UseAdaptiveIHOP", // It would leave the garbage of a fill until the heap is nearly full.
                 "-XX:ParallelGCThreads=4",
                 "-XX:ConcGCThreads=1",
                 "-XX:+UseTransparentHugePages");
