@@ -35,6 +35,7 @@ public final class Bench {
      * @param replayLag how late every replica replays
      * @param checkEvery the oracle recomputes one sample in this many
      * @param writeThrough the gateways that take the commits, or none for all of them
+     * @param readThrough the gateways that take the subscribers and reads, or none for all the others
      */
     public record Options(
             Scenario scenario,
@@ -43,7 +44,8 @@ public final class Bench {
             Duration length,
             Duration replayLag,
             int checkEvery,
-            List<String> writeThrough) {}
+            List<String> writeThrough,
+            List<String> readThrough) {}
 
     private static final Duration CATCH_UP_LIMIT = Duration.ofMinutes(3);
     /** A meeting changes the catalog, after which gateways bind their statements again. */
@@ -62,8 +64,9 @@ public final class Bench {
         this.cluster = cluster;
         this.options = options;
         this.out = out;
-        this.gateways =
-                options.scenario().route(cluster, options.writeThrough()).writingTo(primaries);
+        this.gateways = options.scenario()
+                .route(cluster, options.writeThrough(), options.readThrough())
+                .writingTo(primaries);
         this.random = new SplittableRandom(options.load().seed());
     }
 

@@ -29,7 +29,7 @@ public final class Demo implements AutoCloseable {
     /** Loads an empty cluster, and starts the clients. Progress is written to {@code out}. */
     public Demo(Cluster cluster, Load load, PrintWriter out) throws SQLException {
         this.cluster = cluster;
-        this.gateways = WIDEST.route(cluster, List.of());
+        this.gateways = WIDEST.route(cluster, List.of(), List.of());
         this.load = load;
         this.lumen = Lumen.prepare(gateways, load, null, out);
         lumen.start(new SplittableRandom(load.seed()), Duration.ZERO, out);

@@ -73,13 +73,16 @@ public enum Scenario {
         return this == NEW_JOIN || this == EXPLODING_JOIN || this == LIVE_CHANGES;
     }
 
-    /** The gateways in {@code forWriters}, if there are any, take the commits and nothing else. */
-    public Gateways route(Cluster cluster, List<String> forWriters) {
+    /** The named gateways take the commits, and the subscribers and reads. Where none is named, all the others do. */
+    public Gateways route(Cluster cluster, List<String> forWriters, List<String> forReaders) {
         SequencedMap<String, Endpoint> others = new LinkedHashMap<>(cluster.gateways());
         List<Endpoint> writers = forWriters.stream().map(others::remove).toList();
-        if (writers.contains(null) || others.size() < gatewayCount()) {
+        if (!forReaders.isEmpty()) {
+            others.keySet().retainAll(forReaders);
+        }
+        if (writers.contains(null) || others.size() < forReaders.size() || others.size() < gatewayCount()) {
             throw new BenchException(this + " needs " + gatewayCount() + " gateways"
-                    + (writers.isEmpty() ? "" : " beside " + forWriters + ", which must exist"));
+                    + " beside any for --write-through, and all that are named must exist");
         }
         Map<Source, List<Endpoint>> dedicated = new EnumMap<>(Source.class);
         if (!writers.isEmpty()) {

@@ -46,10 +46,19 @@ final class Scripts {
     }
 
     static void zombie(Stage stage) throws IOException {
+        awaitWaking(stage, freezeHolder(stage));
+    }
+
+    private static String freezeHolder(Stage stage) throws IOException {
         stage.waitSeconds(CALM_BEFORE);
         String worker = holder(stage).name();
         stage.cluster().freeze(worker, 40);
         stage.note(worker + " is stopped with a finished delta in hand");
+        return worker;
+    }
+
+    /** It took a second to be sure that the worker had stopped. */
+    private static void awaitWaking(Stage stage, String worker) {
         stage.waitSeconds(39);
         stage.note(worker + " wakes");
         stage.waitSeconds(CALM_AFTER);
@@ -68,10 +77,16 @@ final class Scripts {
         stage.waitSeconds(CALM_AFTER);
     }
 
-    static void threeFailures(Stage stage) {
+    /** The zombie comes first, because a worker whose views are stalled has no delta to be stopped with. */
+    static void threeFailures(Stage stage) throws IOException {
+        String worker = freezeHolder(stage);
         List<Scenario> parts = List.of(Scenario.BULK_LOAD, Scenario.ZOMBIE, Scenario.PARTITION);
         Parallel.map(parts, parts.size(), (_, part) -> {
-            part.play(stage);
+            if (part == Scenario.ZOMBIE) {
+                awaitWaking(stage, worker);
+            } else {
+                part.play(stage);
+            }
             return part;
         });
     }

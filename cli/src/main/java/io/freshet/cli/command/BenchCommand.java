@@ -106,6 +106,13 @@ final class BenchCommand extends LumenCommand {
             description = "With --on: send the commits through these gateways, and the rest through the others.")
     private List<String> writeThrough = List.of();
 
+    @Option(
+            names = "--read-through",
+            split = ",",
+            paramLabel = "GATEWAY",
+            description = "With --on: subscribe and read only through these gateways.")
+    private List<String> readThrough = List.of();
+
     @Option(names = "--json", description = "End with one line of JSON.")
     private boolean json;
 
@@ -157,7 +164,7 @@ final class BenchCommand extends LumenCommand {
                 .filter(number -> onlyCopy == null || onlyCopy == number)
                 .mapToObj(number -> load(1).of(new Copy(number, copies), subscribers))
                 .map(load -> new Bench.Options(
-                        scenario, load, Duration.ofSeconds(warmUp), length, lag, checkEvery, writeThrough))
+                        scenario, load, Duration.ofSeconds(warmUp), length, lag, checkEvery, writeThrough, readThrough))
                 .toList();
     }
 

@@ -1,24 +1,25 @@
 package io.freshet.controller.moments;
 
 /**
- * Skips some of the ticks at which moments are taken, so that the slowest run spends at most about 60% of its time in
+ * Skips some of the ticks at which moments are taken, so that the slowest run spends at most a given share of its time in
  * steps. Each step costs a run its rounds of exchange however little changed. So where runs are wide, or their machines
  * crowded or far apart, fewer and bigger steps are both cheaper and fresher than a queue of small ones.
  */
 final class Pacing {
     private static final int MOST_TICKS_A_MOMENT = 8;
-    private static final double SLOW_DOWN_ABOVE = 0.6;
-    /** The share that the steps, as they are now, would take of the next shorter interval. */
-    private static final double SPEED_UP_BELOW = 0.5;
+    /** The steps, as they are now, must take this much less than their share of the next shorter interval. */
+    private static final double MARGIN = 0.1;
     /** Long enough for the workers to have measured steps at the new pace. */
     private static final long SETTLE_MICROS = 1_500_000;
 
     private final long tickMicros;
+    private final double stepShare;
     private int ticksAMoment = 1;
     private int ticks;
     private long changedAtMicros;
 
-    Pacing(long tickMicros) {
+    Pacing(long tickMicros, double stepShare) {
+        this.stepShare = stepShare;
         this.tickMicros = tickMicros;
     }
 
@@ -28,10 +29,10 @@ final class Pacing {
             return;
         }
         int wanted = ticksAMoment;
-        if (stepMicros > SLOW_DOWN_ABOVE * ticksAMoment * tickMicros) {
-            wanted = Math.min(ticksFor(stepMicros, SLOW_DOWN_ABOVE), Math.min(2 * ticksAMoment, MOST_TICKS_A_MOMENT));
-        } else if (ticksFor(stepMicros, SPEED_UP_BELOW) < ticksAMoment) {
-            wanted = Math.max(ticksFor(stepMicros, SPEED_UP_BELOW), ticksAMoment / 2);
+        if (stepMicros > stepShare * ticksAMoment * tickMicros) {
+            wanted = Math.min(ticksFor(stepMicros, stepShare), Math.min(2 * ticksAMoment, MOST_TICKS_A_MOMENT));
+        } else if (ticksFor(stepMicros, stepShare - MARGIN) < ticksAMoment) {
+            wanted = Math.max(ticksFor(stepMicros, stepShare - MARGIN), ticksAMoment / 2);
         }
         if (wanted != ticksAMoment) {
             ticksAMoment = wanted;

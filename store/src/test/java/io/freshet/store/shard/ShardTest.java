@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
+import io.freshet.core.Tombstones;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowReader;
 import io.freshet.store.ViewRef;
 import io.freshet.store.protocol.Command;
 import io.freshet.store.protocol.FencingToken;
+import io.freshet.store.protocol.Legacy;
 import io.freshet.store.protocol.LogEntry;
 import io.freshet.store.protocol.Result;
 import io.freshet.store.protocol.ViewDelta;
@@ -214,6 +216,44 @@ class ShardTest {
         assertThat(shard.directory().tombstones("a").frontiers()).containsExactly(at(10).frontier());
         assertThat(step(token, 10, 11, delta(A, 3), delta(B, 6))).isEqualTo(APPLIED);
         assertView(B, 11, 5, 6);
+    }
+
+    @Test
+    void aViewThatMovesAwayIsNotDroppedAndSaysHowFarItGot() {
+        step(token, 10, 11);
+        apply(new Command.Declare(
+                1, List.of(new ViewRef(B, "b")), List.of(), new Command.Moves(2, new long[0], new long[] {A})));
+
+        assertThat(shard.directory().find(A)).isNull();
+        assertThat(shard.directory().wasDropped(A)).isFalse();
+        assertThat(shard.directory().legacy().tombstones()).isEmpty();
+        assertThat(shard.directory().legacy().departures())
+                .containsExactly(new Legacy.Departure(new ViewRef(A, "a"), 11, at(11).frontier()));
+        assertThat(apply(new Command.Declare(2, List.of(new ViewRef(A, "a")), List.of(), Command.Moves.NONE)))
+                .isEqualTo(ALREADY);
+    }
+
+    @Test
+    void aViewThatArrivesIsShownOnlyOnceItIsAsNewAsItsOldHomeLeftIt() {
+        List<ViewRef> both = List.of(new ViewRef(A, "a"), new ViewRef(B, "b"));
+        apply(new Command.Declare(1, both, List.of(), new Command.Moves(2, new long[] {A}, new long[0])));
+        assertThat(shard.published(shard.directory().find(A))).isNull();
+
+        List<Legacy.Departure> departures = List.of(
+                new Legacy.Departure(new ViewRef(A, "a"), 12, at(12).frontier()),
+                new Legacy.Departure(new ViewRef(3, "dropped_meanwhile"), 12, at(12).frontier()));
+        Legacy legacy = new Legacy(departures, new TreeMap<>(Map.of("a", Tombstones.NONE.with(at(4).frontier()))));
+        assertThat(apply(new Command.Inherit(1, legacy))).isEqualTo(new Result.Contested());
+        assertThat(apply(new Command.Inherit(2, legacy))).isEqualTo(APPLIED);
+        apply(new Command.Declare(1, both, List.of(), new Command.Moves(3, new long[0], new long[0])));
+
+        step(token, 10, 11);
+        assertThat(shard.published(shard.directory().find(A))).isNull();
+        step(token, 11, 12);
+        assertThat(shard.published(shard.directory().find(A))).isEqualTo(at(12));
+        assertThat(shard.directory().tombstones("a").frontiers()).containsExactly(at(4).frontier());
+        assertThat(shard.directory().tombstones("dropped_meanwhile").frontiers())
+                .containsExactly(at(12).frontier());
     }
 
     @Test
