@@ -7,6 +7,7 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
+import io.freshet.expr.value.Times;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import java.util.List;
@@ -42,7 +43,11 @@ class ScaleTest {
                 "SELECT k, min(v), max(v), count(DISTINCT v) FROM s.big GROUP BY k",
                 "SELECT id, rank() OVER (ORDER BY v), sum(v) OVER (ORDER BY v) FROM s.big",
                 "SELECT id, lag(v) OVER (ORDER BY v) FROM s.big",
-                "SELECT id FROM s.big ORDER BY v DESC LIMIT 50000"
+                "SELECT id FROM s.big ORDER BY v DESC LIMIT 50000",
+                "SELECT big.id FROM s.small JOIN s.big ON big.v BETWEEN small.v AND small.v + 10",
+                "SELECT big.id FROM s.small LEFT JOIN s.big ON big.v < small.v",
+                "SELECT id FROM s.big x WHERE v > (SELECT avg(v) FROM s.big y WHERE y.k = x.k)",
+                "SELECT * FROM (SELECT id, rank() OVER (ORDER BY v DESC) AS n FROM s.big) z WHERE n <= 3"
             })
     void smallChangesUnderAHotKeyTakeLittleWork(String query) {
         Ranges ranges = start(schema.view("v", query), 2, Long.MAX_VALUE);
@@ -54,6 +59,36 @@ class ScaleTest {
         ranges.feed(small, row(-1, 1, 1, 5).addAll(row(1, 1, 1, 6).build()).build());
         ranges.completeStep(contents);
         assertThat(chunks).isLessThan(FEW_CHUNKS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "to_timestamp(big.v * 100) < now()",
+                "now() - to_timestamp(big.v * 100) > small.v * interval '0 s'",
+                "extract(epoch FROM now() - to_timestamp(big.v * 100)) / 60 > 0",
+                "extract(epoch FROM now()) - big.v * 100 > 0"
+            })
+    void tickOfADayVisitsOnlyTheRowsThatCameDue(String late) {
+        ViewDef view = schema.view("v", "SELECT count(*) FROM s.big JOIN s.small ON small.id = big.k AND " + late);
+        Ranges ranges = start(view, 2, Long.MAX_VALUE);
+        ranges.setTime(0);
+        ranges.feed(small, row(1, 1, 1, 5).build());
+        ranges.feed(big, rows(ROWS, _ -> 1));
+        ranges.completeStep(contents);
+
+        chunks = 0;
+        ranges.setTime(Times.MICROS_PER_DAY);
+        ranges.completeStep(contents);
+        assertThat(contents.lines(view)).containsExactly("864");
+        assertThat(chunks).isLessThan(FEW_CHUNKS);
+    }
+
+    @Test
+    void longSeriesOfManyRowsStopAtTheLimit() {
+        String query = "SELECT count(*) FROM s.big, generate_series(to_timestamp(v), to_timestamp(v + 1000000), '1 s')";
+        Ranges ranges = start(schema.view("v", query), 1, Long.MAX_VALUE);
+        assertThatThrownBy(() -> ranges.feed(big, rows(1000, _ -> 1))).hasMessageContaining("over 256 MB");
     }
 
     @Test

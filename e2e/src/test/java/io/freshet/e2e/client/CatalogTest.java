@@ -127,10 +127,10 @@ class CatalogTest {
     }
 
     @Test
-    void shortListsCanBeUnnestedButLongOnesAreRefused() throws SQLException {
+    void listsCanBeUnnestedUpToALimit() throws SQLException {
         assertThat(client.rows("SELECT n, s FROM unnest('{2,0,1}'::int[]) n, generate_series(1, n) s ORDER BY 1, 2"))
                 .containsExactly("1|1", "2|1", "2|2");
-        assertThat(client.error("SELECT * FROM unnest(ARRAY[1001]) n, generate_series(1, n) s"))
+        assertThat(client.error("SELECT * FROM unnest(ARRAY[100000001]) n, generate_series(1, n) s"))
                 .isEqualTo("54000");
     }
 }

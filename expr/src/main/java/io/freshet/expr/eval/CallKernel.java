@@ -6,6 +6,7 @@ import io.freshet.core.row.Vector;
 import io.freshet.expr.function.Arguments;
 import io.freshet.expr.function.Body;
 import io.freshet.expr.function.CallSite;
+import io.freshet.expr.value.Errors;
 import io.freshet.expr.value.Numerics;
 import java.util.Arrays;
 import java.util.List;
@@ -13,6 +14,9 @@ import java.util.function.LongBinaryOperator;
 
 /** A function, operator or cast. Rows of words take a loop that allocates nothing, when the body has one. */
 final class CallKernel implements Kernel {
+    /** Each value is limited too, but a thousand long ones, such as series that are yet to be expanded, could fill the heap. */
+    private static final int MAX_BATCH_BYTES = 256 << 20;
+
     private final Body body;
     private final CallSite site;
     private final List<Operand> operands;
@@ -40,6 +44,10 @@ final class CallKernel implements Kernel {
             }
             if (row < out.size()) {
                 computeRow(arguments, inputs, row, out);
+                if (out.heap().length > MAX_BATCH_BYTES) {
+                    throw Errors.limitExceeded(
+                            "a function's results for one batch of rows are over " + (MAX_BATCH_BYTES >> 20) + " MB");
+                }
             }
         }
         return out;

@@ -101,9 +101,8 @@ final class TableFunctions {
         Rel input = context.subqueries.attach(Rel.UNIT, arrays);
         if (name.equals("generate_series")
                 && !call.withOrdinality()
-                && arrays.getFirst().type().elementType().kind().isInteger()
-                && Exprs.columns(arrays.getFirst()).isEmpty()) {
-            return inBlocks(arrays.getFirst().children());
+                && arrays.getFirst().type().elementType().kind().isInteger()) {
+            return inBlocks(input, arrays.getFirst().children());
         }
         List<Column> columns = elements(arrays);
         List<Expr> values = Lists.map(
@@ -112,13 +111,13 @@ final class TableFunctions {
     }
 
     /** A series of integers, which may be too long for one array. */
-    private Rel inBlocks(List<Expr> given) {
+    private Rel inBlocks(Rel input, List<Expr> given) {
         List<Expr> arguments = given.size() == 3 ? given : Lists.append(given, Exprs.int4(1));
         List<Expr> ends = Lists.map(SetFunctions.SERIES_BLOCKS, part -> resolver.function(part, arguments));
         List<Column> block = elements(ends);
         List<Expr> series = List.of(array("generate_series", List.of(block.get(0), block.get(1), arguments.getLast())));
         List<Column> columns = elements(series);
-        return Rel.UNIT.expand(ends, block).expand(series, columns).keep(columns);
+        return input.expand(ends, block).expand(series, columns).keep(columns);
     }
 
     private List<Column> elements(List<Expr> arrays) {

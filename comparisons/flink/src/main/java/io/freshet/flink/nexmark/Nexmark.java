@@ -24,6 +24,17 @@ import org.duckdb.DuckDBConnection;
 /** Arguments: a query, the millions of rows, the threads or subtasks of each engine, and any Flink settings. */
 public final class Nexmark {
 
+    /** Windows are aggregated in two phases, and one small job needs less memory than Lumen's. */
+    private static final Map<String, String> SETTINGS = Map.of(
+            "table.optimizer.agg-phase-strategy",
+            "AUTO",
+            "taskmanager.memory.network.min",
+            "256m",
+            "taskmanager.memory.network.max",
+            "256m",
+            "taskmanager.memory.managed.size",
+            "1g");
+
     private Nexmark() {}
 
     public static void main(String[] args) throws Exception {
@@ -41,17 +52,8 @@ public final class Nexmark {
         print(query.name() + " Freshet", ours, events, expected);
         List<Run> theirs = new ArrayList<>();
         for (boolean batched : List.of(true, false)) {
-            Map<String, String> settings = new HashMap<>(Map.of(
-                    "table.exec.mini-batch.enabled",
-                    String.valueOf(batched),
-                    "table.optimizer.agg-phase-strategy",
-                    "AUTO",
-                    "taskmanager.memory.network.min",
-                    "256m",
-                    "taskmanager.memory.network.max",
-                    "256m",
-                    "taskmanager.memory.managed.size",
-                    "1g"));
+            Map<String, String> settings = new HashMap<>(SETTINGS);
+            settings.put("table.exec.mini-batch.enabled", String.valueOf(batched));
             settings.putAll(Jobs.settings(args, 3));
             theirs.add(FlinkRun.of(query, events, settings, parallelism));
             print(
@@ -60,11 +62,9 @@ public final class Nexmark {
                     events,
                     expected);
         }
-        OptionalDouble best = theirs.stream()
-                .filter(run -> run.checksum() == expected)
-                .mapToDouble(Run::cpuSeconds)
-                .min();
-        boolean right = ours.checksum() == expected && best.isPresent();
+        boolean right = ours.checksum() == expected && theirs.stream().anyMatch(run -> run.checksum() == expected);
+        // Flink's cheaper run counts even if it was wrong.
+        OptionalDouble best = theirs.stream().mapToDouble(Run::cpuSeconds).min();
         if (right) {
             System.out.printf(
                     "%s: Freshet takes %.1f times Flink's events for each core%n",
