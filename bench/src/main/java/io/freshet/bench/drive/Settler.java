@@ -15,13 +15,10 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -46,6 +43,8 @@ final class Settler implements AutoCloseable {
 
     private static final Duration POLL = Duration.ofMillis(100);
     private static final long PATIENCE = Clock.SECOND;
+    private static final long LASTING = 60 * Clock.SECOND;
+    private static final int READ_TIMEOUT_MILLIS = 45_000;
     /** Nearby gaps are read with one query, as long as it stays this small. */
     private static final int MAX_RANGE = 5000;
 
@@ -58,12 +57,9 @@ final class Settler implements AutoCloseable {
     private final List<Source> sources;
     private final Queue<Case> cases = new ConcurrentLinkedQueue<>();
     private final AtomicLong count = new AtomicLong();
-    /** For each source, a position up to which every commit is acknowledged. */
-    private final Map<Source, Long> accountedFor = new HashMap<>();
-
-    private final Map<Source, Set<Long>> foreign = new ConcurrentHashMap<>();
-
+    private final Map<Source, Gaps> gaps = new ConcurrentHashMap<>();
     private final Thread thread;
+    private volatile String trouble = "the log was readable";
     private int gateway;
 
     Settler(Run run, Gateways gateways, List<Source> sources) {
@@ -83,7 +79,12 @@ final class Settler implements AutoCloseable {
 
     /** Says that a position is another client's, so that it needn't be looked up. */
     void ignore(Source source, long position) {
-        foreignOf(source).add(position);
+        gapsOf(source).ignore(position);
+    }
+
+    /** Why doubts may be left. */
+    String trouble() {
+        return cases.size() + " are in doubt, and " + trouble;
     }
 
     long count() {
@@ -99,13 +100,16 @@ final class Settler implements AutoCloseable {
         while (true) {
             try {
                 Thread.sleep(POLL);
-                for (Source source : sources) {
-                    settle(source);
-                }
-            } catch (SQLException _) {
-                gateway++; // The fault that raised the doubt may not be over.
             } catch (InterruptedException _) {
                 return;
+            }
+            for (Source source : sources) {
+                try {
+                    settle(source);
+                } catch (SQLException e) {
+                    trouble = "reading the log of " + source.sqlName() + " failed: " + e.getMessage();
+                    gateway++; // The fault that raised the doubt may not be over.
+                }
             }
         }
     }
@@ -113,17 +117,17 @@ final class Settler implements AutoCloseable {
     private void settle(Source source) throws SQLException {
         Acks acks = run.acks(source);
         long highest = acks.highest();
-        List<Long> gaps = gaps(source, acks, highest);
+        Gaps known = gapsOf(source);
+        known.update(acks, highest);
         List<Case> open = cases.stream()
                 .filter(each -> each.doubt().commit().source() == source)
                 .toList();
-        if (open.isEmpty()) {
+        // A gap that lasts is read even if nobody asks, because the log won't keep it until somebody does.
+        readLog(source, known.unread(open.isEmpty() ? Clock.now() - LASTING : Long.MAX_VALUE), known);
+        if (open.isEmpty() || !known.unread(Long.MAX_VALUE).isEmpty()) {
             return;
         }
-        Map<String, Long> logged = readLog(source, gaps);
-        if (!logged.values().containsAll(gaps)) {
-            return; // The log isn't readable that far yet.
-        }
+        Map<String, Long> logged = known.positionsByChange();
         for (Case each : open) {
             Change change = each.doubt().commit().changes().getFirst();
             StringBuilder row = new StringBuilder();
@@ -139,45 +143,34 @@ final class Settler implements AutoCloseable {
         }
     }
 
-    private List<Long> gaps(Source source, Acks acks, long highest) {
-        List<Long> gaps = new ArrayList<>();
-        for (long position = accountedFor.getOrDefault(source, acks.loaded()) + 1; position <= highest; position++) {
-            if (acks.timeOf(position) == Clock.NEVER && !foreignOf(source).contains(position)) {
-                gaps.add(position);
-            }
+    private Gaps gapsOf(Source source) {
+        return gaps.computeIfAbsent(source, _ -> new Gaps());
+    }
+
+    /** Tells the gaps the changes at these positions, each as {@link #describe} writes it, as far as the log goes. */
+    private void readLog(Source source, List<Long> positions, Gaps known) throws SQLException {
+        if (positions.isEmpty()) {
+            return;
         }
-        long accounted = gaps.isEmpty() ? highest : gaps.getFirst() - 1;
-        accountedFor.put(source, accounted);
-        foreignOf(source).removeIf(position -> position <= accounted);
-        return gaps;
-    }
-
-    private Set<Long> foreignOf(Source source) {
-        return foreign.computeIfAbsent(source, _ -> ConcurrentHashMap.newKeySet());
-    }
-
-    /** The changes at these positions, each as {@link #describe} writes it, with its position. */
-    private Map<String, Long> readLog(Source source, List<Long> positions) throws SQLException {
-        Map<String, Long> logged = new HashMap<>();
         try (Connection connection = gateways.pick(gateway).connect();
                 Statement sql = connection.createStatement()) {
+            connection.setNetworkTimeout(Runnable::run, READ_TIMEOUT_MILLIS);
             for (int from = 0, to = 0; from < positions.size(); from = to) {
                 while (to < positions.size() && positions.get(to) - positions.get(from) < MAX_RANGE) {
                     to++;
                 }
-                List<Long> wanted = positions.subList(from, to);
                 try (ResultSet change = sql.executeQuery(
                         "SELECT position, table_name, old_row, new_row FROM freshet.changes('%s', %d, %d)"
-                                .formatted(run.copy().source(source), wanted.getFirst() - 1, wanted.getLast()))) {
+                                .formatted(
+                                        run.copy().source(source), positions.get(from) - 1, positions.get(to - 1)))) {
                     while (change.next()) {
-                        if (wanted.contains(change.getLong(1))) {
-                            logged.put(describe(change), change.getLong(1));
+                        if (known.contains(change.getLong(1))) {
+                            known.add(change.getLong(1), describe(change));
                         }
                     }
                 }
             }
         }
-        return logged;
     }
 
     private static String describe(ResultSet change) throws SQLException {

@@ -119,7 +119,7 @@ public final class Writers implements AutoCloseable {
                 .await(
                         () -> unfinished.get() == 0,
                         Duration.ofSeconds(60),
-                        () -> unfinished + " commits have no outcome (" + lastTrouble + ")");
+                        () -> unfinished + " commits have no outcome (" + lastTrouble + "): " + settler.trouble());
     }
 
     /** Says that another client has committed at a position. Without this, doubts take longer to settle. */

@@ -1,0 +1,74 @@
+package io.freshet.bench.drive;
+
+import io.freshet.bench.measure.Acks;
+import io.freshet.bench.measure.Clock;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/**
+ * The positions of one source that nobody was acknowledged, and what the log has there. A gap can stay for good: an
+ * attempt that a cut held up may land after its repeat. Only {@link #ignore} may be called from other threads.
+ */
+final class Gaps {
+    private record Gap(long since, Set<String> changes) {}
+
+    private final SortedMap<Long, Gap> gaps = new TreeMap<>();
+    private final Queue<Long> foreign = new ConcurrentLinkedQueue<>();
+    private long scanned;
+
+    /** Says that a position is another client's. */
+    void ignore(long position) {
+        foreign.add(position);
+    }
+
+    /** Finds the gaps up to this position, and forgets those that have been filled. */
+    void update(Acks acks, long highest) {
+        long now = Clock.now();
+        gaps.keySet().removeIf(position -> acks.timeOf(position) != Clock.NEVER);
+        for (long position = Math.max(scanned, acks.loaded()) + 1; position <= highest; position++) {
+            if (acks.timeOf(position) == Clock.NEVER) {
+                gaps.put(position, new Gap(now, new HashSet<>()));
+            }
+        }
+        scanned = highest;
+        foreign.removeIf(position -> {
+            gaps.remove(position);
+            return position <= highest;
+        });
+    }
+
+    /** The gaps that were found before this time, and whose changes are not known. */
+    List<Long> unread(long foundBefore) {
+        return gaps.entrySet().stream()
+                .filter(gap -> gap.getValue().since() < foundBefore
+                        && gap.getValue().changes().isEmpty())
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    boolean contains(long position) {
+        return gaps.containsKey(position);
+    }
+
+    /** Notes one of the changes that the log has at a gap. */
+    void add(long position, String change) {
+        Gap gap = gaps.get(position);
+        if (gap != null) {
+            gap.changes().add(change);
+        }
+    }
+
+    /** Each known change, with the latest gap that has it. */
+    Map<String, Long> positionsByChange() {
+        Map<String, Long> positions = new HashMap<>();
+        gaps.forEach((position, gap) -> gap.changes().forEach(change -> positions.put(change, position)));
+        return positions;
+    }
+}
