@@ -12,13 +12,19 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /**
  * Times a step with one change through each operator, for each table size that is given as an argument. Two rows in five
  * share one key. {@code -Doperators=REGEX} chooses the cases.
  */
 final class OperatorBenchmark {
-    private static final int STEPS = 50_000;
+    private static final int STEPS = 10_000;
+
+    /** The median round counts, so that neither the compiler's warm-up nor a collection does. */
+    private static final int ROUNDS = 9;
+
     private static final long MOST_NANOS = 1_000_000_000;
     private static final int KEYS = 1000;
     private static final long DAY = 86_400_000_000L;
@@ -77,19 +83,28 @@ final class OperatorBenchmark {
         ranges.feed(big.table, big.rows());
         ranges.completeStep(_ -> {});
 
-        long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-        long deadline = System.nanoTime() + MOST_NANOS;
-        int steps = 0;
-        while (steps < STEPS && System.nanoTime() < deadline) {
-            steps++;
+        IntConsumer step = number -> {
             switch (each.change) {
                 case ANY_ROW -> ranges.feed(big.table, big.update(random.nextInt(rows), random.nextInt(rows)));
                 case LAST_ROW ->
                     ranges.feed(big.table, big.update(rows - 1 - random.nextInt(10), random.nextInt(rows)));
                 case SMALL_ROW -> ranges.feed(small.table, small.update(random.nextInt(KEYS), random.nextInt(rows)));
-                case TICK, DAY -> ranges.setTime(steps * tick);
+                case TICK, DAY -> ranges.setTime(number * tick);
             }
             ranges.completeStep(_ -> {});
+        };
+        return IntStream.range(0, ROUNDS)
+                .mapToDouble(round -> micros(step, 1 + round * STEPS))
+                .sorted()
+                .toArray()[ROUNDS / 2];
+    }
+
+    private static double micros(IntConsumer step, int first) {
+        long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        long deadline = System.nanoTime() + MOST_NANOS;
+        int steps = 0;
+        while (steps < STEPS && System.nanoTime() < deadline) {
+            step.accept(first + steps++);
         }
         return (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start) / 1e3 / steps;
     }

@@ -190,17 +190,21 @@ public final class TopKOperator extends Operator {
     }
 
     private void renumber(Places before, Places after, long firstPlace) {
-        for (long place = firstPlace; before.present || after.present; place++) {
-            if (!before.sameRow(after)) {
+        for (long place = firstPlace; before.present || after.present; ) {
+            // Equal rows are passed all at once, since INTERSECT ALL and EXCEPT ALL may number millions of copies.
+            boolean same = before.sameRow(after);
+            long copies = same ? Math.min(before.copiesLeft, after.copiesLeft) : 1;
+            if (!same) {
                 before.write(output, -1, place);
                 after.write(output, 1, place);
             }
-            before.advance();
-            after.advance();
+            before.advance(copies);
+            after.advance(copies);
+            place += copies;
         }
     }
 
-    /** Walks counted rows one copy at a time. */
+    /** Walks the copies of counted rows. */
     private static final class Places {
         private final RowBatch.Cursor rows;
         private long copiesLeft;
@@ -208,11 +212,12 @@ public final class TopKOperator extends Operator {
 
         Places(RowBatch batch) {
             this.rows = batch.cursor();
-            advance();
+            advance(0);
         }
 
-        void advance() {
-            if (--copiesLeft <= 0) {
+        void advance(long copies) {
+            copiesLeft -= copies;
+            if (copiesLeft <= 0) {
                 present = rows.next();
                 copiesLeft = present ? rows.diff() : 0;
             }

@@ -4,6 +4,7 @@ import io.freshet.dataflow.operator.TreeKeys;
 import io.freshet.dataflow.state.SortedBag;
 import io.freshet.dataflow.state.StateStore;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.function.ObjLongConsumer;
 
@@ -27,6 +28,11 @@ final class Intervals {
     private final ByteArrayList sought = new ByteArrayList();
     private final ByteArrayList entry = new ByteArrayList();
 
+    /** The levels of the key that was searched last, which without keys is the only one. Some may have emptied since. */
+    private final IntArrayList levels = new IntArrayList();
+
+    private final ByteArrayList levelsKey = new ByteArrayList();
+
     Intervals(StateStore store) {
         this.bag = store.sortedBag();
         this.cursor = bag.cursor();
@@ -35,6 +41,9 @@ final class Intervals {
     void add(
             ByteArrayList group, ByteArrayList low, ByteArrayList high, byte[] row, int offset, int length, long diff) {
         int level = sharedBits(low, high);
+        if (!levels.contains(level)) {
+            levels.clear();
+        }
         TreeKeys.appendRow(start(group, level, BY_LOW, low), row, offset, length);
         bag.add(sought, diff);
         TreeKeys.appendRow(start(group, level, BY_HIGH, high), row, offset, length);
@@ -48,7 +57,9 @@ final class Intervals {
             return;
         }
         int bits = Byte.SIZE * point.size();
-        for (int level = nextLevel(group, 0); level <= bits; level = nextLevel(group, level + 1)) {
+        findLevels(group);
+        for (int i = 0; i < levels.size() && levels.getInt(i) <= bits; i++) {
+            int level = levels.getInt(i);
             boolean upper = level == bits || (point.getByte(level / Byte.SIZE) << (level % Byte.SIZE) & 0x80) != 0;
             start(group, level, upper ? BY_HIGH : BY_LOW, point);
             int nodeBits = Byte.SIZE * (sought.size() - point.size()) + level;
@@ -74,10 +85,18 @@ final class Intervals {
         }
     }
 
-    /** The first level from this one on that has an interval, or more than any. */
-    private int nextLevel(ByteArrayList group, int level) {
-        boolean found = read(cursor.seek(start(group, level))) && TreeKeys.compareStarts(entry, 0, group) == 0;
-        return found ? TreeKeys.readInt(entry, group.size()) : Integer.MAX_VALUE;
+    private void findLevels(ByteArrayList group) {
+        if (!levels.isEmpty() && levelsKey.equals(group)) {
+            return;
+        }
+        levels.clear();
+        levelsKey.clear();
+        levelsKey.addAll(group);
+        for (int from = 0; read(cursor.seek(start(group, from))) && TreeKeys.compareStarts(entry, 0, group) == 0; ) {
+            int level = TreeKeys.readInt(entry, group.size());
+            levels.add(level);
+            from = level + 1;
+        }
     }
 
     private boolean read(boolean onEntry) {
