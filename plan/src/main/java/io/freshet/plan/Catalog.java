@@ -1,11 +1,9 @@
 package io.freshet.plan;
 
 import io.freshet.core.Frontier;
-import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Exprs;
-import io.freshet.plan.access.RoleChange;
 import io.freshet.plan.access.RoleDef;
 import io.freshet.plan.access.Roles;
 import java.util.ArrayList;
@@ -33,13 +31,15 @@ public final class Catalog {
     public static final String VIEW_SCHEMA = "public";
 
     private final long version;
-    private final SortedSet<String> sources;
-    private final Map<String, SourceDef> followed = new TreeMap<>();
+
+    // Only a CatalogEdit changes these, before anybody else has the catalog.
+    final SortedSet<String> sources;
+    final Map<String, SourceDef> followed = new TreeMap<>();
     private final Map<Long, TableDef> tables = new LinkedHashMap<>();
     private final Map<TableName, TableDef> tablesByName = new HashMap<>();
-    private final ViewNames views;
-    private final Replacements replacements;
-    private final List<IndexDef> indexes;
+    final ViewNames views;
+    final Replacements replacements;
+    final List<IndexDef> indexes;
     private Roles roles;
 
     private record TableName(String source, String name) {}
@@ -289,135 +289,11 @@ public final class Catalog {
      */
     public Catalog apply(List<CatalogChange> changes) {
         Catalog next = new Catalog(version + 1, snapshot(), roles);
-        List<RoleChange> roleChanges = new ArrayList<>();
-        for (CatalogChange change : changes) {
-            switch (change) {
-                case CatalogChange.CreateSource(SourceDef source) -> next.create(source);
-                case CatalogChange.AlterSource(SourceDef source) ->
-                    next.followed(source.id()).ifPresent(old -> next.followed.put(old.name(), source));
-                case CatalogChange.DropSource(long id) -> next.followed(id).ifPresent(next::drop);
-                case CatalogChange.CreateTable(TableDef table) -> next.create(table);
-                case CatalogChange.AlterTable(TableDef table) -> next.alter(table);
-                case CatalogChange.DropTable(long id) -> next.table(id).ifPresent(next::drop);
-                case CatalogChange.CreateView(ViewDef view) -> next.create(view);
-                case CatalogChange.DropView(long id) -> next.viewOfRelation(id).ifPresent(next::drop);
-                case CatalogChange.Replacing step -> next.replace(step);
-                case CatalogChange.CreateIndex(IndexDef index) -> next.create(index);
-                case CatalogChange.DropIndex(long id) -> next.indexes.removeIf(index -> index.id() == id);
-                case CatalogChange.ChangeRole(RoleChange role) -> roleChanges.add(role);
-            }
-        }
-        next.replacements.settle(next.version);
-        next.indexes.removeIf(index -> !next.isIndexable(index));
-        next.roles = roles.apply(roleChanges, id -> next.tables.containsKey(id) || next.views.ofRelation(id) != null);
+        next.roles = new CatalogEdit(next).make(changes);
         return next;
     }
 
-    private Optional<SourceDef> followed(long id) {
-        return followed.values().stream().filter(source -> source.id() == id).findFirst();
-    }
-
-    private void create(SourceDef source) {
-        if (followed(source.id()).isEmpty()) {
-            requireNoSource(source.name());
-            sources.add(source.name());
-            followed.put(source.name(), source);
-        }
-    }
-
-    private void drop(SourceDef source) {
-        tablesOf(source.name()).forEach(this::drop);
-        sources.remove(source.name());
-        followed.remove(source.name());
-    }
-
-    private void create(TableDef table) {
-        if (tables.containsKey(table.id())) {
-            return;
-        }
-        if (!sources.contains(table.source())) {
-            throw new SqlException(SqlState.INVALID_SCHEMA_NAME, "schema \"" + table.source() + "\" does not exist");
-        }
-        if (table(table.source(), table.name()).isPresent()) {
-            throw duplicate(table.name());
-        }
-        add(table);
-    }
-
-    private void alter(TableDef table) {
-        TableDef current = table(table.id()).orElseThrow(() -> missing(table.qualifiedName()));
-        if (current.descendsFrom(table)) {
-            return;
-        }
-        if (!table.descendsFrom(current)) {
-            throw new SqlException(
-                    SqlState.SERIALIZATION_FAILURE,
-                    "could not serialize access because table " + table.qualifiedName() + " was altered meanwhile");
-        }
-        for (int place : table.dropped()) {
-            if (!current.dropped().contains(place) && place < current.columns().size()) {
-                refuseIfAny(readersOf(current, place), describe(current, place));
-                replacements.forget(view -> ColumnUse.reads(view.plan(), table.id(), place));
-            }
-        }
-        add(table);
-    }
-
-    private void create(ViewDef view) {
-        if (views.ofRelation(view.relation()) != null) {
-            return;
-        }
-        requireFree(view.name());
-        requireTables(view);
-        // A view that it reads may have been replaced since it was bound.
-        Plan plan = Rebinding.of(view, views::require);
-        views.put(plan.equals(view.plan()) ? view : view.withPlan(view.id(), plan, sourcesOf(plan)));
-    }
-
-    private void create(IndexDef index) {
-        if (!indexes.contains(index)) {
-            requireFree(index.name());
-            if (!isIndexable(index)) {
-                throw new SqlException(
-                        SqlState.SERIALIZATION_FAILURE,
-                        "could not serialize access because the view of index " + index.name() + " changed meanwhile");
-            }
-            indexes.add(index);
-        }
-    }
-
-    private boolean isIndexable(IndexDef index) {
-        return viewOfRelation(index.relation()).filter(index::fits).isPresent()
-                || replacements.requested().stream().anyMatch(index::fits);
-    }
-
-    private void replace(CatalogChange.Replacing step) {
-        switch (step) {
-            case CatalogChange.ReplaceView(ViewDef view) -> {
-                requireTables(view);
-                replacements.request(view, version);
-            }
-            case CatalogChange.AbandonDrafts(long id, SqlError reason) -> replacements.abandon(id, reason);
-            case CatalogChange.CloseViews(List<Long> drafts) -> replacements.close(drafts);
-            case CatalogChange.SwitchViews change -> replacements.complete(change);
-            case CatalogChange.ForgetRetired(long id) -> replacements.forget(view -> view.id() == id);
-        }
-    }
-
-    private void drop(TableDef table) {
-        refuseIfAny(dependents(table.id()), "table " + table.qualifiedName());
-        replacements.forget(view -> view.plan().reads(table.id()));
-        tables.remove(table.id());
-        tablesByName.remove(new TableName(table.source(), table.name()));
-    }
-
-    private void drop(ViewDef view) {
-        refuseIfAny(dependents(view.id()), "materialized view " + view.name());
-        replacements.dropped(view);
-        views.remove(view.relation());
-    }
-
-    private void add(TableDef table) {
+    void add(TableDef table) {
         tables.put(table.id(), table);
         tablesByName.put(new TableName(table.source(), table.name()), table);
     }
@@ -426,47 +302,8 @@ public final class Catalog {
         return Stream.concat(views().stream(), replacements.requested().stream());
     }
 
-    /** Views and indexes share their schema. */
-    private void requireFree(String name) {
-        if (views.named(name) != null || index(name).isPresent()) {
-            throw duplicate(name);
-        }
-    }
-
-    private void requireTables(ViewDef view) {
-        for (Plan.TableScan scan : view.plan().find(Plan.TableScan.class)) {
-            TableDef bound = scan.table();
-            for (int place : table(bound.id())
-                    .orElseThrow(() -> missing(bound.qualifiedName()))
-                    .dropped()) {
-                if (ColumnUse.reads(view.plan(), bound.id(), place)) {
-                    throw new SqlException(SqlState.UNDEFINED_COLUMN, describe(bound, place) + " has been dropped");
-                }
-            }
-        }
-    }
-
-    private static String describe(TableDef table, int place) {
-        return "column " + table.columns().get(place).name() + " of table " + table.qualifiedName();
-    }
-
-    private static void refuseIfAny(List<ViewDef> dependents, String what) {
-        if (!dependents.isEmpty()) {
-            throw dependedOn(what, dependents.getFirst());
-        }
-    }
-
-    static SqlException dependedOn(String what, ViewDef dependent) {
-        return new SqlException(
-                SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-                "cannot drop " + what + " because materialized view " + dependent.name() + " depends on it");
-    }
-
-    private static SqlException duplicate(String name) {
-        return new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
-    }
-
-    static SqlException missing(String name) {
-        return new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
+    void remove(TableDef table) {
+        tables.remove(table.id());
+        tablesByName.remove(new TableName(table.source(), table.name()));
     }
 }

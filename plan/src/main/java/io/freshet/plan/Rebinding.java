@@ -40,7 +40,7 @@ final class Rebinding {
         }
         ViewDef view = definitions.apply(scan.name());
         if (view.relation() != scan.relation()) {
-            throw Catalog.missing(scan.name());
+            throw CatalogEdit.missing(scan.name());
         }
         if (view.columns().equals(scan.columns())) {
             return view.scan();
@@ -57,7 +57,7 @@ final class Rebinding {
         int place = ColumnDef.indexOf(view.columns(), column.name());
         String what = "column " + column.name() + " of materialized view " + view.name();
         if (place < 0) {
-            throw Catalog.dependedOn(what, reader);
+            throw CatalogEdit.dependedOn(what, reader);
         }
         SqlType type = view.types().get(place);
         if (!type.equals(column.type())) {

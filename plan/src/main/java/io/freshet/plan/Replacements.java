@@ -142,7 +142,7 @@ public final class Replacements {
         }
         ViewDef current = named.ofRelation(view.relation());
         if (current == null) {
-            throw Catalog.missing(view.name());
+            throw CatalogEdit.missing(view.name());
         }
         end(earlier -> earlier.view.relation() == view.relation() && earlier.batch == batch, null);
         end(earlier -> earlier.view.relation() == view.relation(), concurrent(view, "replaced again"));

@@ -39,7 +39,7 @@ final class ViewNames {
     ViewDef require(String name) {
         ViewDef view = named(name);
         if (view == null) {
-            throw Catalog.missing(name);
+            throw CatalogEdit.missing(name);
         }
         return view;
     }

@@ -1,0 +1,193 @@
+package io.freshet.plan;
+
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.plan.access.RoleChange;
+import io.freshet.plan.access.Roles;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Makes a batch of changes to a fresh copy of a catalog, and refuses those that would leave it inconsistent. */
+final class CatalogEdit {
+    private final Catalog next;
+
+    CatalogEdit(Catalog next) {
+        this.next = next;
+    }
+
+    /** Returns the roles that result. */
+    Roles make(List<CatalogChange> changes) {
+        List<RoleChange> roleChanges = new ArrayList<>();
+        for (CatalogChange change : changes) {
+            switch (change) {
+                case CatalogChange.CreateSource(SourceDef source) -> create(source);
+                case CatalogChange.AlterSource(SourceDef source) ->
+                    followed(source.id()).ifPresent(old -> next.followed.put(old.name(), source));
+                case CatalogChange.DropSource(long id) -> followed(id).ifPresent(this::drop);
+                case CatalogChange.CreateTable(TableDef table) -> create(table);
+                case CatalogChange.AlterTable(TableDef table) -> alter(table);
+                case CatalogChange.DropTable(long id) -> next.table(id).ifPresent(this::drop);
+                case CatalogChange.CreateView(ViewDef view) -> create(view);
+                case CatalogChange.DropView(long id) -> next.viewOfRelation(id).ifPresent(this::drop);
+                case CatalogChange.Replacing step -> replace(step);
+                case CatalogChange.CreateIndex(IndexDef index) -> create(index);
+                case CatalogChange.DropIndex(long id) -> next.indexes.removeIf(index -> index.id() == id);
+                case CatalogChange.ChangeRole(RoleChange role) -> roleChanges.add(role);
+            }
+        }
+        next.replacements.settle(next.version());
+        next.indexes.removeIf(index -> !isIndexable(index));
+        return next.roles().apply(roleChanges, id -> next.table(id).isPresent() || next.views.ofRelation(id) != null);
+    }
+
+    private Optional<SourceDef> followed(long id) {
+        return next.followed.values().stream()
+                .filter(source -> source.id() == id)
+                .findFirst();
+    }
+
+    private void create(SourceDef source) {
+        if (followed(source.id()).isEmpty()) {
+            next.requireNoSource(source.name());
+            next.sources.add(source.name());
+            next.followed.put(source.name(), source);
+        }
+    }
+
+    private void drop(SourceDef source) {
+        next.tablesOf(source.name()).forEach(this::drop);
+        next.sources.remove(source.name());
+        next.followed.remove(source.name());
+    }
+
+    private void create(TableDef table) {
+        if (next.table(table.id()).isPresent()) {
+            return;
+        }
+        if (!next.sources.contains(table.source())) {
+            throw new SqlException(SqlState.INVALID_SCHEMA_NAME, "schema \"" + table.source() + "\" does not exist");
+        }
+        if (next.table(table.source(), table.name()).isPresent()) {
+            throw duplicate(table.name());
+        }
+        next.add(table);
+    }
+
+    private void alter(TableDef table) {
+        TableDef current = next.table(table.id()).orElseThrow(() -> missing(table.qualifiedName()));
+        if (current.descendsFrom(table)) {
+            return;
+        }
+        if (!table.descendsFrom(current)) {
+            throw new SqlException(
+                    SqlState.SERIALIZATION_FAILURE,
+                    "could not serialize access because table " + table.qualifiedName() + " was altered meanwhile");
+        }
+        for (int place : table.dropped()) {
+            if (!current.dropped().contains(place) && place < current.columns().size()) {
+                refuseIfAny(next.readersOf(current, place), describe(current, place));
+                next.replacements.forget(view -> ColumnUse.reads(view.plan(), table.id(), place));
+            }
+        }
+        next.add(table);
+    }
+
+    private void create(ViewDef view) {
+        if (next.views.ofRelation(view.relation()) != null) {
+            return;
+        }
+        requireFree(view.name());
+        requireTables(view);
+        // A view that it reads may have been replaced since it was bound.
+        Plan plan = Rebinding.of(view, next.views::require);
+        next.views.put(plan.equals(view.plan()) ? view : view.withPlan(view.id(), plan, next.sourcesOf(plan)));
+    }
+
+    private void create(IndexDef index) {
+        if (!next.indexes.contains(index)) {
+            requireFree(index.name());
+            if (!isIndexable(index)) {
+                throw new SqlException(
+                        SqlState.SERIALIZATION_FAILURE,
+                        "could not serialize access because the view of index " + index.name() + " changed meanwhile");
+            }
+            next.indexes.add(index);
+        }
+    }
+
+    private boolean isIndexable(IndexDef index) {
+        return next.viewOfRelation(index.relation()).filter(index::fits).isPresent()
+                || next.replacements.requested().stream().anyMatch(index::fits);
+    }
+
+    private void replace(CatalogChange.Replacing step) {
+        switch (step) {
+            case CatalogChange.ReplaceView(ViewDef view) -> {
+                requireTables(view);
+                next.replacements.request(view, next.version());
+            }
+            case CatalogChange.AbandonDrafts(long id, SqlError reason) -> next.replacements.abandon(id, reason);
+            case CatalogChange.CloseViews(List<Long> drafts) -> next.replacements.close(drafts);
+            case CatalogChange.SwitchViews change -> next.replacements.complete(change);
+            case CatalogChange.ForgetRetired(long id) -> next.replacements.forget(view -> view.id() == id);
+        }
+    }
+
+    private void drop(TableDef table) {
+        refuseIfAny(next.dependents(table.id()), "table " + table.qualifiedName());
+        next.replacements.forget(view -> view.plan().reads(table.id()));
+        next.remove(table);
+    }
+
+    private void drop(ViewDef view) {
+        refuseIfAny(next.dependents(view.id()), "materialized view " + view.name());
+        next.replacements.dropped(view);
+        next.views.remove(view.relation());
+    }
+
+    /** Views and indexes share their schema. */
+    private void requireFree(String name) {
+        if (next.views.named(name) != null || next.index(name).isPresent()) {
+            throw duplicate(name);
+        }
+    }
+
+    private void requireTables(ViewDef view) {
+        for (Plan.TableScan scan : view.plan().find(Plan.TableScan.class)) {
+            TableDef bound = scan.table();
+            for (int place : next.table(bound.id())
+                    .orElseThrow(() -> missing(bound.qualifiedName()))
+                    .dropped()) {
+                if (ColumnUse.reads(view.plan(), bound.id(), place)) {
+                    throw new SqlException(SqlState.UNDEFINED_COLUMN, describe(bound, place) + " has been dropped");
+                }
+            }
+        }
+    }
+
+    private static String describe(TableDef table, int place) {
+        return "column " + table.columns().get(place).name() + " of table " + table.qualifiedName();
+    }
+
+    private static void refuseIfAny(List<ViewDef> dependents, String what) {
+        if (!dependents.isEmpty()) {
+            throw dependedOn(what, dependents.getFirst());
+        }
+    }
+
+    static SqlException dependedOn(String what, ViewDef dependent) {
+        return new SqlException(
+                SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                "cannot drop " + what + " because materialized view " + dependent.name() + " depends on it");
+    }
+
+    private static SqlException duplicate(String name) {
+        return new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
+    }
+
+    static SqlException missing(String name) {
+        return new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
+    }
+}
