@@ -1,15 +1,18 @@
 package io.freshet.flink;
 
 import io.freshet.bench.verify.Bag;
+import io.freshet.core.Hashing;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.math.BigDecimal;
 import java.time.LocalDateTime;
 import java.util.List;
+import org.apache.flink.core.memory.MemorySegment;
 import org.apache.flink.table.data.DecimalData;
 import org.apache.flink.table.data.GenericRowData;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.data.StringData;
 import org.apache.flink.table.data.TimestampData;
+import org.apache.flink.table.data.binary.BinaryStringData;
 import org.apache.flink.table.types.logical.DecimalType;
 import org.apache.flink.table.types.logical.LogicalType;
 import org.apache.flink.table.types.logical.utils.LogicalTypeChecks;
@@ -42,6 +45,14 @@ public final class Values {
         return hash;
     }
 
+    /** Flink's own hash of a string would be a good part of what a query with long ones costs. */
+    private static long hash(BinaryStringData text) {
+        MemorySegment[] segments = text.getSegments();
+        return segments.length == 1 && !segments[0].isOffHeap()
+                ? Hashing.hash(segments[0].getArray(), text.getOffset(), text.getSizeInBytes())
+                : Hashing.hash(text.toBytes());
+    }
+
     private static Object parse(String text, LogicalType type) {
         return switch (type.getTypeRoot()) {
             case BOOLEAN -> text.startsWith("t");
@@ -62,7 +73,7 @@ public final class Values {
         return switch (type.getTypeRoot()) {
             case INTEGER -> row.getInt(column);
             case BIGINT -> row.getLong(column);
-            case CHAR, VARCHAR -> row.getString(column).hashCode();
+            case CHAR, VARCHAR -> hash((BinaryStringData) row.getString(column));
             case DECIMAL ->
                 row.getDecimal(column, LogicalTypeChecks.getPrecision(type), LogicalTypeChecks.getScale(type))
                         .hashCode();

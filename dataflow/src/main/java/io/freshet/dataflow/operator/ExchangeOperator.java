@@ -6,6 +6,7 @@ import io.freshet.core.row.RowBatch;
 import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.batch.Layout;
 import io.freshet.dataflow.batch.PackedRows;
+import io.freshet.dataflow.batch.Repeats;
 import io.freshet.dataflow.batch.Sieve;
 import io.freshet.dataflow.graph.Op;
 import io.freshet.expr.Datum;
@@ -14,6 +15,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Sends each change to the range of its key, or to all. What stays in this range goes the same way, so that it comes back in one chunk with what the others sent. */
 public final class ExchangeOperator extends Operator {
@@ -39,6 +41,9 @@ public final class ExchangeOperator extends Operator {
     private final Layout layout;
     private final RowBatch.Builder[] outgoing;
 
+    /** Present if rows are sent with nothing but their key, as for a count or DISTINCT, and so often repeat. */
+    private final @Nullable Repeats repeats;
+
     private int buffered;
 
     /** An exchange by these keys or, with none and {@code broadcast}, to every range. */
@@ -56,6 +61,7 @@ public final class ExchangeOperator extends Operator {
         this.post = post;
         this.sieve = new Sieve(columns.input());
         this.packed = new PackedRows(sent, keys.size());
+        this.repeats = sent.length == keys.size() ? new Repeats() : null;
         this.layout = new Layout(columns.width(), sent);
         this.outgoing = new RowBatch.Builder[broadcast ? 1 : ranges];
         Arrays.setAll(outgoing, _ -> RowBatch.builder());
@@ -65,16 +71,20 @@ public final class ExchangeOperator extends Operator {
     public void accept(Chunk changes) {
         Chunk chunk = sieve.apply(changes);
         packed.pack(chunk);
+        long[] diffs = repeats == null ? chunk.diffs() : repeats.merge(packed, chunk);
         for (int row = 0; row < chunk.size(); row++) {
+            if (diffs[row] == 0) {
+                continue;
+            }
             long hash = packed.hashes()[row];
             if (hotHashes.isEmpty() || !hotHashes.contains(hash)) {
-                add(KeyRange.indexOf(hash, outgoing.length), chunk, row);
+                add(KeyRange.indexOf(hash, outgoing.length), diffs[row], row);
             } else if (copiesHot) {
                 for (int range = 0; range < ranges; range++) {
-                    add(range, chunk, row);
+                    add(range, diffs[row], row);
                 }
             } else {
-                add(self, chunk, row);
+                add(self, diffs[row], row);
             }
         }
         if (buffered > BUFFER_BYTES) {
@@ -82,8 +92,8 @@ public final class ExchangeOperator extends Operator {
         }
     }
 
-    private void add(int range, Chunk chunk, int row) {
-        outgoing[range].add(chunk.diffs()[row], packed.data(), packed.start(row), packed.length(row));
+    private void add(int range, long diff, int row) {
+        outgoing[range].add(diff, packed.data(), packed.start(row), packed.length(row));
         buffered += packed.length(row) + 1;
     }
 
