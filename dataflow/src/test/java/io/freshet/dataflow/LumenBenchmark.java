@@ -120,8 +120,11 @@ final class LumenBenchmark {
         for (Group group : groups) {
             if (groups.size() < lumen.views().size()) {
                 System.out.printf(
-                        "    %8.2f %6d MB  %s%n",
-                        group.nanos / nanosPerUnit, group.ranges.stateBytes() >> 20, group.name);
+                        "    %8.2f %6d MB of state %8.1f MB exchanged  %s%n",
+                        group.nanos / nanosPerUnit,
+                        group.ranges.stateBytes() >> 20,
+                        group.ranges.takeExchangedBytes() / 1e6,
+                        group.name);
             }
             group.nanos = 0;
             group.outputRows = 0;

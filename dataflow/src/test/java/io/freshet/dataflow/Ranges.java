@@ -20,6 +20,7 @@ final class Ranges {
 
     private final List<TableInput> inputs;
     private final List<RangeDataflow> ranges;
+    private long exchangedBytes;
 
     Ranges(Dataflow dataflow, int count, Limits limits) {
         this.inputs = dataflow.inputs();
@@ -72,6 +73,7 @@ final class Ranges {
                 ranges.stream().map(range -> range.beginPass(moreInput)).toList();
         while (!sent.getFirst().isEmpty()) {
             List<List<byte[]>> before = sent;
+            before.forEach(messages -> messages.forEach(message -> exchangedBytes += message.length));
             sent = IntStream.range(0, ranges.size())
                     .mapToObj(to -> ranges.get(to)
                             .nextStage(before.stream().map(from -> from.get(to)).toList()))
@@ -93,6 +95,17 @@ final class Ranges {
                 range.takeOutput(PIECE_BYTES).forEach(output);
             }
         }
+    }
+
+    /** What the ranges have sent each other, and themselves, since the last call. */
+    long takeExchangedBytes() {
+        long bytes = exchangedBytes;
+        exchangedBytes = 0;
+        return bytes;
+    }
+
+    long mostStateBytes() {
+        return ranges.stream().mapToLong(RangeDataflow::stateBytes).max().orElseThrow();
     }
 
     long stateBytes() {

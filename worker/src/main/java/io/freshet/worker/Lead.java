@@ -1,6 +1,5 @@
 package io.freshet.worker;
 
-
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.controller.placement.RangeReport.Phase;
 import io.freshet.controller.placement.Run;

@@ -131,13 +131,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
             return new RangeReport(run.id(), phase(), false, waitingFor, peer, List.of());
         }
         leased = lead.holdsLeases();
-        return new RangeReport(
-                run.id(),
-                lead.phase(),
-                leased,
-                lead.waitingFor(waitingFor),
-                peer,
-                lead.dropped());
+        return new RangeReport(run.id(), lead.phase(), leased, lead.waitingFor(waitingFor), peer, lead.dropped());
     }
 
     /** Only range 0 knows whether the run has caught up. */

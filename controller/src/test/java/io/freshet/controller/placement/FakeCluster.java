@@ -1,5 +1,6 @@
 package io.freshet.controller.placement;
 
+import io.freshet.controller.load.HotKey;
 import io.freshet.controller.load.RangeLoad;
 import io.freshet.controller.load.ViewShares;
 import io.freshet.controller.moments.MomentLog;
@@ -27,6 +28,8 @@ import java.util.stream.IntStream;
 final class FakeCluster {
     static final int FILL_TICKS = 10;
     static final int TICKS_A_SECOND = 20;
+    /** What every range reads. */
+    static final int ROWS_A_SECOND = 1000;
     /** Each has one table, whose id is its place here. */
     static final List<String> SOURCES = List.of("a", "b", "c", "d", "e", "f");
 
@@ -43,6 +46,7 @@ final class FakeCluster {
     Catalog catalog = Catalog.empty(SOURCES);
     Placement placement = Placement.EMPTY;
     long rangeLimitBytes = Long.MAX_VALUE;
+    List<HotKey> hotKeys = List.of();
     long brokenView;
     int runsStarted;
 
@@ -124,15 +128,22 @@ final class FakeCluster {
     private void report() {
         List<RangeReport> reports =
                 placement.runs().stream().map(this::reportOf).toList();
-        Map<Long, RangeLoad> loads = new HashMap<>();
-        for (Run run : placement.runs()) {
-            double share = cores.getOrDefault(run.views().getFirst(), 0.0)
-                    / run.workers().size();
-            loads.put(
-                    run.id(),
-                    new RangeLoad(share, 0, 0, Long.MAX_VALUE, 0, List.of(), isFilled(run), 0, ViewShares.NONE));
+        for (WorkerId worker : alive) {
+            Map<Long, RangeLoad> loads = new HashMap<>();
+            placement.runs().forEach(run -> loads.put(run.id(), loadOf(run, worker)));
+            workers.heard(worker, rangeLimitBytes, reports, loads);
         }
-        alive.forEach(worker -> workers.heard(worker, rangeLimitBytes, reports, loads));
+    }
+
+    /** Until a run knows of the hot key, its first range has that key's half of the work on top of its share. */
+    private RangeLoad loadOf(Run run, WorkerId worker) {
+        int ranges = run.workers().size();
+        double share = 1.0 / ranges;
+        if (!run.hotKeys().containsAll(hotKeys.stream().map(HotKey::withoutRate).toList())) {
+            share = share / 2 + (worker.equals(run.workers().getFirst()) ? 0.5 : 0);
+        }
+        double used = share * cores.getOrDefault(run.views().getFirst(), 0.0);
+        return new RangeLoad(used, ROWS_A_SECOND, 0, Long.MAX_VALUE, 0, hotKeys, isFilled(run), 0, ViewShares.NONE);
     }
 
     private RangeReport reportOf(Run run) {

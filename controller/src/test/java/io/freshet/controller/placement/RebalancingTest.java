@@ -3,6 +3,7 @@ package io.freshet.controller.placement;
 import static io.freshet.controller.placement.FakeCluster.TICKS_A_SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.controller.load.HotKey;
 import io.freshet.runtime.config.NodeSpec;
 import java.util.List;
 import java.util.Map;
@@ -160,6 +161,24 @@ class RebalancingTest {
         cluster.cores.put(10L, 0.1);
         runSeconds(80);
         assertThat(widths()).containsExactly(1, 1);
+    }
+
+    @Test
+    void aHotKeyIsSpreadOnlyOnceItsRangeIsBusy() {
+        addMachines(8, 1, 1);
+        cluster.tableRows.put(0L, 12_000_000L);
+        cluster.createView(10, 0);
+        cluster.run(2 * TICKS_A_SECOND);
+        HotKey key = new HotKey("a.t", "id", "1", FakeCluster.ROWS_A_SECOND / 2);
+        cluster.hotKeys = List.of(key);
+        cluster.cores.put(10L, 0.2);
+        assertAtRest();
+        cluster.cores.put(10L, 1.0);
+        runSeconds(40);
+        assertThat(cluster.placement.runs())
+                .hasSize(2)
+                .allMatch(run -> run.hotKeys().equals(List.of(key.withoutRate())));
+        assertAtRest();
     }
 
     @Test

@@ -41,9 +41,9 @@ final class BigCluster {
 
     private final List<Desk> desks = new ArrayList<>();
 
-    BigCluster(int machines, int copies) {
+    BigCluster(int machines, int copies, int replicas) {
         lumen = new Miniature(copies);
-        sim = new Simulation(1, config(machines, copies));
+        sim = new Simulation(1, config(machines, copies, replicas));
         sim.setEventSpacing(Duration.ofNanos(10));
         sim.config().nodes().forEach(node -> sim.node(node.name()).start(this::startNode));
         await(desks.getFirst().controller.changeCatalog(lumen.tables));
@@ -132,17 +132,23 @@ final class BigCluster {
         return future.join();
     }
 
-    private static ClusterConfig config(int machines, int copies) {
+    private static ClusterConfig config(int machines, int copies, int replicas) {
         ClusterConfig plain =
                 SimClusters.of(Miniature.sources(copies), 2 * copies, WORKERS_A_MACHINE * machines, 2 * copies);
         List<NodeSpec> nodes = new ArrayList<>();
+        List<NodeSpec> all = new ArrayList<>(plain.nodes());
+        for (String source : plain.sources()) {
+            for (int number = plain.replicas(source).size() + 1; number <= replicas; number++) {
+                all.add(SimClusters.alone(NodeSpec.replica(source, number, "", 1)));
+            }
+        }
         int workers = 0;
-        for (NodeSpec node : plain.nodes()) {
+        for (NodeSpec node : all) {
             int machine = node.role() == Role.WORKER ? workers++ / WORKERS_A_MACHINE : nodes.size() % machines;
             nodes.add(node.on("machine-" + machine, "zone-" + machine % ZONES));
         }
         return plain.withNodes(nodes)
-                .withSetting("placement.range_rows", 3_000_000 / Miniature.SHRINK)
+                .withSetting("placement.range_rows", 2_000_000 / Miniature.SHRINK)
                 .withSetting("placement.spread_rows", 2000 / Miniature.SHRINK);
     }
 }

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -27,16 +28,14 @@ final class Miniature {
 
     /** One of Lumen's sources. */
     enum Source {
-        CARRIERS(325, 6_000),
-        ORDERS(4400, 10_000),
-        SHIPMENTS(5400, 24_000);
+        CARRIERS(325),
+        ORDERS(4400),
+        SHIPMENTS(5400);
 
         final int rows;
-        final int commitsPerSecond;
 
-        Source(int rows, int commitsPerSecond) {
+        Source(int rows) {
             this.rows = rows;
-            this.commitsPerSecond = commitsPerSecond;
         }
 
         String of(int copy) {
@@ -87,7 +86,7 @@ final class Miniature {
     }
 
     Shape shapeOf(long view) {
-        return shapeOfView.getOrDefault(view, SHAPES.getFirst());
+        return Objects.requireNonNull(shapeOfView.get(view));
     }
 
     Operation load(Source source, int copy) {

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class ScaleSimulationTest {
     @Test
     void twoHundredWorkersAllComputeForLeasesWithFewLinksAndOutliveAMachine() {
-        BigCluster cluster = new BigCluster(50, 1);
+        BigCluster cluster = new BigCluster(50, 1, 2);
         assertThat(cluster.runs().stream()
                         .filter(RunLoad::leased)
                         .flatMap(run -> run.ranges().stream().map(RunLoad.Range::worker)))

@@ -9,10 +9,11 @@ import java.time.Duration;
  */
 public record Heard(long atNanos, Vitals vitals) {
     /** Long enough for a node to give up on a silent keeper and reach the next. */
-    private static final Duration SILENT_AFTER = Duration.ofSeconds(4);
+    private static final Duration LATE_AFTER = Duration.ofSeconds(3);
 
     public boolean isRecent(long nowNanos) {
-        return nowNanos - atNanos < SILENT_AFTER.toNanos();
+        return nowNanos - atNanos
+                < LATE_AFTER.plusSeconds(2L * vitals.periodSeconds() - 1).toNanos();
     }
 
     Heard later(Heard other) {

@@ -13,10 +13,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's side of the roll. It stays with one keeper for as long as that answers. */
 public final class Heartbeat {
-    private static final Duration PERIOD = Duration.ofSeconds(1);
+    /** The keepers get this many heartbeats a second between them, however big the cluster. */
+    private static final int MOST_A_SECOND = 1000;
+
     private static final Duration TIMEOUT = Duration.ofMillis(900);
 
     private final Env env;
+    private final int periodSeconds;
     private @Nullable CallClient<RollCall.Request, RollCall.Reply> keeper;
     private int turn;
     private long lastCpuMillis;
@@ -24,6 +27,7 @@ public final class Heartbeat {
 
     private Heartbeat(Env env) {
         this.env = env;
+        this.periodSeconds = Math.max(Math.ceilDiv(env.config().nodes().size(), MOST_A_SECOND), 1);
         this.turn = env.self().name().hashCode();
         this.lastNanos = env.nanoTime();
     }
@@ -38,7 +42,7 @@ public final class Heartbeat {
             RollKeeper.start(env);
         }
         Heartbeat heartbeat = new Heartbeat(env);
-        env.every(PERIOD, () -> examine.accept(heartbeat::send));
+        env.every(Duration.ofSeconds(heartbeat.periodSeconds), () -> examine.accept(heartbeat::send));
     }
 
     private void send(NodeStatus status, List<Vitals.Meter> meters) {
@@ -73,6 +77,7 @@ public final class Heartbeat {
                 footprint.residentBytes(),
                 jvm.totalMemory() - jvm.freeMemory(),
                 jvm.maxMemory(),
-                meters);
+                meters,
+                periodSeconds);
     }
 }

@@ -9,6 +9,7 @@ import java.util.Map;
  *
  * @param cpuMillis the CPU time of its process so far
  * @param milliCores its use of CPU since its last heartbeat, in thousandths of a core
+ * @param periodSeconds how long it will be until its next heartbeat
  */
 public record Vitals(
         NodeStatus status,
@@ -17,7 +18,8 @@ public record Vitals(
         long residentBytes,
         long heapBytes,
         long maxHeapBytes,
-        List<Meter> meters) {
+        List<Meter> meters,
+        int periodSeconds) {
 
     /** The present value of one of the node's gauges or counters. */
     public record Meter(String name, String description, boolean isCounter, Map<String, String> tags, double value) {}
