@@ -20,6 +20,7 @@ final class Page {
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long FREE = 0;
     private static final int MIN_SLOTS = 4;
+    private static final int SPREAD = 0x9E3779B1;
     /** Just under three quarters of 1,024 slots, since a split may leave every entry on one side. */
     private static final int MAX_ENTRIES = 752;
 
@@ -81,13 +82,13 @@ final class Page {
 
     /** Reads the memory that a lookup of this place starts with. The result means nothing. */
     int touchSlot(long place) {
-        return (int) slots[(int) place & (slots.length - 1)];
+        return (int) slots[homeOf(place)];
     }
 
     /** Reads the record that a lookup of this place will probably find, or else the end, where it would be put. */
     int touchRecord(long place) {
         int mask = slots.length - 1;
-        int index = (int) place & mask;
+        int index = homeOf(place);
         while (slots[index] != FREE && placeOf(slots[index]) != place) {
             index = (index + 1) & mask;
         }
@@ -156,10 +157,18 @@ final class Page {
         return half;
     }
 
+    /**
+     * Where the search for a place starts. Each size of table has an order of its own. Otherwise entries that come from a
+     * scan of a bigger page, as they do in every big commit and checkpoint, would pile up in one run of slots.
+     */
+    private int homeOf(long place) {
+        return ((int) place * (SPREAD + SPREAD * slots.length)) >>> Integer.numberOfLeadingZeros(slots.length - 1);
+    }
+
     /** The slot that holds the key, or else the free one at which the search ended. */
     private int find(long place, Slice key) {
         int mask = slots.length - 1;
-        int index = (int) place & mask;
+        int index = homeOf(place);
         while (slots[index] != FREE
                 && (placeOf(slots[index]) != place
                         || !keyAt(offsetOf(slots[index])).equals(key))) {
@@ -196,7 +205,7 @@ final class Page {
 
     private void occupy(long slot) {
         int mask = slots.length - 1;
-        int index = (int) placeOf(slot) & mask;
+        int index = homeOf(placeOf(slot));
         while (slots[index] != FREE) {
             index = (index + 1) & mask;
         }
@@ -210,7 +219,7 @@ final class Page {
         int mask = slots.length - 1;
         int hole = index;
         for (int next = (hole + 1) & mask; slots[next] != FREE; next = (next + 1) & mask) {
-            int home = (int) placeOf(slots[next]) & mask;
+            int home = homeOf(placeOf(slots[next]));
             if (((next - home) & mask) >= ((next - hole) & mask)) {
                 slots[hole] = slots[next];
                 hole = next;

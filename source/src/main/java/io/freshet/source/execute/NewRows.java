@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The run of an INSERT or a COPY. */
 final class NewRows implements Execution {
+    private static final int ROWS_PER_PREFETCH = 32;
+
     private final TableShape shape;
     private final Supplier<@Nullable Slice> next;
     private final Consumer<Slice> store;
@@ -35,7 +37,28 @@ final class NewRows implements Execution {
     /** Inserts the rows that came with the step. */
     static NewRows ofLoad(Inputs inputs) {
         RowBatch.Cursor rows = inputs.rows().cursor();
-        return new NewRows(inputs.work().shape(), () -> rows.next() ? Slice.of(rows) : null, insertInto(inputs));
+        RowBatch.Cursor ahead = inputs.rows().cursor();
+        long[] places = new long[ROWS_PER_PREFETCH];
+        int[] taken = {0};
+        return new NewRows(
+                inputs.work().shape(),
+                () -> {
+                    if (taken[0]++ % places.length == 0) {
+                        prefetch(inputs.work(), ahead, places);
+                    }
+                    return rows.next() ? Slice.of(rows) : null;
+                },
+                insertInto(inputs));
+    }
+
+    /** Each key of a big load misses the cache, and many misses at once take little longer than one. */
+    private static void prefetch(TableWork work, RowBatch.Cursor ahead, long[] places) {
+        int count = 0;
+        while (count < places.length && ahead.next()) {
+            places[count++] = work.shape().keyOf(Slice.of(ahead)).place();
+        }
+        work.overlay().prefetch(places, count);
+        work.table().prefetch(places, count);
     }
 
     /** Stores rows as a plain INSERT does. */

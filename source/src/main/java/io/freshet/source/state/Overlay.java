@@ -53,6 +53,11 @@ public final class Overlay {
         return value.isEmpty() ? null : value;
     }
 
+    /** Brings in the memory that lookups of these places will need. */
+    public void prefetch(long[] places, int count) {
+        entries.prefetch(places, count);
+    }
+
     /** Whether the overlay decides what this key holds. */
     public boolean covers(Slice key) {
         return hidesTable || entries.get(key) != null;

@@ -71,6 +71,11 @@ public final class Table {
         return base.get(key);
     }
 
+    /** Brings in the memory that lookups of these places will need. */
+    public void prefetch(long[] places, int count) {
+        base.prefetch(places, count);
+    }
+
     /** Applies one change. The slices may not be this table's own. */
     public void write(Slice key, @Nullable Slice oldRow, @Nullable Slice newRow) {
         Check.that(Objects.equals(get(key), oldRow), "a change does not start from the stored row in %s", this);
