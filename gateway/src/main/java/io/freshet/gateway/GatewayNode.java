@@ -35,12 +35,13 @@ public final class GatewayNode implements Node {
     private final List<Listener> listeners;
 
     private GatewayNode(NettyEnv env) {
+        Metrics metrics = new Metrics(env.metrics());
         mirror = Mirror.start(env);
         controller = new ControllerClient(env, mirror::adopt);
         mirror.adopt(controller.catalog());
         meters = Meters.in(env.metrics());
         Throttle throttle = new Throttle(env, controller, mirror);
-        Metrics metrics = new Metrics(env.metrics());
+
         NettyEnv watching = env.fork("monitor");
         Monitor monitor = new Monitor(new Cluster(watching, controller, mirror, meters, throttle));
         Exhibitor exhibitor = new Exhibitor(watching);

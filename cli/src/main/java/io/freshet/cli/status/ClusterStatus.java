@@ -7,6 +7,7 @@ import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
+import io.freshet.runtime.tls.Tls;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public record ClusterStatus(List<Node> nodes, List<Source> sources, List<ViewStatus> views, boolean viewsKnown) {
 
     private static final int GATEWAYS_ASKED = 4;
+
+    /** On a small machine, a new JVM takes seconds over its first TLS handshake. */
+    private static final Duration TLS_ALLOWANCE = Duration.ofSeconds(5);
 
     /**
      * One node.
@@ -56,7 +60,8 @@ public record ClusterStatus(List<Node> nodes, List<Source> sources, List<ViewSta
     public static ClusterStatus of(LocalCluster cluster, Admin admin, Duration timeLeft) {
         ClusterConfig config = admin.config();
         CompletableFuture<Optional<List<ViewStatus>>> asking = ViewStatus.ask(
-                Logins.gateways(config).values().stream().limit(GATEWAYS_ASKED).toList(), timeLeft);
+                Logins.gateways(config).values().stream().limit(GATEWAYS_ASKED).toList(),
+                timeLeft.plus(encrypts(config) ? TLS_ALLOWANCE : Duration.ZERO));
         Map<String, NodeStatus> answers = admin.statuses(timeLeft);
         List<Node> nodes = config.nodes().stream()
                 .map(node -> node(cluster, node, answers.get(node.name())))
@@ -64,8 +69,14 @@ public record ClusterStatus(List<Node> nodes, List<Source> sources, List<ViewSta
         List<Source> sources = config.sources().stream()
                 .map(name -> source(config, name, answers))
                 .toList();
-        Optional<List<ViewStatus>> views = asking.join();
+        boolean anyGateway = config.names(Role.GATEWAY).stream().anyMatch(answers::containsKey);
+        Optional<List<ViewStatus>> views =
+                anyGateway || !encrypts(config) ? asking.join() : asking.getNow(Optional.empty());
         return new ClusterStatus(nodes, sources, views.orElse(List.of()), views.isPresent());
+    }
+
+    private static boolean encrypts(ClusterConfig config) {
+        return config.names(Role.GATEWAY).stream().anyMatch(name -> Tls.isOn("client_tls", config.node(name), config));
     }
 
     private static Node node(LocalCluster cluster, NodeSpec node, @Nullable NodeStatus answer) {

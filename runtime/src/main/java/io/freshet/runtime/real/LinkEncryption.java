@@ -51,7 +51,7 @@ final class LinkEncryption {
                 .orElse(null);
         if (issued != null) {
             // A bad file is reported now, rather than by each link.
-            var _ = issued.own.leaf();
+
             var _ = callers();
         }
     }
@@ -102,7 +102,7 @@ final class LinkEncryption {
                             ? builder.trustManager(InsecureTrustManagerFactory.INSTANCE)
                                     .endpointIdentificationAlgorithm(null)
                             : builder.trustManager(issued.authority)
-                                    .keyManager(issued.own.certificate(), issued.own.key())
+                                    .keyManager(issued.own.privateKey(), issued.own.chain())
                                     .endpointIdentificationAlgorithm("HTTPS"));
         }
         return callers;

@@ -17,7 +17,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
-import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
 import org.bouncycastle.asn1.x500.style.BCStyle;
@@ -31,8 +30,6 @@ import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
-import org.bouncycastle.openssl.PEMParser;
-import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
@@ -64,15 +61,9 @@ public record Identity(PrivateKey key, X509Certificate certificate) {
     }
 
     /** Reads what {@link #save} wrote. */
-    public static Identity load(Path certificateFile, Path keyFile) throws IOException {
-        try (PEMParser pem = new PEMParser(Files.newBufferedReader(keyFile))) {
-            if (!(pem.readObject() instanceof PrivateKeyInfo key)) {
-                throw new IOException(keyFile + " is not an unencrypted PKCS#8 key");
-            }
-            return new Identity(
-                    new JcaPEMKeyConverter().getPrivateKey(key),
-                    Tls.readChain(certificateFile).getFirst());
-        }
+    public static Identity load(Path certificateFile, Path keyFile) {
+        Tls.Pair files = new Tls.Pair(certificateFile.toFile(), keyFile.toFile());
+        return new Identity(files.privateKey(), files.leaf());
     }
 
     /** Writes two new PEM files. Only its owner can read the key. */

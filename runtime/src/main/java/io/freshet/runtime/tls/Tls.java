@@ -1,5 +1,7 @@
 package io.freshet.runtime.tls;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.netty.handler.ssl.OpenSsl;
@@ -13,23 +15,31 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PrivateKey;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLException;
 
 /** Reads the TLS settings. Whatever is wrong with them is an {@link IllegalArgumentException} of one line. */
 public final class Tls {
+    private static final Pattern PKCS8 = Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]*)");
+
     private Tls() {}
 
     /**
      * A certificate, with any intermediates after it, and its key, as PEM files.
      *
-     * @param prefix what the names of their two settings start with
      */
-    public record Pair(String prefix, File certificate, File key) {
+    public record Pair(File certificate, File key) {
         /** The files that {@code PREFIX.certificate} and {@code PREFIX.key} name, if they are set. */
         public static Optional<Pair> of(ClusterConfig config, String prefix) {
             Optional<File> certificate = file(config, prefix + ".certificate");
@@ -38,25 +48,47 @@ public final class Tls {
                 throw new IllegalArgumentException(
                         "set both " + prefix + ".certificate and " + prefix + ".key, or neither");
             }
-            return certificate.map(file -> new Pair(prefix, file, key.orElseThrow()));
+            return certificate.map(file -> new Pair(file, key.orElseThrow()));
         }
 
         public SslContextBuilder forServer() {
-            return SslContextBuilder.forServer(certificate, key);
+            return SslContextBuilder.forServer(privateKey(), chain());
+        }
+
+        /** Read here, because Netty's reader starts Bouncy Castle, which costs each process a second. */
+        public PrivateKey privateKey() {
+            try {
+                Matcher pem = PKCS8.matcher(Files.readString(key.toPath(), ISO_8859_1));
+                if (!pem.find()) {
+                    throw new IOException("convert it with openssl pkcs8 -topk8 -nocrypt");
+                }
+                return KeyFactory.getInstance(leaf().getPublicKey().getAlgorithm())
+                        .generatePrivate(
+                                new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(pem.group(1))));
+            } catch (IOException | GeneralSecurityException e) {
+                throw new IllegalArgumentException(
+                        key + " is not the unencrypted PKCS#8 key of " + certificate + ": " + e.getMessage(), e);
+            }
+        }
+
+        public List<X509Certificate> chain() {
+            try (InputStream pem = Files.newInputStream(certificate.toPath())) {
+                List<X509Certificate> chain = CertificateFactory.getInstance("X.509").generateCertificates(pem).stream()
+                        .map(X509Certificate.class::cast)
+                        .toList();
+                if (chain.isEmpty()) {
+                    throw new IOException("it is empty");
+                }
+                chain.getFirst().checkValidity();
+                return chain;
+            } catch (IOException | CertificateException e) {
+                throw new IllegalArgumentException(certificate + " is not a valid certificate: " + e.getMessage(), e);
+            }
         }
 
         /** The certificate itself, which must be valid now. */
         public X509Certificate leaf() {
-            try {
-                X509Certificate leaf = readChain(certificate.toPath()).getFirst();
-                leaf.checkValidity();
-                return leaf;
-            } catch (IOException | CertificateException e) {
-                throw new IllegalArgumentException(
-                        "setting " + prefix + ".certificate: " + certificate + " is not a valid certificate ("
-                                + e.getMessage() + ")",
-                        e);
-            }
+            return chain().getFirst();
         }
     }
 
@@ -89,20 +121,6 @@ public final class Tls {
                     .build();
         } catch (SSLException e) {
             throw new IllegalArgumentException("the TLS certificate and key can't be used: " + e.getMessage(), e);
-        }
-    }
-
-    static List<X509Certificate> readChain(Path file) throws IOException {
-        try (InputStream pem = Files.newInputStream(file)) {
-            List<X509Certificate> chain = CertificateFactory.getInstance("X.509").generateCertificates(pem).stream()
-                    .map(X509Certificate.class::cast)
-                    .toList();
-            if (chain.isEmpty()) {
-                throw new IOException(file + " holds no certificate");
-            }
-            return chain;
-        } catch (CertificateException e) {
-            throw new IOException(e.getMessage(), e);
         }
     }
 
