@@ -6,6 +6,7 @@ import io.freshet.checker.client.Gateways;
 import io.freshet.checker.client.LumenLoad;
 import io.freshet.checker.cluster.Pause;
 import io.freshet.checker.fault.Limits;
+import io.freshet.checker.fault.Stage;
 import io.freshet.checker.judge.Judge;
 import io.freshet.checker.judge.Promise;
 import io.freshet.checker.judge.Sighting;
@@ -18,7 +19,6 @@ import io.freshet.checker.model.View;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
@@ -48,19 +48,15 @@ final class Audit implements AutoCloseable {
     private volatile Duration lumenBehind = Duration.ZERO;
 
     /** Starts every client. */
-    Audit(
-            Gateways gateways,
-            Frontier start,
-            @Nullable LumenLoad lumen,
-            Verdict verdict,
-            SplittableRandom random,
-            Path folder)
+    Audit(Gateways gateways, Frontier start, @Nullable LumenLoad lumen, Stage.Setting setting, SplittableRandom random)
             throws SQLException, IOException {
+        Verdict verdict = setting.verdict();
         Judge judge = new Judge(start, verdict);
         this.context = new Context(gateways, judge, verdict, new Meter());
-        this.crowd = new Crowd(context, lumen, random);
+        this.crowd = new Crowd(context, lumen, setting.cluster().retention(), random);
         this.lumen = lumen;
-        this.timeline = new PrintWriter(Files.newBufferedWriter(folder.resolve("timeline.tsv")), true);
+        this.timeline =
+                new PrintWriter(Files.newBufferedWriter(setting.scratch().resolve("timeline.tsv")), true);
         timeline.println("time\tfreshness_ms\tresumed_ms\twrite_ms\tlumen_commits_per_s");
         if (lumen != null) {
             lumen.start();

@@ -12,6 +12,7 @@ import io.freshet.checker.cluster.Pause;
 import io.freshet.checker.fault.Faults;
 import io.freshet.checker.fault.Stage;
 import io.freshet.checker.judge.Promise;
+import io.freshet.checker.judge.Tally;
 import io.freshet.checker.judge.Verdict;
 import io.freshet.checker.measure.Footprint;
 import io.freshet.checker.model.Frontier;
@@ -35,7 +36,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-/** The checker's command. It exits with 0 only if every promise held. */
+/** The checker's command. It exits with 0 only if every promise held and every named fault happened. */
 @Command(
         name = "checker/run",
         description = "Start a cluster, play faults on it under load, and judge everything that its clients see.",
@@ -134,7 +135,7 @@ public final class Checker implements Callable<Integer> {
             if (lumen != null) {
                 lumen.recompute();
             }
-            return summarize(verdict);
+            return summarize(verdict, faults);
         }
     }
 
@@ -150,8 +151,8 @@ public final class Checker implements Callable<Integer> {
         inspector.awaitWhole();
         Frontier start = Crowd.prepare(gateways.all().getFirst());
         try (LumenLoad lumen = loadLumen(gateways, setting.scratch(), verdict);
-                Audit audit =
-                        new Audit(gateways, start, lumen, verdict, new SplittableRandom(seed), setting.scratch())) {
+                Audit audit = new Audit(
+                        gateways, keptFrom(start, setting.cluster()), lumen, setting, new SplittableRandom(seed))) {
             if (inspector.awaitWhole() && warmUp(audit)) {
                 verdict.announce("warm");
                 play(programme, inspector, new Director(inspector, audit, setting, !isUntimed));
@@ -166,12 +167,19 @@ public final class Checker implements Callable<Integer> {
         }
     }
 
+    /** A log that is kept only briefly has lost the start by the time that Lumen is loaded. */
+    private static Frontier keptFrom(Frontier start, Cluster cluster) throws IOException, SQLException {
+        boolean isBrief = cluster.retention().compareTo(Duration.ofMinutes(5)) < 0;
+        return isBrief ? Crowd.heads(cluster.gateways().getFirst()) : start;
+    }
+
     /** Plays the part of a machine that only holds nodes. They stay up while the clients finish. */
     private void host(Programme programme, Stage.Setting setting) throws IOException {
         Inspector inspector = new Inspector(setting.cluster(), setting.verdict());
         play(programme, inspector, (name, status, random) -> {
             setting.verdict().announce("FAULT " + name + ", " + Footprint.of(status.nodes(Node::runsHere)));
             Faults.named(name).play(new Stage(setting, status, null, random));
+            setting.verdict().tally().end(name);
             return true;
         });
         Pause.millis(Audit.PATIENCE.multipliedBy(2).toMillis());
@@ -204,12 +212,19 @@ public final class Checker implements Callable<Integer> {
                 gateways, load, history, verdict, spec.commandLine().getOut());
     }
 
-    private static int summarize(Verdict verdict) {
+    private static int summarize(Verdict verdict, List<String> named) {
         Map<Promise, Long> violations = verdict.violations();
         verdict.checked()
                 .forEach((promise, count) -> verdict.announce("%-14s %,12d checks %,8d broken"
                         .formatted(promise, count, violations.getOrDefault(promise, 0L))));
-        verdict.announce(violations.isEmpty() ? "PASSED" : "FAILED " + violations.keySet());
-        return violations.isEmpty() ? 0 : 1;
+        Tally tally = verdict.tally();
+        verdict.announce(tally.toString());
+        if (!violations.isEmpty()) {
+            verdict.announce("FAILED " + violations.keySet());
+            return 1;
+        }
+        boolean isComplete = tally.hasAll(named);
+        verdict.announce(isComplete ? "PASSED" : "INCOMPLETE: no promise was broken, but a named fault did not happen");
+        return isComplete ? 0 : 3;
     }
 }

@@ -74,7 +74,17 @@ final class Director implements Programme.Player {
                                 waits.worst(Wait.Kind.WRITE).toMillis(),
                                 recovery.toMillis(),
                                 repair.toMillis(),
-                                broken.isEmpty() ? "ok" : "BROKEN " + broken));
+                                outcome(verdict.tally().end(name), broken)));
         return isCurrent && isWhole;
+    }
+
+    private String outcome(boolean isDealt, Map<Promise, Long> broken) {
+        if (!broken.isEmpty()) {
+            return (isDealt ? "" : "NOT DEALT, ") + "BROKEN " + broken;
+        }
+        if (!isDealt) {
+            return "NOT DEALT";
+        }
+        return isTimed ? "ok" : "ok, times not judged";
     }
 }

@@ -60,10 +60,9 @@ record Programme(List<String> named, Duration randomFor, long seed) {
         Pause.until(due.minus(LOOK_AHEAD));
         Status status = inspector.cluster().status();
         Optional<String> missing = inspector.missing(status);
-        if (missing.isPresent()) {
-            inspector.verdict().announce("LEFT OUT " + name + ": " + missing.get());
-        } else if (Instant.now().isAfter(due)) {
-            inspector.verdict().announce("LEFT OUT " + name + ": this machine is late for it");
+        if (missing.isPresent() || Instant.now().isAfter(due)) {
+            inspector.verdict().announce("LEFT OUT " + name + ": " + missing.orElse("this machine is late for it"));
+            inspector.verdict().tally().leaveOut(name);
         } else {
             Pause.until(due);
             player.play(name, status, random);

@@ -20,6 +20,9 @@ import org.postgresql.PGConnection;
  * that has recovered, so that both gateways always have clients.
  */
 public abstract class Client {
+    /** The error for a frontier or a range of the log that is no longer kept. */
+    static final String TOO_OLD = "72000";
+
     private static final Duration TIME_AWAY = Duration.ofSeconds(3);
     /** Lost connections, rollbacks, timeouts, shutdowns and full disks. A fault explains no other error. */
     private static final List<String> EXPECTED_ERRORS = List.of("08", "40", "53", "57", "58");

@@ -6,6 +6,7 @@ import io.freshet.checker.model.Frontier;
 import io.freshet.checker.model.Table;
 import io.freshet.checker.model.View;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
@@ -26,7 +27,7 @@ public final class Crowd {
     private final List<Client> readers = new ArrayList<>();
     private final List<Client> followers = new ArrayList<>();
 
-    public Crowd(Context context, @Nullable LumenLoad lumen, SplittableRandom random) {
+    public Crowd(Context context, @Nullable LumenLoad lumen, Duration retention, SplittableRandom random) {
         writers.add(new Writer(context, 0, Writer.Style.RELAY, View.SOURCES, random.split()));
         for (String source : View.SOURCES) {
             for (int id = 1; id <= PATIENT_WRITERS + 1; id++) {
@@ -48,6 +49,9 @@ public final class Crowd {
                 readers.add(new Reader(context, style, home, random.split()));
             }
         }
+        for (String source : View.SOURCES) {
+            readers.add(new Archivist(context, source, readers.size(), retention, random.split()));
+        }
         writers.forEach(context.meter()::watch);
         subscribers.forEach(context.meter()::watch);
     }
@@ -68,6 +72,19 @@ public final class Crowd {
             sql.execute(View.STANDING.stream().map(View::create).collect(Collectors.joining("; ")));
         }
         return start;
+    }
+
+    /** Moves a start up to the sources' heads, for a log that no longer reaches back to it. Nobody may be writing. */
+    public static Frontier heads(Gateway gateway) throws SQLException {
+        Frontier heads = Frontier.EMPTY;
+        try (Connection connection = gateway.connect(Duration.ofSeconds(60));
+                Statement sql = connection.createStatement();
+                ResultSet source = sql.executeQuery("SELECT name, head FROM freshet.sources")) {
+            while (source.next()) {
+                heads = heads.join(Frontier.of(source.getString(1), source.getLong(2)));
+            }
+        }
+        return heads.restrict(View.SOURCES);
     }
 
     public void start() {

@@ -6,8 +6,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.freshet.checker.cluster.Pause;
 import io.freshet.checker.judge.Ledger;
 import io.freshet.checker.judge.Promise;
+import io.freshet.checker.model.Frontier;
 import io.freshet.checker.model.Table;
+import io.freshet.checker.model.View;
 import java.io.IOException;
+import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -20,7 +23,7 @@ import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 
 /** Reads a source's whole log through {@code freshet.changes}, checks that it has no gaps, and feeds its ledger. */
-final class LogFollower extends Client {
+public final class LogFollower extends Client {
     private static final int POSITIONS_AT_ONCE = 20_000;
 
     private final String source;
@@ -43,6 +46,24 @@ final class LogFollower extends Client {
         }
         if (upTo < after + POSITIONS_AT_ONCE) {
             Pause.millis(250);
+        }
+    }
+
+    /** The sources whose logs no longer hold the commit after a frontier. */
+    public static List<String> lostAfter(Context context, Frontier frontier) {
+        return View.SOURCES.stream()
+                .filter(source -> isLost(context, source, frontier.at(source)))
+                .toList();
+    }
+
+    private static boolean isLost(Context context, String source, long after) {
+        try (Connection connection = context.gateways().pick(0).connect(Duration.ofSeconds(5))) {
+            Reader.query(
+                    connection,
+                    "SELECT position FROM freshet.changes('%s', %d, %d)".formatted(source, after, after + 1));
+            return false;
+        } catch (SQLException e) {
+            return stateOf(e).equals(TOO_OLD);
         }
     }
 

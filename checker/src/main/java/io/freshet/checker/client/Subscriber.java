@@ -93,7 +93,7 @@ public final class Subscriber extends Client implements Meter.Waiter {
                 }
             } while (!isStopping() && !wantsToLeave(start));
         } catch (SQLException e) {
-            if (!stateOf(e).equals("72000")) {
+            if (!stateOf(e).equals(TOO_OLD)) {
                 throw e;
             }
             startOver(e);
@@ -134,7 +134,9 @@ public final class Subscriber extends Client implements Meter.Waiter {
         context.verdict()
                 .check(
                         Promise.RESUMABLE,
-                        style == Style.SLEEPER || age.compareTo(SURELY_RESUMABLE) > 0,
+                        style == Style.SLEEPER
+                                || context.judge().wasRestoredSince(heardAt)
+                                || age.compareTo(SURELY_RESUMABLE) > 0,
                         () -> "%s can't resume %s from %s, which it got %d ms ago: %s"
                                 .formatted(label(), view.name(), frontier, age.toMillis(), refusal.getMessage()));
         disconnect();

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -68,6 +69,16 @@ public final class Cluster implements AutoCloseable {
                 .toList();
     }
 
+    public boolean hasStandbys() throws IOException {
+        return file().path("settings").path("standbys").asInt(1) > 0;
+    }
+
+    /** How long the sources' logs are kept. */
+    public Duration retention() throws IOException {
+        return Duration.ofSeconds(
+                file().path("settings").path("source.retention_seconds").asInt(900));
+    }
+
     public Status status() throws IOException {
         return new Status(JSON.readTree(freshet(List.of("status", "--json"), List.of())));
     }
@@ -115,7 +126,16 @@ public final class Cluster implements AutoCloseable {
             freshet(List.of("up", "--allow-faults"), List.of());
             return;
         }
-        namesHere().parallelStream().forEach(name -> {
+        startAtOnce(namesHere());
+    }
+
+    /** Starts those of the nodes that are on this machine. */
+    public void start(List<Node> nodes) throws IOException {
+        startAtOnce(nodes.stream().map(Node::name).filter(namesHere()::contains).toList());
+    }
+
+    private void startAtOnce(List<String> names) {
+        names.parallelStream().forEach(name -> {
             try {
                 freshet(List.of("start", name), List.of());
             } catch (IOException e) {

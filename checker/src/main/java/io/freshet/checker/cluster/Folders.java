@@ -24,9 +24,13 @@ public final class Folders {
 
     public static void empty(Path folder) throws IOException {
         for (File child : children(folder.toFile())) {
-            empty(child.toPath());
-            Files.delete(child.toPath());
+            delete(child.toPath());
         }
+    }
+
+    public static void delete(Path folder) throws IOException {
+        empty(folder);
+        Files.delete(folder);
     }
 
     public static void copy(Path from, Path to) throws IOException {

@@ -9,12 +9,21 @@ import java.nio.file.Path;
  * @param source the source of a voter or a replica, and otherwise empty
  */
 public record Node(
-        String name, String role, String source, boolean leader, boolean up, boolean ready, long pid, Path folder) {
+        String name,
+        String role,
+        String source,
+        String machine,
+        boolean leader,
+        boolean up,
+        boolean ready,
+        long pid,
+        Path folder) {
     static Node of(JsonNode json) {
         return new Node(
                 json.path("name").asText(),
                 json.path("role").asText(),
                 json.path("source").asText(""),
+                json.path("machine").asText(""),
                 json.path("leader").asBoolean(),
                 json.path("up").asBoolean(),
                 json.path("ready").asBoolean(),

@@ -1,12 +1,9 @@
 package io.freshet.checker.fault;
 
-import io.freshet.checker.client.Context;
 import io.freshet.checker.cluster.Cluster;
 import io.freshet.checker.cluster.Folders;
 import io.freshet.checker.cluster.Node;
 import io.freshet.checker.cluster.Pause;
-import io.freshet.checker.cluster.Status;
-import io.freshet.checker.measure.Wait;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -23,7 +20,7 @@ enum Blow {
     FLIP_BITS;
 
     /** Longer than any limit, so that no limit is met by the node's return. */
-    private static final int SECONDS = 6;
+    static final int SECONDS = 6;
 
     boolean damagesFiles() {
         return this != KILL && this != PAUSE && this != ISOLATE;
@@ -34,7 +31,8 @@ enum Blow {
         if (this == OLD_COPY) {
             Instant end = Instant.now().plusSeconds(3);
             if (stage.cluster().isHere(node)) {
-                Folders.copy(node.folder(), oldCopy(stage));
+                Folders.empty(oldCopy(stage, node));
+                Folders.copy(node.folder(), oldCopy(stage, node));
             }
             Pause.until(end);
         }
@@ -47,7 +45,7 @@ enum Blow {
         switch (this) {
             case PAUSE -> {
                 cluster.pause(nodes);
-                stayDown(stage, node);
+                stage.stayDown(nodes, SECONDS);
                 cluster.resume(nodes);
             }
             case ISOLATE -> {
@@ -58,48 +56,30 @@ enum Blow {
             case KILL, EMPTY_DISK, OLD_COPY, TORN_TAIL, FLIP_BITS -> {
                 cluster.kill(nodes);
                 if (cluster.isHere(node)) {
-                    damage(stage, node.folder());
+                    damage(stage, node);
                 }
-                stayDown(stage, node);
+                stage.stayDown(nodes, SECONDS);
                 cluster.start(node);
             }
         }
     }
 
-    /**
-     * Asks for the status meanwhile, which must come in time. It also shows a blow that another machine left out, which
-     * must not pass for one that nobody noticed.
-     */
-    private static void stayDown(Stage stage, Node node) throws IOException {
-        Instant end = Instant.now().plusSeconds(SECONDS);
-        Context clients = stage.clients();
-        if (clients != null) {
-            Pause.millis(500);
-            long askedAt = System.nanoTime();
-            Status status = stage.cluster().status();
-            clients.meter().add(new Wait(Wait.Kind.STATUS, List.of()), System.nanoTime() - askedAt);
-            if (status.nodes(Node::up).stream().anyMatch(up -> up.name().equals(node.name()))) {
-                stage.say("NOT DEALT: " + node.name() + " still answers, so this result says nothing");
-            }
-        }
-        Pause.until(end);
-    }
-
-    private void damage(Stage stage, Path folder) throws IOException {
+    private void damage(Stage stage, Node node) throws IOException {
+        Path folder = node.folder();
         switch (this) {
             case KILL, PAUSE, ISOLATE -> {}
             case EMPTY_DISK -> Folders.empty(folder);
             case OLD_COPY -> {
                 Folders.empty(folder);
-                Folders.copy(oldCopy(stage), folder);
-                Folders.empty(oldCopy(stage));
+                Folders.copy(oldCopy(stage, node), folder);
+                Folders.empty(oldCopy(stage, node));
             }
             case TORN_TAIL -> stage.say(Folders.tear(folder, stage.random()));
             case FLIP_BITS -> stage.say(Folders.flipBits(folder, stage.random()));
         }
     }
 
-    private static Path oldCopy(Stage stage) {
-        return stage.setting().scratch().resolve("old-copy");
+    private static Path oldCopy(Stage stage, Node node) {
+        return stage.setting().scratch().resolve("old-copies").resolve(node.name());
     }
 }

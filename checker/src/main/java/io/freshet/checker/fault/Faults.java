@@ -8,12 +8,16 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.regex.Pattern;
 
 /** Every fault, by name. A blow to a node is named like {@code pause:store-leader} or {@code kill:worker@fill}. */
 public final class Faults {
     private static final SequencedMap<String, Entry> ALL = catalogue();
+
+    /** These need a cluster that was made for them. */
+    private static final Set<String> BY_NAME_ONLY = Set.of("behind-log", "restore-stores");
 
     private record Entry(Fault fault, int seconds) {}
 
@@ -46,7 +50,9 @@ public final class Faults {
     /** Draws a plain blow half the time, and otherwise a blow in the middle of something, or a script. */
     public static String draw(SplittableRandom random) {
         List<String> kinds = List.of("*:*", "*:*", "*:*", "*:*@*", "*:*@*", "*");
-        List<String> names = matching(kinds.get(random.nextInt(kinds.size())));
+        List<String> names = matching(kinds.get(random.nextInt(kinds.size()))).stream()
+                .filter(name -> !BY_NAME_ONLY.contains(name))
+                .toList();
         return names.get(random.nextInt(names.size()));
     }
 
@@ -71,8 +77,14 @@ public final class Faults {
         all.put("controller-amnesia", new Entry(stage -> Scripts.amnesia(stage, Target.CONTROLLER_LEADER), 35));
         all.put("store-amnesia", new Entry(stage -> Scripts.amnesia(stage, Target.STORE_LEADER), 35));
         all.put("pause-workers", new Entry(Scripts::pauseWorkers, 60));
+        all.put("behind-log", new Entry(Scripts::behindLog, 120));
+        for (Target example : List.of(Target.SOURCE_LEADER, Target.CONTROLLER_LEADER, Target.WORKER)) {
+            String machine = "-machine/" + nameOf(example);
+            all.put("kill" + machine, new Entry(stage -> Scripts.loseMachine(stage, example, false), 50));
+            all.put("pause" + machine, new Entry(stage -> Scripts.loseMachine(stage, example, true), 30));
+        }
         all.put("replace-voter", new Entry(Scripts::replaceVoter, 35));
-        all.put("restore-stores", new Entry(Scripts::restoreStores, 10));
+        all.put("restore-stores", new Entry(Restores::stores, 90));
         all.put("stuck-subscribers", new Entry(Scripts::stuckSubscribers, 60));
         all.put("huge-transaction", new Entry(Scripts::hugeTransaction, 90));
         return all;

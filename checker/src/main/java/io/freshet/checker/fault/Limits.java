@@ -18,9 +18,10 @@ import java.util.stream.Stream;
  *
  * @param stalledViews the sources whose views may fall behind
  * @param stalledWrites the sources whose writers may wait
- * @param culprits what views stand still for, which they must name. They must be fresh soon after it ends
+ * @param culprits what views stand still for, which they must name
+ * @param isStall whether the stalled views must be fresh soon after the fault ends
  */
-public record Limits(List<String> stalledViews, List<String> stalledWrites, List<String> culprits) {
+public record Limits(List<String> stalledViews, List<String> stalledWrites, List<String> culprits, boolean isStall) {
     public static final Duration FRESHNESS = Duration.ofSeconds(2);
     public static final Duration WRITE_OUTAGE = Duration.ofSeconds(1);
     private static final Duration RESUMING = Duration.ofSeconds(5);
@@ -32,16 +33,22 @@ public record Limits(List<String> stalledViews, List<String> stalledWrites, List
     /** More than one failure at once: the cluster need only come back. */
     static final Limits NONE = new Limits(View.SOURCES, View.SOURCES, List.of());
 
+    /** Any view may stall, but writes go on. */
+    static final Limits VIEWS_STALL = new Limits(View.SOURCES, List.of(), List.of());
+    /** Allows nothing more, and asks that whatever stalled is soon fresh again. */
+    static final Limits CATCH_UP = new Limits(List.of(), List.of(), List.of(), true);
+
+    Limits(List<String> stalledViews, List<String> stalledWrites, List<String> culprits) {
+        this(stalledViews, stalledWrites, culprits, !culprits.isEmpty());
+    }
+
     /** The limits that are left when this and another fault happen together. */
     Limits and(Limits other) {
         return new Limits(
                 union(stalledViews, other.stalledViews),
                 union(stalledWrites, other.stalledWrites),
-                Stream.concat(culprits.stream(), other.culprits.stream()).toList());
-    }
-
-    public boolean isStall() {
-        return !culprits.isEmpty();
+                Stream.concat(culprits.stream(), other.culprits.stream()).toList(),
+                isStall || other.isStall);
     }
 
     public Duration worstFreshness(Waits waits) {
@@ -58,6 +65,8 @@ public record Limits(List<String> stalledViews, List<String> stalledWrites, List
         check(verdict, Promise.STATUS_ANSWERS, "status took", waits.worst(Wait.Kind.STATUS), STATUS);
         if (isStall()) {
             check(verdict, Promise.RECOVERS, "the stalled views caught up in", recovery, CATCHING_UP);
+        }
+        if (!culprits.isEmpty()) {
             for (Meter.Route route : Meter.Route.values()) {
                 String given = reasons.getOrDefault(route, Set.of()).toString();
                 verdict.check(

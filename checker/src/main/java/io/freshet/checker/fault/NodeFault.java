@@ -4,11 +4,9 @@ import io.freshet.checker.client.BulkLoader;
 import io.freshet.checker.client.Context;
 import io.freshet.checker.client.Errand;
 import io.freshet.checker.client.Scaffolder;
-import io.freshet.checker.cluster.Folders;
 import io.freshet.checker.cluster.Node;
 import io.freshet.checker.cluster.Pause;
 import io.freshet.checker.model.View;
-import java.io.File;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -17,7 +15,6 @@ import java.util.function.Function;
 /** A blow to one node, perhaps in the middle of something. */
 record NodeFault(Blow blow, Target target, During during) implements Fault {
     private static final int BULK_ROWS = 1_000_000;
-    private static final int CHECKPOINT_WAIT_MILLIS = 30_000;
 
     /** What the cluster is in the middle of. */
     enum During {
@@ -32,9 +29,15 @@ record NodeFault(Blow blow, Target target, During during) implements Fault {
     @Override
     public Aftermath play(Stage stage) throws IOException {
         Node node = target.pick(stage);
-        blow.prepare(stage, node);
+        if (during != During.CHECKPOINT) {
+            blow.prepare(stage, node);
+        }
+        Limits usual = target == Target.WORKER ? stage.withoutWorker() : Limits.ONE_NODE;
         return switch (during) {
-            case NOTHING -> deal(stage, node);
+            case NOTHING -> {
+                blow.deal(stage, node);
+                yield Aftermath.of(usual);
+            }
             case BIG_TRANSACTION -> {
                 String source = node.source().isEmpty() ? stage.anyOf(View.SOURCES) : node.source();
                 boolean isAtCommit = stage.random().nextBoolean();
@@ -42,17 +45,15 @@ record NodeFault(Blow blow, Target target, During during) implements Fault {
                         stage,
                         node,
                         clients -> new BulkLoader(clients, source, BULK_ROWS, isAtCommit),
-                        new Limits(List.of(source), List.of(source), List.of()));
+                        usual.and(new Limits(List.of(source), List.of(source), List.of())));
             }
             case FILL, DDL -> {
                 boolean isHeavy = during == During.FILL && stage.setting().hasLumen();
-                yield interrupt(stage, node, clients -> new Scaffolder(clients, isHeavy), Limits.ONE_NODE);
+                yield interrupt(stage, node, clients -> new Scaffolder(clients, isHeavy), usual);
             }
             case CHECKPOINT -> {
-                if (!stage.setting().isByClock()) {
-                    awaitCheckpoint(stage, node);
-                }
-                yield deal(stage, node);
+                Checkpoints.strike(stage, blow, target, node);
+                yield Aftermath.of(usual);
             }
             case TAKEOVER -> duringTakeover(stage, node);
         };
@@ -63,12 +64,11 @@ record NodeFault(Blow blow, Target target, During during) implements Fault {
         boolean isSlowToReturn = blow != Blow.PAUSE
                 && blow != Blow.ISOLATE
                 && (target == Target.STORE_LEADER || target == Target.STORE_FOLLOWER);
-        return (during == During.NOTHING ? 22 : 35) + (blow.damagesFiles() ? 5 : 0) + (isSlowToReturn ? 10 : 0);
-    }
-
-    private Aftermath deal(Stage stage, Node node) throws IOException {
-        blow.deal(stage, node);
-        return Aftermath.of(Limits.ONE_NODE);
+        int wait = during == During.CHECKPOINT ? Checkpoints.WAIT_SECONDS : 0;
+        return wait
+                + (during == During.NOTHING || during == During.CHECKPOINT ? 22 : 35)
+                + (blow.damagesFiles() ? 5 : 0)
+                + (isSlowToReturn ? 10 : 0);
     }
 
     private Aftermath interrupt(Stage stage, Node node, Function<Context, Errand> newErrand, Limits limits)
@@ -100,26 +100,5 @@ record NodeFault(Blow blow, Target target, During during) implements Fault {
         blow.deal(stage, node);
         stage.cluster().start(holder);
         return Aftermath.of(Limits.NONE);
-    }
-
-    private static void awaitCheckpoint(Stage stage, Node node) {
-        long before = checkpointWrittenAt(node);
-        for (int waited = 0; waited < CHECKPOINT_WAIT_MILLIS; waited += 5) {
-            if (checkpointWrittenAt(node) != before) {
-                stage.say(node.name() + " is writing a checkpoint");
-                return;
-            }
-            Pause.millis(5);
-        }
-        stage.say(node.name() + " wrote no checkpoint, so this is the plain fault");
-    }
-
-    private static long checkpointWrittenAt(Node node) {
-        return Folders.files(node.folder()).stream()
-                .filter(file ->
-                        node.folder().relativize(file.toPath()).toString().contains("checkpoint"))
-                .mapToLong(File::lastModified)
-                .max()
-                .orElse(0);
     }
 }

@@ -1,6 +1,8 @@
 package io.freshet.checker.fault;
 
 import io.freshet.checker.client.BulkLoader;
+import io.freshet.checker.client.Context;
+import io.freshet.checker.client.LogFollower;
 import io.freshet.checker.client.Sleepers;
 import io.freshet.checker.cluster.Cluster;
 import io.freshet.checker.cluster.Folders;
@@ -10,8 +12,6 @@ import io.freshet.checker.fault.Fault.Aftermath;
 import io.freshet.checker.judge.Promise;
 import io.freshet.checker.model.View;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 
@@ -22,6 +22,8 @@ final class Scripts {
     /** Longer than a lease. */
     private static final int ZOMBIE_SECONDS = 40;
 
+    private static final int BEHIND_LOG_SECONDS = 75;
+    private static final int MACHINE_SECONDS = 10;
     private static final int HUGE_ROWS = 5_000_000;
 
     private Scripts() {}
@@ -35,7 +37,7 @@ final class Scripts {
     static Aftermath killAll(Stage stage) throws IOException {
         stage.say("kill every node");
         stage.cluster().kill(stage.status().nodes());
-        Pause.seconds(1);
+        stage.stayDown(stage.status().nodes(), 1);
         stage.cluster().startAll();
         return Aftermath.of(Limits.NONE);
     }
@@ -43,7 +45,7 @@ final class Scripts {
     static Aftermath pauseAll(Stage stage) throws IOException {
         stage.say("pause every node");
         stage.cluster().pause(stage.status().nodes());
-        Pause.seconds(10);
+        stage.stayDown(stage.status().nodes(), 10);
         stage.cluster().resume(stage.status().nodes());
         return Aftermath.of(Limits.NONE);
     }
@@ -68,9 +70,9 @@ final class Scripts {
         List<Node> worker = List.of(Target.WORKER.pick(stage));
         stage.strike("freeze", worker);
         stage.cluster().freeze(worker.getFirst());
-        Pause.seconds(ZOMBIE_SECONDS);
+        stage.stayDown(worker, ZOMBIE_SECONDS);
         stage.cluster().resume(worker);
-        return Aftermath.of(Limits.ONE_NODE);
+        return Aftermath.of(stage.withoutWorker().and(Limits.CATCH_UP));
     }
 
     /** Carriers is cut off with a gateway, through which it goes on committing. */
@@ -91,11 +93,13 @@ final class Scripts {
         lag(stage, replicasOf(stage, "shipments"), LAG_SECONDS);
         stage.strike("freeze", worker);
         stage.cluster().freeze(worker.getFirst());
-        Pause.seconds(ZOMBIE_SECONDS - PARTITION_SECONDS);
+        stage.stayDown(worker, ZOMBIE_SECONDS - PARTITION_SECONDS);
         Limits partition = partition(stage).limits();
         stage.cluster().resume(worker);
         lag(stage, replicasOf(stage, "shipments"), 0);
-        return Aftermath.of(partition.and(new Limits(List.of("shipments"), List.of(), List.of("shipments-r"))));
+        return Aftermath.of(partition
+                .and(stage.withoutWorker())
+                .and(new Limits(List.of("shipments"), List.of(), List.of("shipments-r"))));
     }
 
     /**
@@ -121,19 +125,37 @@ final class Scripts {
         }
         cluster.heal();
         cluster.start(wiped);
-        Pause.seconds(8);
+        stage.stayDown(List.of(leader), 8);
         cluster.resume(List.of(leader));
         return Aftermath.of(Limits.NONE);
     }
 
-    /** With a short {@code source.retention_seconds}, the views fall behind the kept log. */
     static Aftermath pauseWorkers(Stage stage) throws IOException {
         List<Node> workers = stage.status().nodes(node -> node.role().equals("worker"));
         stage.strike("pause", workers);
         stage.cluster().pause(workers);
-        Pause.seconds(ZOMBIE_SECONDS);
+        stage.stayDown(workers, ZOMBIE_SECONDS);
         stage.cluster().resume(workers);
-        return Aftermath.of(new Limits(View.SOURCES, List.of(), List.of()));
+        return Aftermath.of(Limits.VIEWS_STALL);
+    }
+
+    /** Pauses the workers until a short {@code source.retention_seconds} has taken the log that their views need. */
+    static Aftermath behindLog(Stage stage) throws IOException {
+        List<Node> workers = stage.status().nodes(node -> node.role().equals("worker"));
+        stage.strike("pause", workers);
+        stage.cluster().pause(workers);
+        stage.stayDown(workers, BEHIND_LOG_SECONDS);
+        Context clients = stage.clients();
+        if (clients != null) {
+            List<String> lost = LogFollower.lostAfter(clients, clients.judge().published());
+            stage.say("the log no longer reaches the views of " + lost);
+            if (lost.isEmpty()) {
+                stage.notDealt("every log is still kept; set source.retention_seconds to 20");
+            }
+        }
+        Pause.seconds(2);
+        stage.cluster().resume(workers);
+        return Aftermath.of(Limits.VIEWS_STALL);
     }
 
     static Aftermath replaceVoter(Stage stage) throws IOException {
@@ -143,26 +165,30 @@ final class Scripts {
         if (stage.cluster().isHere(voter)) {
             Folders.empty(voter.folder());
         }
-        Pause.seconds(3);
+        stage.stayDown(List.of(voter), 3);
         stage.cluster().replace(voter);
         return Aftermath.of(Limits.ONE_NODE);
     }
 
-    /** Puts the view stores back by some seconds, while clients hold later frontiers. */
-    static Aftermath restoreStores(Stage stage) throws IOException {
-        if (stage.setting().isByClock()) {
-            stage.say("NOT DEALT: a backup needs the stores' folders on this machine");
+    /** Every node of one machine fails, which must cost no more than one node. */
+    static Aftermath loseMachine(Stage stage, Target example, boolean isSilent) throws IOException {
+        String machine = example.pick(stage).machine();
+        List<Node> nodes = stage.status().nodes(node -> node.machine().equals(machine));
+        if (nodes.size() == stage.status().nodes().size()) {
+            stage.notDealt("the cluster has only one machine");
             return Aftermath.of(Limits.ONE_NODE);
         }
-        Path backup = stage.setting().scratch().resolve("backup");
-        stage.say("back up");
-        stage.cluster().backUp(backup);
-        Pause.seconds(5);
-        stage.say("restore the view stores");
-        stage.cluster().restoreStores(backup);
-        Folders.empty(backup);
-        Files.delete(backup);
-        return Aftermath.of(new Limits(View.SOURCES, List.of(), List.of()));
+        stage.strike(isSilent ? "pause" : "kill", nodes);
+        if (isSilent) {
+            stage.cluster().pause(nodes);
+            stage.stayDown(nodes, MACHINE_SECONDS);
+            stage.cluster().resume(nodes);
+        } else {
+            stage.cluster().kill(nodes);
+            stage.stayDown(nodes, MACHINE_SECONDS);
+            stage.cluster().start(nodes);
+        }
+        return Aftermath.of(stage.withoutWorker());
     }
 
     static Aftermath stuckSubscribers(Stage stage) {

@@ -4,11 +4,15 @@ import io.freshet.checker.client.Context;
 import io.freshet.checker.client.Errand;
 import io.freshet.checker.cluster.Cluster;
 import io.freshet.checker.cluster.Node;
+import io.freshet.checker.cluster.Pause;
 import io.freshet.checker.cluster.Status;
 import io.freshet.checker.judge.Promise;
 import io.freshet.checker.judge.Verdict;
+import io.freshet.checker.measure.Wait;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -48,6 +52,43 @@ public record Stage(
             nodes.forEach(node -> clients.gateways().strike(node.name()));
         }
         say(what + " " + nodes.stream().map(Node::name).toList());
+    }
+
+    /** Says that this fault has not happened as it is meant to, so that it can't pass. */
+    void notDealt(String why) {
+        say("NOT DEALT: " + why);
+        setting.verdict().tally().miss();
+    }
+
+    /**
+     * Lets time pass while some nodes should be dead or paused, and asks for the status meanwhile. That must come in
+     * time, and shows a blow that another machine left out, which must not pass for one that nobody noticed.
+     */
+    void stayDown(List<Node> nodes, int seconds) throws IOException {
+        Instant end = Instant.now().plusSeconds(seconds);
+        if (clients != null) {
+            Pause.millis(seconds > 10 ? 5000 : 500);
+            if (silentAmong(nodes).size() < nodes.size()) {
+                notDealt("not all of " + nodes.stream().map(Node::name).toList() + " are silent");
+            }
+        }
+        Pause.until(end);
+    }
+
+    /** Those of the nodes that don't answer now. */
+    List<Node> silentAmong(List<Node> nodes) throws IOException {
+        long askedAt = System.nanoTime();
+        List<String> up =
+                cluster().status().nodes(Node::up).stream().map(Node::name).toList();
+        if (clients != null) {
+            clients.meter().add(new Wait(Wait.Kind.STATUS, List.of()), System.nanoTime() - askedAt);
+        }
+        return nodes.stream().filter(node -> !up.contains(node.name())).toList();
+    }
+
+    /** The limits while a worker is away. With no standby, its views stall until they are rebuilt. */
+    Limits withoutWorker() throws IOException {
+        return cluster().hasStandbys() ? Limits.ONE_NODE : Limits.VIEWS_STALL;
     }
 
     /** Starts an errand, if the clients are on this machine. */

@@ -13,6 +13,8 @@ enum Target {
     CONTROLLER_FOLLOWER("controller", false),
     STORE_LEADER("store", true),
     STORE_FOLLOWER("store", false),
+    /** Idle unless a PostgreSQL source is followed. */
+    CAPTURE("capture", false),
     /** One that holds a lease. */
     WORKER("worker", false),
     GATEWAY("gateway", false);
@@ -29,8 +31,12 @@ enum Target {
         return this != WORKER && this != GATEWAY;
     }
 
+    List<Node> all(Stage stage) {
+        return stage.status().nodes(node -> node.role().equals(role) && (this == CAPTURE || node.leader() == isLeader));
+    }
+
     Node pick(Stage stage) {
-        List<Node> all = stage.status().nodes(node -> node.role().equals(role) && node.leader() == isLeader);
+        List<Node> all = all(stage);
         if (this == WORKER) {
             List<String> holder = stage
                     .status()

@@ -24,6 +24,7 @@ public final class Judge implements AutoCloseable {
     private final Map<String, Frontier> published = new ConcurrentHashMap<>();
     private final Queue<Sighting> arrived = new ConcurrentLinkedQueue<>();
     private List<Sighting> waiting = new ArrayList<>();
+    private volatile long resumableFrom = Long.MIN_VALUE;
 
     /** Each source holds its opening books at {@code start}. */
     public Judge(Frontier start, Verdict verdict) throws SQLException {
@@ -50,6 +51,16 @@ public final class Judge implements AutoCloseable {
         TreeMap<String, Long> positions = new TreeMap<>();
         ledgers.forEach((source, ledger) -> positions.put(source, ledger.lastAcknowledged()));
         return new Frontier(positions);
+    }
+
+    /** Says that the stores are being restored, or have been. That may end resuming from any frontier until then. */
+    public void restoring(boolean isOver) {
+        resumableFrom = isOver ? System.nanoTime() : Long.MAX_VALUE;
+    }
+
+    /** Whether the stores have been restored since this monotonic time. */
+    public boolean wasRestoredSince(long time) {
+        return time < resumableFrom;
     }
 
     /** Takes a sighting, whose frontier a promise requires to be at or after {@code least}. */

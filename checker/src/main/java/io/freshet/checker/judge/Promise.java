@@ -4,6 +4,7 @@ package io.freshet.checker.judge;
 public enum Promise {
     SAVED_ONCE,
     POSITIONS,
+    KEPT_LOG,
     SERIALIZABLE,
     EXACT,
     REAL_MOMENT,

@@ -20,6 +20,7 @@ public final class Verdict implements AutoCloseable {
 
     private final PrintWriter out;
     private final PrintWriter record;
+    private final Tally tally = new Tally();
     private final Map<Promise, Long> checked = new EnumMap<>(Promise.class);
     private final Map<Promise, Long> broken = new EnumMap<>(Promise.class);
     private final Map<Promise, Long> recent = new EnumMap<>(Promise.class);
@@ -64,6 +65,10 @@ public final class Verdict implements AutoCloseable {
         note(line);
         record.flush();
         out.printf("%tT.%<tL %s%n", System.currentTimeMillis(), line);
+    }
+
+    public Tally tally() {
+        return tally;
     }
 
     /** What was broken since the last call. */
