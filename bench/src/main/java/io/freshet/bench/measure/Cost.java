@@ -18,12 +18,12 @@ public final class Cost {
     private final SortedMap<String, Double> cpuSeconds = new TreeMap<>();
     private final SortedMap<String, Long> peakMemoryMb = new TreeMap<>();
 
-    /** CPU time counts from the first sample. If a node's is less than before, it has restarted. */
+    /** A node's CPU time counts from its first sample. If it is less than before, it has restarted. */
     public synchronized void sample(List<Use> uses) {
-        boolean first = cpuAtLastSample.isEmpty();
+        
         Map<String, Long> resident = new HashMap<>();
         for (Use use : uses) {
-            long before = cpuAtLastSample.getOrDefault(use.node, first ? use.cpuMillis : 0);
+            long before = cpuAtLastSample.getOrDefault(use.node, use.cpuMillis);
             cpuAtLastSample.put(use.node, use.cpuMillis);
             cpuSeconds.merge(use.role, (use.cpuMillis - (use.cpuMillis < before ? 0 : before)) / 1000.0, Double::sum);
             resident.merge(use.role, use.residentBytes, Long::sum);

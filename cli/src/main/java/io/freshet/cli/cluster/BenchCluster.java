@@ -62,7 +62,7 @@ public final class BenchCluster implements Cluster, AutoCloseable {
     public List<Cost.Use> uses() {
         List<Cost.Use> uses =
                 new ArrayList<>(List.of(use(Cost.DRIVER, Cost.DRIVER, Footprint.of(ProcessHandle.current()))));
-        Map<String, Heard> roll = isHere() ? Map.of() : admin.roll(Duration.ofMillis(300));
+        Map<String, Heard> roll = isHere() ? Map.of() : admin.roll(Duration.ofMillis(800));
         for (NodeSpec node : admin.config().nodes()) {
             Optional<Footprint> footprint = isHere()
                     ? cluster.processes().find(node.name()).map(Footprint::of).filter(used -> used.cpuMillis() > 0)
