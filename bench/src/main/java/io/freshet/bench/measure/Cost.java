@@ -20,7 +20,7 @@ public final class Cost {
 
     /** A node's CPU time counts from its first sample. If it is less than before, it has restarted. */
     public synchronized void sample(List<Use> uses) {
-        
+
         Map<String, Long> resident = new HashMap<>();
         for (Use use : uses) {
             long before = cpuAtLastSample.getOrDefault(use.node, use.cpuMillis);
