@@ -23,8 +23,12 @@ class BackupTest {
             cluster.psql(
                             "CREATE TABLE shop.items (id int PRIMARY KEY, price numeric)",
                             "INSERT INTO shop.items VALUES (1, 1.50), (2, NULL), (3, 2)",
-                            "CREATE MATERIALIZED VIEW priced AS SELECT * FROM shop.items WHERE price > 0",
+                            "ALTER TABLE shop.items ADD COLUMN gone text, ADD COLUMN sold boolean DEFAULT true",
+                            "ALTER TABLE shop.items DROP COLUMN gone",
+                            "CREATE MATERIALIZED VIEW priced AS SELECT price FROM shop.items WHERE false",
                             "CREATE MATERIALIZED VIEW total AS SELECT sum(price) FROM priced",
+                            "CREATE OR REPLACE MATERIALIZED VIEW priced AS SELECT * FROM shop.items WHERE price > 0 AND sold",
+                            "CREATE INDEX by_price ON priced (price)",
                             "SELECT * FROM total")
                     .succeeded();
             assertThat(cluster.freshet("backup", "--to", backup).succeeded()).contains("3 rows", "2 views", "shop:1");
@@ -74,6 +78,10 @@ class BackupTest {
                     .lines()
                     .toList();
             assertThat(answer.getFirst()).isEqualTo("3.50");
+            assertThat(old.psql("SELECT * FROM priced ORDER BY price LIMIT 1", "DROP INDEX by_price")
+                            .succeeded()
+                            .lines())
+                    .containsExactly("1|1.50|t");
             assertThat(Frontier.parse(answer.getLast()).position("shop")).isGreaterThan(1L << 50);
             assertThat(old.psql("\\set VERBOSITY sqlstate", "COPY (SUBSCRIBE total AFTER 'shop:2') TO STDOUT")
                             .failed())

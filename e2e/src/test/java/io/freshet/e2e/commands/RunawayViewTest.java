@@ -31,6 +31,17 @@ class RunawayViewTest {
                     () -> cluster.psql("SELECT frontier, waiting_for FROM freshet.views WHERE name = 'pairs'")
                             .succeeded()
                             .matches("(?s)shop:0.*limit of 16 MB of memory.*"));
+            assertThat(cluster.psql(
+                                    "CREATE OR REPLACE MATERIALIZED VIEW total AS SELECT count(DISTINCT (id * 10000 + other)) FROM pairs")
+                            .failed())
+                    .contains("total was not replaced", "limit of 16 MB");
+            assertThat(cluster.psql(
+                                    "CREATE OR REPLACE MATERIALIZED VIEW pairs AS SELECT id, id AS other FROM shop.t",
+                                    "SELECT * FROM total",
+                                    "SELECT count(*) FROM pairs")
+                            .succeeded()
+                            .lines())
+                    .containsExactly("2000", "2000");
             assertThat(cluster.status().get("nodes"))
                     .allMatch(node -> node.get("up").asBoolean());
         }
