@@ -116,7 +116,7 @@ final class Switchovers {
         for (Group group : groups) {
             if (!group.superseded() && group.isBroken() && group.views().equals(List.of(draft.id()))) {
                 String reason = "materialized view " + draft.name() + " was not replaced: its new definition needs "
-                        + group.speaker().health().waitingFor();
+                        + group.breakage();
                 change(new CatalogChange.AbandonDrafts(
                         draft.id(), new SqlError(SqlState.PROGRAM_LIMIT_EXCEEDED, reason)));
             }

@@ -32,6 +32,7 @@ final class Watchers {
     private final Set<Link<Watch.Event>> links = new LinkedHashSet<>();
     private final Timer ticker;
     private final CatalogSpread spread;
+    private final Setbacks setbacks = new Setbacks();
     private Watch.Groups described = new Watch.Groups(List.of());
 
     Watchers(Env env, ControllerState state, MomentFinder finder, LongSupplier tickMicros) {
@@ -78,14 +79,13 @@ final class Watchers {
     }
 
     void describe(List<Group> groups) {
-        Set<Long> evicted =
-                groups.stream().flatMap(group -> group.evicted().stream()).collect(Collectors.toSet());
+        setbacks.observe(groups);
         Stream<Watch.Group> placed = groups.stream()
                 .sorted(Comparator.comparing(Group::isPublishing))
                 .map(group -> new Watch.Group(
                         group.views(),
                         group.speaker().run().workerNames(),
-                        withCause(waitingFor(group), group, evicted),
+                        setbacks.explain(group, waitingFor(group)),
                         group.isSettled()));
         Watch.Groups current =
                 new Watch.Groups(Stream.concat(unplaced(groups), placed).toList());
@@ -114,13 +114,6 @@ final class Watchers {
         return bySources.entrySet().stream()
                 .map(each -> new Watch.Group(each.getValue(), List.of(), finder.waitingFor(each.getKey()), false))
                 .filter(group -> group.waitingFor() != null);
-    }
-
-    private static @Nullable String withCause(@Nullable String waitingFor, Group group, Set<Long> evicted) {
-        return waitingFor == null || group.views().isEmpty() || !evicted.containsAll(group.views())
-                ? waitingFor
-                : waitingFor
-                        + "; it was moved out of its group when a join gave more than worker.join_rows rows in one step";
     }
 
     private @Nullable String waitingFor(Group group) {

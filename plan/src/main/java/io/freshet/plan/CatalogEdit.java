@@ -85,10 +85,10 @@ final class CatalogEdit {
                     SqlState.SERIALIZATION_FAILURE,
                     "could not serialize access because table " + table.qualifiedName() + " was altered meanwhile");
         }
+        // A retired definition may go on reading the column, since nothing that it computes from now on is shown.
         for (int place : table.dropped()) {
             if (!current.dropped().contains(place) && place < current.columns().size()) {
                 refuseIfAny(next.readersOf(current, place), describe(current, place));
-                next.replacements.forget(view -> ColumnUse.reads(view.plan(), table.id(), place));
             }
         }
         next.add(table);

@@ -17,6 +17,7 @@ import io.freshet.runtime.Env;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +30,7 @@ final class RangeTask implements Refresh.Ending {
     private final Runnable onChange;
     private final Run run;
     private final KeyRange range;
+    private final StateBudget.Share memory;
     private volatile RangeReport report;
     private volatile RangeLoad load = RangeLoad.UNKNOWN;
     private volatile long computed;
@@ -37,8 +39,9 @@ final class RangeTask implements Refresh.Ending {
     private @Nullable Refresh refresh;
 
     /** {@code onChange} is called on the worker's loop when the {@link #report} is another. */
-    RangeTask(Env worker, Work.Build build, int index, Runnable onChange) {
+    RangeTask(Env worker, StateBudget budget, Work.Build build, int index, Runnable onChange) {
         this.onChange = () -> worker.execute(onChange);
+        this.memory = budget.open();
         this.run = build.run();
         this.range = new KeyRange(index, run.workers().size());
         this.report = RangeReport.of(run.id(), Phase.FILLING, null);
@@ -74,8 +77,11 @@ final class RangeTask implements Refresh.Ending {
     }
 
     @Override
-    public boolean isStopping() {
-        return stopping;
+    public void checkpoint(long stateBytes) {
+        if (stopping) {
+            throw new CancellationException("its run was stopped");
+        }
+        memory.hold(stateBytes);
     }
 
     void stop() {
@@ -180,6 +186,7 @@ final class RangeTask implements Refresh.Ending {
     }
 
     private void closeRefresh() {
+        memory.close();
         if (refresh != null) {
             refresh.close();
             refresh = null;

@@ -21,7 +21,6 @@ import io.freshet.worker.exchange.Exchange;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,8 +44,8 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
         /** Its dataflow can't go on, so another run of the same views is likely to stop too. */
         void broken(Throwable cause);
 
-        /** Whether the range has been told to stop. Its loop doesn't hear of that while a long computation runs. */
-        boolean isStopping();
+        /** Called often during a long computation, in which the loop hears nothing. It throws to end that. */
+        void checkpoint(long stateBytes);
     }
 
     private enum State {
@@ -110,13 +109,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
 
     private static Limits limits(Env env, Ending ending) {
         return new Limits(
-                stateLimitBytes(env),
-                _ -> {
-                    if (ending.isStopping()) {
-                        throw new CancellationException("its run was stopped");
-                    }
-                },
-                env.config().setting("worker.join_rows", DEFAULT_JOIN_ROWS));
+                stateLimitBytes(env), ending::checkpoint, env.config().setting("worker.join_rows", DEFAULT_JOIN_ROWS));
     }
 
     /** The seq of the last moment computed. */

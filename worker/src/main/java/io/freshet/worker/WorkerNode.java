@@ -21,6 +21,7 @@ import java.util.Queue;
 public final class WorkerNode implements Node {
     private final Env env;
     private final WorkerId id;
+    private final StateBudget budget;
     private final LeaderLink<Work.Report, Work.Orders> controller;
     private final Map<Long, RangeTask> tasks = new LinkedHashMap<>();
     private final Queue<Work.Orders> pending = new ArrayDeque<>();
@@ -29,6 +30,9 @@ public final class WorkerNode implements Node {
 
     private WorkerNode(Env env) {
         this.env = env;
+        this.budget = new StateBudget(env.config()
+                        .setting("worker.memory_mb", (Runtime.getRuntime().maxMemory() >> 20) * 3 / 4)
+                << 20);
         this.id = new WorkerId(env.self().name(), env.random().nextLong());
         Cadence cadence = Cadence.of(env.config());
         this.controller = new LeaderLink<>(
@@ -83,7 +87,7 @@ public final class WorkerNode implements Node {
         for (Work.Build build : orders.start()) {
             tasks.computeIfAbsent(
                     build.run().id(),
-                    _ -> new RangeTask(env, build, build.run().workers().indexOf(id), this::report));
+                    _ -> new RangeTask(env, budget, build, build.run().workers().indexOf(id), this::report));
         }
         Map<Long, RangeTask> unwanted = new LinkedHashMap<>(tasks);
         for (Work.Standing standing : orders.keep()) {

@@ -16,12 +16,13 @@ public record ViewLoad(
         long stateBytes,
         RunLoad run,
         @Nullable Integer fillPercent) {
-    /** By view, from the run that holds its lease or else is furthest along. */
+    /** By view, from the run that holds its lease or else is furthest along. An evicted view is in its newest group. */
     public static Map<Long, ViewLoad> byView(List<RunLoad> runs) {
         Map<Long, ViewLoad> loads = new HashMap<>();
         Comparator<RunLoad> speaksBetter = Comparator.comparing(RunLoad::leased)
                 .thenComparing(RunLoad::ready)
-                .thenComparingInt(RunLoad::fillPercent);
+                .thenComparingInt(RunLoad::fillPercent)
+                .thenComparingLong(RunLoad::group);
         for (RunLoad run : runs.stream().sorted(speaksBetter).toList()) {
             List<RangeLoad> reporting = run.ranges().stream()
                     .map(RunLoad.Range::load)

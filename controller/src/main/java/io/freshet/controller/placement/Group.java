@@ -11,9 +11,11 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The runs that stand in for each other, as they are right now.
@@ -134,6 +136,17 @@ public record Group(long id, List<Long> views, List<Long> evicted, List<Member> 
     /** Whether its views can't be computed, and no run is left to say otherwise. */
     public boolean isBroken() {
         return any(health -> health.phase() == Phase.BROKEN) && !any(RunHealth::isReady);
+    }
+
+    /** What one of its runs that can't be computed waits for, or null if there is none. */
+    public @Nullable String breakage() {
+        return members.stream()
+                .map(Member::health)
+                .filter(health -> health.phase() == Phase.BROKEN)
+                .map(RunHealth::waitingFor)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
     }
 
     /** Whether a run may have been built before its views began to move, and so doesn't fill their new shards. */

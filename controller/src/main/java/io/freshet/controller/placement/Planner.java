@@ -34,6 +34,8 @@ public final class Planner {
     private static final Duration BIRTH_KEPT = Duration.ofSeconds(3);
 
     private static final Duration RETRY_BROKEN = Duration.ofSeconds(30);
+    private static final Duration LONGEST_REST = Duration.ofMinutes(5);
+    private static final int RESTS_PER_TRY = 4;
     private static final Duration MERGE_AFTER_BREAK = Duration.ofMinutes(30);
     /** One group is examined for a move this often, so that hundreds of them never hold up a moment. */
     private static final Duration EXAMINE_EVERY = Duration.ofMillis(100);
@@ -66,6 +68,7 @@ public final class Planner {
     private final Set<Long> unborn = new HashSet<>();
     private final Map<Long, Birth> births = new HashMap<>();
     private final Map<Long, Duration> startedAt = new HashMap<>();
+    private final Map<Long, Duration> retries = new HashMap<>();
     private final Rebalancer rebalancer;
     private Duration examinedAt = Duration.ZERO;
     private int examinations;
@@ -287,8 +290,17 @@ public final class Planner {
                 startGroup(views.subList(views.size() / 2, views.size()), latest);
                 // The group may only have been too big, and merging its halves would break it again.
                 mergeAfter = now.plus(MERGE_AFTER_BREAK);
-            } else if (age(group.members().getLast().run()).compareTo(RETRY_BROKEN) >= 0) {
-                startGroup(views, latest);
+            } else {
+                // It rests for several times as long as the try took, so that a hopeless view costs the others little.
+                Duration rest = Duration.ofMillis(Math.clamp(
+                        RESTS_PER_TRY * age(group.members().getLast().run()).toMillis(),
+                        RETRY_BROKEN.toMillis(),
+                        LONGEST_REST.toMillis()));
+                Duration retryAt = retries.computeIfAbsent(group.id(), _ -> now.plus(rest));
+                if (now.compareTo(retryAt) >= 0) {
+                    retries.remove(group.id());
+                    startGroup(views, latest);
+                }
             }
         }
 

@@ -192,12 +192,15 @@ final class FeedSession implements Link.Listener<Feed.Request> {
     }
 
     private Feed.@Nullable Item nextItem(Follower follower) {
+        Feed.Item notice = follower.nextNotice();
+        if (notice != null) {
+            return notice;
+        }
         if (leadership.shard().directory().wasDropped(follower.viewId())) {
             forget(follower);
             return new Feed.Dropped(follower.handle());
         }
-        Feed.Item notice = follower.nextNotice();
-        Feed.Item item = notice == null ? follower.nextRecalled() : notice;
+        Feed.Item item = follower.nextRecalled();
         if (item != null || live.contains(follower)) {
             return item;
         }

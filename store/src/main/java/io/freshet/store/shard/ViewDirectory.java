@@ -153,7 +153,8 @@ public final class ViewDirectory {
             }
         });
         deferred.keySet().retainAll(namesKept);
-        closed.clear();
+        // It is never taken back: a mirror that comes late must learn that a view was replaced, not just dropped.
+
         closed.addAll(declare.closed());
         arriving.clear();
         arriving.addAll(LongArrayList.wrap(declare.moves().arriving()));

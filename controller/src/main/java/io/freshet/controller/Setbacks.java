@@ -1,0 +1,49 @@
+package io.freshet.controller;
+
+import io.freshet.controller.placement.Group;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Remembers why views were stopped or moved out, so that they still say so while they are being filled again. */
+final class Setbacks {
+    private final Map<Long, String> breakages = new HashMap<>();
+    private final Set<Long> evicted = new HashSet<>();
+
+    void observe(List<Group> groups) {
+        evicted.clear();
+        Set<Long> unpublished = new HashSet<>();
+        for (Group group : groups) {
+            evicted.addAll(group.evicted());
+            String breakage = group.isBroken() && group.views().size() == 1 ? group.breakage() : null;
+            if (breakage != null) {
+                breakages.put(group.views().getFirst(), breakage);
+            }
+            if (breakage != null || !group.isPublishing()) {
+                unpublished.addAll(group.views());
+            }
+        }
+        breakages.keySet().retainAll(unpublished);
+    }
+
+    /** What a group waits for, with the history that led there. An evicted view is thus never a reason to slow writers down. */
+    @Nullable
+    String explain(Group group, @Nullable String waitingFor) {
+        if (waitingFor == null || group.views().isEmpty()) {
+            return waitingFor;
+        }
+        String breakage = breakages.get(group.views().getFirst());
+        String reason = breakage == null
+                ? waitingFor
+                : group.isBroken()
+                        ? breakage
+                        : waitingFor + ", in another try. The last one ended waiting for " + breakage;
+        return evicted.containsAll(group.views())
+                ? reason
+                        + ". It was moved out of its group when a join gave more than worker.join_rows rows in one step"
+                : reason;
+    }
+}

@@ -1,0 +1,64 @@
+package io.freshet.worker;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The memory that all of a worker's ranges hold together. Each is within its own limit, but several joins that explode at
+ * once could still end the worker, and every other run there. So past this budget the biggest range stops.
+ */
+final class StateBudget {
+    /** A range tells of its growth in steps of this size, so that ranges seldom touch what they share. */
+    private static final long GRAIN_BYTES = 1 << 20;
+
+    private final long limitBytes;
+    private final AtomicLong total = new AtomicLong();
+    private final Set<Share> shares = ConcurrentHashMap.newKeySet();
+
+    StateBudget(long limitBytes) {
+        this.limitBytes = limitBytes;
+    }
+
+    Share open() {
+        Share share = new Share();
+        shares.add(share);
+        return share;
+    }
+
+    /** One range's part. Only that range's thread uses it. */
+    final class Share {
+        private volatile long bytes;
+
+        /**
+         * Notes what the range holds now.
+         *
+         * @throws SqlException 54000 if the range has to stop
+         */
+        void hold(long now) {
+            if (Math.abs(now - bytes) < GRAIN_BYTES) {
+                return;
+            }
+            boolean grew = now > bytes;
+            long all = total.addAndGet(now - bytes);
+            bytes = now;
+            // A bigger range that has stopped growing never gets here, so there is a second line for any that grows.
+            if (grew
+                    && all > limitBytes
+                    && (all > limitBytes + limitBytes / 8 || shares.stream().allMatch(other -> other.bytes <= now))) {
+                throw new SqlException(
+                        SqlState.PROGRAM_LIMIT_EXCEEDED,
+                        "the views of its worker together need more than their limit of " + (limitBytes >> 20)
+                                + " MB of memory");
+            }
+        }
+
+        void close() {
+            if (shares.remove(this)) {
+                total.addAndGet(-bytes);
+            }
+        }
+    }
+}

@@ -1,0 +1,27 @@
+package io.freshet.worker;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.freshet.core.SqlException;
+import org.junit.jupiter.api.Test;
+
+class StateBudgetTest {
+    private static final long MB = 1 << 20;
+
+    @Test
+    void onlyTheBiggestRangeStopsAndItsMemoryIsThenFree() {
+        StateBudget budget = new StateBudget(100 * MB);
+        StateBudget.Share small = budget.open();
+        StateBudget.Share big = budget.open();
+        big.hold(60 * MB);
+
+        small.hold(45 * MB);
+        assertThatThrownBy(() -> big.hold(62 * MB)).hasMessageContaining("limit of 100 MB");
+
+        big.close();
+        small.hold(99 * MB);
+        StateBudget.Share late = budget.open();
+        late.hold(10 * MB);
+        assertThatThrownBy(() -> late.hold(20 * MB)).isInstanceOf(SqlException.class);
+    }
+}
