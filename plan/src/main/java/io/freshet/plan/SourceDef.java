@@ -11,9 +11,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id a random 63-bit number that tells this source from any earlier one of the same name
  * @param servers the one that was named as the primary, then the standbys; a promotion changes their roles, not this list
+ * @param describedAt how far the primary had come when its tables were first put in the catalog
  * @param resyncs how often an operator has asked for a new snapshot
  */
-public record SourceDef(long id, String name, List<Server> servers, String publication, long resyncs) {
+public record SourceDef(
+        long id, String name, List<Server> servers, String publication, long describedAt, long resyncs) {
     private static final Set<String> RESERVED = Set.of(
             Frontier.TIME, "public", "freshet", "information_schema", "controller", "capture", "worker", "gateway");
 
@@ -41,7 +43,11 @@ public record SourceDef(long id, String name, List<Server> servers, String publi
     }
 
     public SourceDef resynced() {
-        return new SourceDef(id, name, servers, publication, resyncs + 1);
+        return new SourceDef(id, name, servers, publication, 0, resyncs + 1);
+    }
+
+    public SourceDef on(List<Server> others) {
+        return new SourceDef(id, name, others, publication, describedAt, resyncs);
     }
 
     /** Why no source, built-in or not, may have this name; or null if one may. */

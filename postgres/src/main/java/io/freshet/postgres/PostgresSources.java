@@ -48,9 +48,10 @@ public final class PostgresSources {
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "a PostgreSQL source needs three nodes with the role \"capture\", and this cluster has none");
         }
-        SourceDef source = new SourceDef(id, name, servers(primary, standbys), publication, 0);
+        SourceDef asked = new SourceDef(id, name, servers(primary, standbys), publication, 0, 0);
         try (Sessions sessions = new Sessions(config)) {
-            Prerequisites.Passed passed = Prerequisites.check(sessions, source, true);
+            Prerequisites.Passed passed = Prerequisites.check(sessions, asked, true);
+            SourceDef source = new SourceDef(id, name, asked.servers(), publication, passed.position(), 0);
             List<CatalogChange> changes = new ArrayList<>(List.of(new CatalogChange.CreateSource(source)));
             List<String> notices = new ArrayList<>(passed.notices());
             for (Followed each : Schema.follow(source, passed.publication().layout(), Map.of())) {
@@ -66,8 +67,7 @@ public final class PostgresSources {
 
     /** Checks other servers for the source. */
     public Outcome move(SourceDef source, String primary, List<String> standbys) {
-        SourceDef moved = new SourceDef(
-                source.id(), source.name(), servers(primary, standbys), source.publication(), source.resyncs());
+        SourceDef moved = source.on(servers(primary, standbys));
         try (Sessions sessions = new Sessions(config)) {
             return new Outcome(
                     List.of(new CatalogChange.AlterSource(moved)),

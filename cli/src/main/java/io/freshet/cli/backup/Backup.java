@@ -61,17 +61,20 @@ public final class Backup {
         }
     }
 
-    /** A moment of every source, and the catalog as it was then. */
+    /** A moment of every built-in source, and the catalog as it was then. */
     private static Manifest findMoment(ControllerClient controller) {
         String obstacle = "";
         for (int i = 0; i < ATTEMPTS; i++) {
             Catalog catalog = controller.refreshCatalog().join();
             Moment moment = controller.takeMoment().join();
-            List<String> silent = catalog.sources().stream()
+            List<String> builtIn = catalog.sources().stream()
+                    .filter(source -> catalog.followed(source).isEmpty())
+                    .toList();
+            List<String> silent = builtIn.stream()
                     .filter(source -> !moment.frontier().has(source))
                     .toList();
             if (silent.isEmpty() && controller.refreshCatalog().join().version() == catalog.version()) {
-                return new Manifest(catalog.snapshot(), moment.frontier().withoutTime(), moment.timeMicros());
+                return new Manifest(catalog.snapshot(), moment.frontier().restrict(builtIn), moment.timeMicros());
             }
             obstacle = silent.isEmpty() ? "the catalog keeps changing" : "no answer from " + String.join(", ", silent);
         }

@@ -11,6 +11,7 @@ import io.freshet.cli.status.Admin;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.TableDef;
+import io.freshet.postgres.server.Urls;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.source.Operation;
@@ -62,7 +63,7 @@ public final class NewHistory {
                 load(admin.env(), source);
             }
             // The catalog comes last, so that no client sees a table that is half loaded.
-            admin.controller().changeCatalog(definitions()).join();
+            admin.controller().changeCatalog(definitions(cluster.config())).join();
             return cluster;
         } catch (IOException | RuntimeException e) {
             cluster.down();
@@ -96,9 +97,13 @@ public final class NewHistory {
         });
     }
 
-    private List<CatalogChange> definitions() {
+    private List<CatalogChange> definitions(ClusterConfig config) {
         Catalog catalog = Catalog.of(manifest.catalog());
         List<CatalogChange> changes = new ArrayList<>();
+        // A PostgreSQL source has no rows in the backup, and starts with a new snapshot.
+        catalog.followed()
+                .forEach(
+                        source -> changes.add(new CatalogChange.CreateSource(Urls.resealed(source, original, config))));
         catalog.tables().forEach(table -> changes.add(new CatalogChange.CreateTable(table)));
         catalog.withDependencies(catalog.views())
                 .forEach(view -> changes.add(new CatalogChange.CreateView(view.afresh())));

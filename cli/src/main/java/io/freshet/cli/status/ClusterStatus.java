@@ -7,13 +7,17 @@ import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
+import io.freshet.runtime.roll.Heard;
 import io.freshet.runtime.tls.Tls;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public record ClusterStatus(List<Node> nodes, List<Source> sources, List<ViewStatus> views, boolean viewsKnown) {
 
     private static final int GATEWAYS_ASKED = 4;
+    private static final Duration ROLL_PATIENCE = Duration.ofMillis(200);
 
     /** On a small machine, a new JVM takes seconds over its first TLS handshake. */
     private static final Duration TLS_ALLOWANCE = Duration.ofSeconds(5);
@@ -66,8 +71,10 @@ public record ClusterStatus(List<Node> nodes, List<Source> sources, List<ViewSta
         List<Node> nodes = config.nodes().stream()
                 .map(node -> node(cluster, node, answers.get(node.name())))
                 .toList();
-        List<Source> sources = config.sources().stream()
-                .map(name -> source(config, name, answers))
+        List<Source> sources = Stream.concat(
+                        config.sources().stream().map(name -> source(config, name, answers)),
+                        followed(config, admin, answers))
+                .sorted(Comparator.comparing(Source::name))
                 .toList();
         boolean anyGateway = config.names(Role.GATEWAY).stream().anyMatch(answers::containsKey);
         Optional<List<ViewStatus>> views =
@@ -110,6 +117,28 @@ public record ClusterStatus(List<Node> nodes, List<Source> sources, List<ViewSta
                 .map(replica -> new Replica(replica, position(answers.get(replica))))
                 .toList();
         return new Source(name, head, replicas);
+    }
+
+    /** The PostgreSQL sources, as the capture nodes that lead them last reported. Their standbys are their replicas. */
+    private static Stream<Source> followed(ClusterConfig config, Admin admin, Map<String, NodeStatus> answers) {
+        List<String> leaders = config.names(Role.CAPTURE).stream()
+                .filter(node -> answers.containsKey(node) && answers.get(node).leader())
+                .toList();
+        Map<String, Heard> roll = leaders.isEmpty() ? Map.of() : admin.roll(ROLL_PATIENCE);
+        Map<String, Map<String, Long>> gauges = new TreeMap<>();
+        leaders.stream()
+                .map(roll::get)
+                .filter(Objects::nonNull)
+                .flatMap(heard -> heard.vitals().meters().stream())
+                .filter(meter -> meter.name().startsWith("freshet.postgres."))
+                .forEach(meter -> gauges.computeIfAbsent(
+                                String.valueOf(meter.tags().get("source")), _ -> new TreeMap<>())
+                        .put(meter.name(), (long) meter.value()));
+        return gauges.entrySet().stream()
+                .map(each -> new Source(
+                        each.getKey(),
+                        each.getValue().get("freshet.postgres.head"),
+                        List.of(new Replica("standby", each.getValue().get("freshet.postgres.replayed")))));
     }
 
     private static @Nullable Long position(@Nullable NodeStatus status) {

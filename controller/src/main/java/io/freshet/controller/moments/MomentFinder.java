@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -210,13 +211,21 @@ public final class MomentFinder {
             return;
         }
         List<Source> prompt = at(Pace.PROMPT);
+        List<Source> near = at(Pace.NEAR);
         List<Source> slow = at(Pace.SLOW);
         lastAttemptMicros = tickMicros.getAsLong();
-        if (!prompt.isEmpty() || slow.isEmpty()) {
+        if (!prompt.isEmpty() || (near.isEmpty() && slow.isEmpty())) {
             start(Pace.PROMPT, List.of(new Wave(prompt, Source.PROMPT)), CONFIRM_PATIENCE);
         }
+        if (!near.isEmpty()) {
+            start(Pace.NEAR, List.of(new Wave(near, Source.NEAR), new Wave(prompt, LENIENT)), Source.NEAR);
+        }
         if (!slow.isEmpty()) {
-            start(Pace.SLOW, List.of(new Wave(slow, Source.SLOW), new Wave(prompt, LENIENT)), Source.SLOW);
+            List<Wave> waves = Stream.of(
+                            new Wave(slow, Source.SLOW), new Wave(near, Source.NEAR), new Wave(prompt, LENIENT))
+                    .filter(wave -> !wave.sources().isEmpty())
+                    .toList();
+            start(Pace.SLOW, waves, Source.SLOW);
         }
         for (Source source : at(Pace.SILENT)) {
             if (source.probe().isResponsive()) {

@@ -9,16 +9,21 @@ import org.jspecify.annotations.Nullable;
 final class Source {
     /** How long a prompt source may take over round one, and so the longest that it can hold up the others' commits. */
     static final Duration PROMPT = Duration.ofMillis(8);
+    /** How long a near source may take: one across a network, or whose hold waits for commits in progress. */
+    static final Duration NEAR = Duration.ofMillis(60);
     /** How long a slow source may take. */
     static final Duration SLOW = Duration.ofMillis(400);
 
     private static final int MISSES_FORGIVEN = 1;
+    private static final int ANSWERS_TO_COME_NEAR = 4;
 
     /** Which attempts the source takes part in. */
     enum Pace {
         /** Every attempt. */
         PROMPT,
         /** Patient attempts, which ask it before they hold the prompt sources. */
+        NEAR,
+        /** Only the most patient attempts, which ask it before they hold any other. */
         SLOW,
         /** Only attempts of its own, until it answers one. */
         SILENT
@@ -28,6 +33,9 @@ final class Source {
     private final SourceProbe probe;
     private SourceProbe.@Nullable Attempt lastGlance;
     private int misses;
+    /** How many more quick answers it takes for a slow source to count as near. */
+    private int farness;
+
     private boolean silent;
     private boolean dropped;
 
@@ -64,16 +72,21 @@ final class Source {
         if (silent || !probe.isResponsive()) {
             return Pace.SILENT;
         }
-        return misses > MISSES_FORGIVEN ? Pace.SLOW : Pace.PROMPT;
+        if (misses <= MISSES_FORGIVEN) {
+            return Pace.PROMPT;
+        }
+        return farness > 0 ? Pace.SLOW : Pace.NEAR;
     }
 
     void answered(Duration took) {
         silent = false;
         misses = took.compareTo(PROMPT) <= 0 ? 0 : MISSES_FORGIVEN + 1;
+        farness = took.compareTo(NEAR) <= 0 ? Math.max(farness - 1, 0) : ANSWERS_TO_COME_NEAR;
     }
 
     void missed(Duration patience) {
         misses = Math.min(misses + 1, MISSES_FORGIVEN + 1);
+        farness = patience.compareTo(NEAR) >= 0 ? ANSWERS_TO_COME_NEAR : farness;
         silent |= patience.compareTo(SLOW) >= 0;
     }
 }

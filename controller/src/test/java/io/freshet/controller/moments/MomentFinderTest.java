@@ -114,6 +114,18 @@ class MomentFinderTest {
     }
 
     @Test
+    void norDoesItDelayOthersThatAreNotPromptEither() {
+        start(1);
+        sources.get("a").longestDelay = Duration.ofMillis(15);
+        sources.get("b").longestDelay = Duration.ofMillis(15);
+        sources.get("c").longestDelay = Duration.ofMillis(190);
+        simulation.runFor(RUN);
+
+        assertThat(stepsOf("a", "b")).isGreaterThan(150);
+        assertThat(stepsOf("a", "b", "c")).isGreaterThan(10);
+    }
+
+    @Test
     void aSilentSourceIsLeftOutUntilItIsBack() {
         start(2);
         sources.get("c").cutOff = true;

@@ -1,5 +1,6 @@
 package io.freshet.postgres.decode;
 
+import io.freshet.postgres.log.Standing;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Slot;
 import io.freshet.runtime.disk.Disk;
@@ -7,7 +8,7 @@ import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.copy.CopyDual;
 
@@ -28,7 +29,7 @@ public final class ChangeStream implements AutoCloseable {
     private final Session session;
     private final CopyDual copy;
     private final Outbox outbox;
-    private final LongSupplier logged;
+    private final Supplier<Standing> log;
     private final Thread thread;
     private volatile @Nullable Exception failure;
     private long statusAtNanos = System.nanoTime();
@@ -37,7 +38,7 @@ public final class ChangeStream implements AutoCloseable {
      * Starts after the position that the outbox was restarted at, or later if the slot is: the caller must check.
      *
      * @param session opened for replication; the stream closes it
-     * @param logged gives the log's committed head
+     * @param log gives where the committed log stands
      */
     public ChangeStream(
             Session session,
@@ -46,11 +47,11 @@ public final class ChangeStream implements AutoCloseable {
             List<Followed> tables,
             Outbox outbox,
             Disk disk,
-            LongSupplier logged)
+            Supplier<Standing> log)
             throws SQLException {
         this.session = session;
         this.outbox = outbox;
-        this.logged = logged;
+        this.log = log;
         session.execute(SENDER_TIMEOUT);
         session.setTimeout(SILENCE);
         this.copy = session.copies()
@@ -64,7 +65,7 @@ public final class ChangeStream implements AutoCloseable {
                 .daemon()
                 .name(Thread.currentThread().getName() + "-decode")
                 .start(() -> {
-                    try (Decoder decoder = new Decoder(tables, outbox, disk, this::awaitRoom)) {
+                    try (Decoder decoder = new Decoder(tables, outbox, disk, log, this::awaitRoom)) {
                         read(decoder);
                     } catch (SQLException | InterruptedException | RuntimeException e) {
                         failure = e;
@@ -115,7 +116,7 @@ public final class ChangeStream implements AutoCloseable {
     private void sendStatus(boolean asked) throws SQLException {
         if (asked || System.nanoTime() - statusAtNanos >= STATUS_PERIOD.toNanos()) {
             statusAtNanos = System.nanoTime();
-            long safe = logged.getAsLong();
+            long safe = log.get().head();
             byte[] status = ByteBuffer.allocate(STATUS_BYTES)
                     .put((byte) 'r')
                     .putLong(safe)

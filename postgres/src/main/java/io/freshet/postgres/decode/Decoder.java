@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.freshet.core.Check;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.postgres.log.Command;
+import io.freshet.postgres.log.Standing;
 import io.freshet.runtime.disk.Disk;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -12,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Reads version 2 of {@code pgoutput}'s protocol, and puts each committed transaction into the outbox. */
 final class Decoder implements AutoCloseable {
@@ -27,14 +29,18 @@ final class Decoder implements AutoCloseable {
     private final Outbox outbox;
     private final Spools spools;
     private final Room room;
+    private final Supplier<Standing> log;
     private final RowBuilder edits = new RowBuilder();
     private final Fields oldFields = new Fields();
     private final Fields newFields = new Fields();
     private boolean inTransaction;
     private boolean inPieces;
     private int xid;
+    /** The most that the rows can come to which the log will add to these edits. */
+    private long oldRowBytes;
 
-    Decoder(List<Followed> tables, Outbox outbox, Disk disk, Room room) {
+    Decoder(List<Followed> tables, Outbox outbox, Disk disk, Supplier<Standing> log, Room room) {
+        this.log = log;
         this.outbox = outbox;
         this.spools = new Spools(disk);
         this.room = room;
@@ -92,12 +98,13 @@ final class Decoder implements AutoCloseable {
             finishPiece();
             outbox.seal(end, xid);
         } else if (edits.length() > 0) {
-            outbox.commit(end, xid, edits);
+            outbox.commit(end, xid, edits, oldRowBytes);
             room.await();
         } else {
             outbox.reach(end);
         }
         edits.clear();
+        oldRowBytes = 0;
         inTransaction = false;
         inPieces = false;
     }
@@ -128,7 +135,10 @@ final class Decoder implements AutoCloseable {
             message.position(message.position() + (old == null ? 0 : 1));
             encoder.update(old, newFields.readTuple(message), edits);
         }
-        if (edits.length() >= PIECE_BYTES) {
+        if (type != 'I') {
+            oldRowBytes += 2L * Math.max(encoder.widestRow(), log.get().widestRow(encoder.tableId()));
+        }
+        if (edits.length() >= PIECE_BYTES || oldRowBytes >= Standing.MOST_CHANGE_BYTES) {
             finishPiece();
         }
     }
@@ -179,6 +189,7 @@ final class Decoder implements AutoCloseable {
         inPieces = true;
         outbox.add(new Outbox.Ready(new Command.Piece(edits.toBytes())), edits.length());
         edits.clear();
+        oldRowBytes = 0;
         room.await();
     }
 

@@ -5,8 +5,8 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Slice;
+import io.freshet.expr.Datum;
 import io.freshet.expr.value.ValueType;
-import io.freshet.plan.ColumnDef;
 import io.freshet.plan.TableDef;
 import io.freshet.postgres.log.Edits;
 import io.freshet.postgres.server.Layout;
@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Makes the edits of one table from rows whose fields have given names. */
 public final class EditEncoder {
     private static final int NOT_SENT = -1;
+    private static final int MOST_ROW_BYTES = 16 << 20;
 
     private final TableDef table;
     private final int[] fieldOfPlace;
@@ -27,6 +28,7 @@ public final class EditEncoder {
     private final RowBuilder row = new RowBuilder();
     private final RowBuilder oldRow = new RowBuilder();
     private final Fields line = new Fields();
+    private int widestRow;
 
     public EditEncoder(TableDef table, List<String> fieldNames) {
         this.table = table;
@@ -45,6 +47,15 @@ public final class EditEncoder {
     /** Adds the insert of one line of COPY's text format, which is spoilt. */
     public void insertLine(byte[] copied, RowBuilder out) {
         insert(line.readLine(copied), out);
+    }
+
+    long tableId() {
+        return table.id();
+    }
+
+    /** The size of the biggest row so far. */
+    int widestRow() {
+        return widestRow;
     }
 
     void insert(Fields fields, RowBuilder out) {
@@ -80,6 +91,7 @@ public final class EditEncoder {
                 add(inKey[place] && fields.length(field) == Fields.UNCHANGED ? old : fields, field, place, out);
             }
         }
+        widestRow = Math.max(widestRow, out.length());
         return Slice.of(out);
     }
 
@@ -94,19 +106,25 @@ public final class EditEncoder {
     /** A value that Freshet's type can't hold, such as an array of arrays, fails only the views that read it. */
     private void parse(Fields fields, int field, int place, RowBuilder out) {
         try {
-            types[place]
-                    .parse(fields.data(), fields.offset(field), fields.length(field))
-                    .addTo(out);
-        } catch (SqlException e) {
-            ColumnDef column = table.columns().get(place);
-            SqlError error = new SqlError(
-                    SqlState.FEATURE_NOT_SUPPORTED,
-                    "column " + table.qualifiedName() + "." + column.name() + " has a value that can't be mapped to "
-                            + column.type());
-            if (inKey[place]) {
-                throw error.toException();
+            Datum value = types[place].parse(fields.data(), fields.offset(field), fields.length(field));
+            if (value instanceof Datum.Bytes && out.length() + value.bytes().length > MOST_ROW_BYTES) {
+                refuse(place, "makes its row bigger than " + (MOST_ROW_BYTES >> 20) + " MB", out);
+            } else {
+                value.addTo(out);
             }
-            out.addError(error);
+        } catch (SqlException e) {
+            refuse(place, "can't be mapped to " + table.columns().get(place).type(), out);
         }
+    }
+
+    private void refuse(int place, String reason, RowBuilder out) {
+        SqlError error = new SqlError(
+                SqlState.FEATURE_NOT_SUPPORTED,
+                "column " + table.qualifiedName() + "."
+                        + table.columns().get(place).name() + " has a value that " + reason);
+        if (inKey[place]) {
+            throw error.toException();
+        }
+        out.addError(error);
     }
 }

@@ -2,6 +2,7 @@ package io.freshet.postgres.decode;
 
 import io.freshet.core.row.RowBuilder;
 import io.freshet.postgres.log.Command;
+import io.freshet.postgres.log.Standing;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
@@ -45,6 +46,7 @@ public final class Outbox {
     private long itemised;
 
     private long bytes;
+    private long oldRowBytes;
 
     /** Forgets what was decoded. Decoding starts again after this position. */
     public synchronized void restart(long head) {
@@ -94,13 +96,14 @@ public final class Outbox {
         wakeIfDue();
     }
 
-    synchronized void commit(long position, int xid, RowBuilder transaction) {
+    synchronized void commit(long position, int xid, RowBuilder transaction, long itsOldRowBytes) {
         positions.add(position);
         xids.add(xid);
         ends.add(edits.addEncoded(transaction.data(), 0, transaction.length()).length());
         bytes += transaction.length();
         reach(position);
-        if (edits.length() >= BATCH_BYTES) {
+        oldRowBytes += itsOldRowBytes;
+        if (edits.length() >= BATCH_BYTES || oldRowBytes >= Standing.MOST_CHANGE_BYTES) {
             closeCommits();
         }
     }
@@ -128,6 +131,7 @@ public final class Outbox {
             xids.clear();
             ends.clear();
             edits.clear();
+            oldRowBytes = 0;
         }
     }
 

@@ -23,18 +23,19 @@ import java.util.stream.Collectors;
  * coming, and enters it only once the log has them, so no view ever reads one that is not kept.
  */
 record CatalogSync(SourceDef source, ControllerClient controller) {
-    /** The source's tables in a catalog that the controller's quorum has confirmed. */
-    Map<Long, TableDef> confirmedTables() throws Stall, InterruptedException {
+    /** Checks with the controller's quorum that this is still the source's definition. */
+    void confirm() throws Stall, InterruptedException {
         Catalog catalog = await(controller.refreshCatalog());
         if (!catalog.followed(source.name()).equals(Optional.of(source))) {
             throw Stall.waiting("the source is being changed");
         }
-        return tablesOf(catalog);
     }
 
-    /** The same, as this node last heard of them. */
+    /** The source's tables, as this node last heard of them. */
     Map<Long, TableDef> tables() {
-        return tablesOf(controller.catalog());
+        Map<Long, TableDef> tables = new LinkedHashMap<>();
+        controller.catalog().tablesOf(source.name()).forEach(table -> tables.put(table.id(), table));
+        return tables;
     }
 
     /** Drops what the server no longer publishes. It stalls while a view reads any of that. */
@@ -71,15 +72,9 @@ record CatalogSync(SourceDef source, ControllerClient controller) {
 
     private void commit(List<CatalogChange> changes) throws Stall, InterruptedException {
         if (!changes.isEmpty()) {
-            confirmedTables();
+            confirm();
             await(controller.changeCatalog(changes));
         }
-    }
-
-    private Map<Long, TableDef> tablesOf(Catalog catalog) {
-        Map<Long, TableDef> tables = new LinkedHashMap<>();
-        catalog.tablesOf(source.name()).forEach(table -> tables.put(table.id(), table));
-        return tables;
     }
 
     private static Catalog await(CompletableFuture<Catalog> answer) throws Stall, InterruptedException {

@@ -18,7 +18,6 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,7 +49,8 @@ final class Follower {
         bench.leftOut().accept(watch.publication().problems());
         String reason = snapshotReason != null ? snapshotReason : gapTo(watch.publication());
         if (reason != null) {
-            awaitCatalog(watch.publication().layout());
+            // No slot may be made for a source that has been dropped.
+            bench.catalog().confirm();
         }
         List<Followed> tables = define(watch.publication().layout());
         if (reason != null) {
@@ -69,7 +69,7 @@ final class Follower {
                 tables,
                 bench.outbox(),
                 bench.env().disk(),
-                () -> bench.log().standing().head())) {
+                bench.log()::standing)) {
             // A stream silently starts at its slot if that is ahead. Now that it has the slot, nobody else can move it.
             if (bench.slot().state(control).filter(state -> state.reaches(head)).isEmpty()) {
                 return "its slot has moved";
@@ -85,26 +85,6 @@ final class Follower {
         Origin origin = Check.notNull(log.origin(), "the origin");
         return Schema.gapBetween(
                 source, Layout.CODEC.decode(origin.layout()), publication, log.head() >= origin.describedAt());
-    }
-
-    /**
-     * No slot may be made for a source that has been dropped. And a new source's tables are as the primary described
-     * them, so a standby that lacks some is given a moment to replay them before they are taken for dropped.
-     */
-    private void awaitCatalog(Layout layout) throws Stall, InterruptedException {
-        Set<Long> listed = bench.catalog().confirmedTables().keySet();
-        Survey survey = bench.servers().within(TIMEOUT);
-        Sighting primary = survey.primary();
-        boolean lagging = primary != null
-                && survey.answering().stream()
-                        .anyMatch(seen -> seen.server().equals(server) && seen.position() < primary.position());
-        boolean complete = layout.tables().stream()
-                .map(table -> table.idIn(source))
-                .toList()
-                .containsAll(listed);
-        if (bench.log().standing().origin() == null && lagging && !complete) {
-            throw Stall.waiting("the standby " + server + " has yet to replay the published tables");
-        }
     }
 
     private List<Followed> define(Layout layout) throws Stall, InterruptedException {

@@ -50,7 +50,9 @@ final class LogWriter {
 
     /** Deletes a table's rows, or those that the snapshot has not loaded, a few thousand to a command. */
     void sweep(long tableId, boolean sparesLoaded) throws InterruptedException {
-        long sweeps = Math.ceilDiv(read(log -> log.rowsOf(tableId)), ROWS_IN_A_SWEEP);
+        long rows = read(log -> log.rowsOf(tableId));
+        long each = Math.clamp(Standing.MOST_CHANGE_BYTES / (standing.widestRow(tableId) + 1), 1, ROWS_IN_A_SWEEP);
+        long sweeps = Math.ceilDiv(rows, each);
         for (long i = 0; i < sweeps; i++) {
             append(new Command.Sweep(
                     tableId, RowMapView.END * i / sweeps, RowMapView.END * (i + 1) / sweeps, sparesLoaded));

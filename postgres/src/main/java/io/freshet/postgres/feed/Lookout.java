@@ -16,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Watches one server, on a thread of its own, so that a silent one holds nothing else up. */
 final class Lookout {
-    static final String POSITION =
-            "CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END - '0/0'";
 
     private static final Duration PERIOD = Duration.ofMillis(250);
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
@@ -92,7 +90,7 @@ final class Lookout {
         return history.lines()
                 .map(line -> line.strip().split("\\s+", -1))
                 .filter(words -> words.length > 1 && !words[0].startsWith("#"))
-                .collect(Collectors.toMap(words -> Integer.parseInt(words[0]), words -> Session.position(words[1])));
+                .collect(Collectors.toMap(words -> Integer.parseInt(words[0]), words -> Session.parseLsn(words[1])));
     }
 
     private Sighting look(Session session, @Nullable Sighting last) throws SQLException {
@@ -102,7 +100,7 @@ final class Lookout {
                 last != null && last.timeline().equals(timeline) ? last.forks() : forks(session, timeline);
         Slot.State state = slot.state(session).orElse(null);
         Sighting seen = session.one(
-                "SELECT pg_is_in_recovery(), " + POSITION + ", " + hold.isInstalled()
+                "SELECT pg_is_in_recovery(), " + Session.POSITION + ", " + hold.isInstalled()
                         + ", current_setting('synchronous_standby_names') LIKE '%*%'",
                 row -> new Sighting(
                         server,

@@ -30,6 +30,7 @@ public final class PostgresFeeder implements Feeder {
     private static final Logger LOG = LoggerFactory.getLogger(PostgresFeeder.class);
     private static final Duration REPORT_PERIOD = Duration.ofMillis(100);
     private static final Duration SURVEY_PATIENCE = Duration.ofMillis(700);
+    private static final Duration BETWEEN_TRIES = Duration.ofMillis(10);
     private static final Duration RETRY = Duration.ofMillis(200);
     private static final Duration LONGEST_RETRY = Duration.ofSeconds(2);
     /** A snapshot is heavy on the server, so one that fails is not repeated at once. */
@@ -133,7 +134,13 @@ public final class PostgresFeeder implements Feeder {
                         "Looking at source {} afresh, because {}",
                         bench.source().name(),
                         follow());
+                Thread.sleep(BETWEEN_TRIES);
                 continue;
+            } catch (RuntimeException e) {
+                // One source's odd server must not stop a node that hosts them all. The log's own checks are on the
+                // loop.
+                LOG.error("Following source {} failed", bench.source().name(), e);
+                stall = Stall.stopped("capture failed (" + e + ")");
             } catch (Stall e) {
                 stall = e;
             } catch (SQLException e) {
@@ -155,9 +162,6 @@ public final class PostgresFeeder implements Feeder {
     }
 
     private String follow() throws SQLException, Stall, InterruptedException {
-        if (progress.state() == SourceStatus.State.STREAMING) {
-            followedAtNanos = System.nanoTime();
-        }
         bench.log().append(new Command.Discard());
         Standing log = bench.log().flush();
         long patience = TimeUnit.SECONDS.toNanos(

@@ -95,7 +95,7 @@ final class Pump {
     /** Records the layout that the changes from now on are read by. */
     private void follow() throws SQLException, InterruptedException {
         if (!Layout.CODEC.decode(origin.layout()).equals(watch.publication().layout())) {
-            long position = control.one("SELECT " + Lookout.POSITION, row -> row.getLong(1));
+            long position = control.position();
             origin = new Origin(
                     origin.timeline(),
                     origin.resyncs(),
@@ -151,7 +151,7 @@ final class Pump {
             return null;
         }
         if (own == null || !own.standby()) {
-            return best.position() >= log.head() ? best + " can take over" : null;
+            return best.position() >= Math.max(log.head(), origin.describedAt()) ? best + " can take over" : null;
         }
         if (rival == null || own.position() >= rival.position()) {
             rival = best;

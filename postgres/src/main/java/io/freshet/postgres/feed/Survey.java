@@ -43,22 +43,25 @@ record Survey(
     Choice choose(Standing log, boolean patient) throws Stall {
         Origin origin = log.origin();
         if (origin == null || origin.resyncs() != source.resyncs()) {
-            return new Choice(forSnapshot(), origin == null ? "it is new" : "an operator asked for one");
+            return origin == null
+                    ? new Choice(past(source.describedAt(), forSnapshot()), "it is new")
+                    : new Choice(forSnapshot(), "an operator asked for one");
         }
-        if (keptOf(log, origin.timeline()) < log.head()) {
+        long kept = keptOf(log, origin.timeline());
+        if (kept < log.head()) {
             return new Choice(forSnapshot(), "a failover took the server's log back, though no commit was lost");
         }
         Sighting best = withSlot(log.head()).findFirst().orElse(null);
-        if (best != null && (best.position() < log.head() || origin.timeline().isAfter(best.timeline()))) {
-            throw Stall.waiting(best + " has yet to replay what Freshet already has");
-        }
+        long known = Math.max(log.head(), Math.min(origin.describedAt(), kept));
         if (best != null) {
-            return new Choice(allowed(best), log.invalid());
+            return new Choice(
+                    past(origin.timeline().isAfter(best.timeline()) ? Long.MAX_VALUE : known, allowed(best)),
+                    log.invalid());
         }
         if (patient && !silences.isEmpty()) {
             throw Stall.waiting(String.join(", and ", silences));
         }
-        return new Choice(forSnapshot(), "its replication slot is lost");
+        return new Choice(past(known, forSnapshot()), "its replication slot is lost");
     }
 
     /** The servers that could continue a log from here, standbys first and the furthest first. */
@@ -100,6 +103,14 @@ record Survey(
                 .orElseThrow(() -> Stall.waiting(
                         silences.isEmpty() ? "no standby follows the primary" : String.join(", and ", silences)));
         return allowed(best);
+    }
+
+    /** A standby that is behind would describe older tables, whose newer columns would be taken for dropped. */
+    private static Sighting past(long position, Sighting seen) throws Stall {
+        if (seen.standby() && seen.position() < position) {
+            throw Stall.waiting(seen + " has yet to replay as far as Freshet has seen");
+        }
+        return seen;
     }
 
     private static Sighting allowed(Sighting seen) throws Stall {

@@ -16,6 +16,7 @@ import io.freshet.source.state.Housekeeper;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The state that the voters replicate: a copy of the published tables, and the latest entries that led to it. */
@@ -32,7 +33,7 @@ final class CapturedTables {
     private final EntryWindow window;
     private final Housekeeper housekeeper;
     private Database database = new Database(Database.Use.REPLICA, START);
-    private Resolver resolver = new Resolver(database);
+    private Resolver resolver = new Resolver(database, Map.of());
     private long lastCommit;
     private @Nullable Origin origin;
     private @Nullable String invalid;
@@ -51,7 +52,7 @@ final class CapturedTables {
     }
 
     Standing standing() {
-        return new Standing(database.point().head(), lastCommit, origin, invalid);
+        return new Standing(database.point().head(), lastCommit, origin, invalid, resolver.widestRows());
     }
 
     /** Applies a command, and gives the entry that replicas get for it, if any. */
@@ -153,7 +154,7 @@ final class CapturedTables {
 
     private void install(Database restored, Standing standing) {
         database = restored;
-        resolver = new Resolver(restored);
+        resolver = new Resolver(restored, standing.widestRows());
         lastCommit = standing.lastCommit();
         origin = standing.origin();
         invalid = standing.invalid();

@@ -9,9 +9,13 @@ import io.freshet.source.state.Database;
 import io.freshet.source.state.Overlay;
 import io.freshet.source.state.Table;
 import io.freshet.source.state.TableView;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +36,18 @@ final class Resolver {
     private final RowBuilder scratch = new RowBuilder();
     private @Nullable String misfit;
 
-    Resolver(Database database) {
+    private Map<Long, Integer> widestRows;
+    private final Long2IntMap widest = new Long2IntOpenHashMap();
+
+    Resolver(Database database, Map<Long, Integer> widestRows) {
         this.database = database;
+        this.widestRows = widestRows;
+        widest.putAll(widestRows);
+    }
+
+    /** The map is never changed, so any thread may have it. */
+    Map<Long, Integer> widestRows() {
+        return widestRows;
     }
 
     /** What did not fit in the last call, if anything. */
@@ -103,6 +117,7 @@ final class Resolver {
             if (row.equals(stored)) {
                 database.stageUnchanged(edit.tableId(), key, row);
             } else {
+                measure(edit.tableId(), row);
                 Changes.append(changes, edit.tableId(), key, stored, row);
             }
             tables = tables.length == 0 ? new long[] {edit.tableId()} : tables;
@@ -168,5 +183,13 @@ final class Resolver {
     private void change(long table, Slice key, @Nullable Slice oldRow, @Nullable Slice newRow, Rows rows) {
         Changes.append(changes, table, key, oldRow, newRow);
         rows.write(table, key, oldRow, newRow);
+        measure(table, newRow);
+    }
+
+    private void measure(long table, @Nullable Slice row) {
+        if (row != null && row.length() > widest.get(table)) {
+            widest.put(table, row.length());
+            widestRows = new TreeMap<>(widest);
+        }
     }
 }

@@ -159,8 +159,8 @@ public final class PostgresProbe implements SourceProbe {
         primary = new Primary(named.server());
     }
 
-    private void onHoldAnswered(boolean held) {
-        holdsMissed = held ? 0 : Math.min(holdsMissed + 1, Byte.SIZE);
+    private void onHoldEnded(boolean inTime) {
+        holdsMissed = inTime ? 0 : Math.min(holdsMissed + 1, Byte.SIZE);
         long rest = Math.min(LONGEST_HOLD.toNanos() * ((1L << holdsMissed) - 1), LONGEST_REST.toNanos());
         restUntilNanos = env.nanoTime() + rest;
     }
@@ -179,6 +179,7 @@ public final class PostgresProbe implements SourceProbe {
         Timeline timeline;
 
         long secondReadings;
+        boolean holding;
 
         Primary(SourceDef.Server server) {
             this.server = server;
@@ -208,6 +209,10 @@ public final class PostgresProbe implements SourceProbe {
         }
 
         void end() {
+            if (holding) {
+                // Too far away to end a hold before the server does, which costs the line.
+                onHoldEnded(false);
+            }
             primary = null;
             line.close();
             flushes.onBroken();
@@ -238,8 +243,9 @@ public final class PostgresProbe implements SourceProbe {
             boolean asked = !hold.isZero();
             mayHold = asked;
             on.line.readFirst(asked, on.timed(first -> {
-                if (asked) {
-                    onHoldAnswered(first.held());
+                on.holding = first.held();
+                if (asked && !first.held()) {
+                    onHoldEnded(false);
                 }
                 if (!over) {
                     position = first.inserted();
@@ -284,6 +290,10 @@ public final class PostgresProbe implements SourceProbe {
 
         private void onSecond(Primary read, Line.Second second) {
             read.reading.remove(this);
+            if (read.holding) {
+                read.holding = false;
+                onHoldEnded(true);
+            }
             // Of two attempts that overlap, the earlier instant may have the later position. Only one may count.
             if (read.secondReadings++ != secondReadingsBefore) {
                 conclude(new Verdict.Moved());

@@ -40,8 +40,8 @@ public final class Prerequisites {
     private final List<String> notices = new ArrayList<>();
     private final Set<String> databases = new HashSet<>();
 
-    /** The publication as the primary has it, and what the user should know. */
-    public record Passed(Publication publication, List<String> notices) {}
+    /** The publication as the primary had it by this position, and what the user should know. */
+    public record Passed(Publication publication, long position, List<String> notices) {}
 
     private Prerequisites(Sessions sessions, SourceDef source, boolean isNew) {
         this.sessions = sessions;
@@ -61,6 +61,7 @@ public final class Prerequisites {
 
     private Passed check() {
         Publication publication = null;
+        long position = 0;
         for (int i = 0; i < source.servers().size(); i++) {
             SourceDef.Server server = source.servers().get(i);
             boolean isPrimary = i == 0;
@@ -68,6 +69,7 @@ public final class Prerequisites {
             try (Session session = sessions.open(server, TIMEOUT)) {
                 if (session.one(FACTS, facts -> judge(label, isPrimary, facts)) && isPrimary) {
                     publication = describe(session);
+                    position = session.position();
                 }
             } catch (SQLException e) {
                 throw new SqlException(
@@ -81,7 +83,7 @@ public final class Prerequisites {
                     "PostgreSQL is not ready to be source \"" + source.name() + "\":\n- "
                             + String.join("\n- ", problems));
         }
-        return new Passed(publication, notices);
+        return new Passed(publication, position, notices);
     }
 
     /** Returns false if the server is too old to be asked more. */

@@ -15,6 +15,10 @@ import org.postgresql.replication.LogSequenceNumber;
 
 /** One connection, for one thread at a time. Any thread may close it. */
 public final class Session implements AutoCloseable {
+    /** The expression behind {@link #position()}. */
+    public static final String POSITION =
+            "CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END - '0/0'";
+
     /** Reads the row that a result stands on. */
     public interface RowReader<T> {
         T read(ResultSet row) throws SQLException;
@@ -43,7 +47,7 @@ public final class Session implements AutoCloseable {
         return "%X/%X".formatted(position >>> Integer.SIZE, (int) position);
     }
 
-    public static long position(String lsn) {
+    public static long parseLsn(String lsn) {
         return LogSequenceNumber.valueOf(lsn).asLong();
     }
 
@@ -74,6 +78,11 @@ public final class Session implements AutoCloseable {
     /** Asks a session that was opened for replication which timeline its server is writing or replaying. */
     public Timeline timeline() throws SQLException {
         return one("IDENTIFY_SYSTEM", row -> new Timeline(Long.parseUnsignedLong(row.getString(1)), row.getInt(2)));
+    }
+
+    /** How far the server has replayed its log, or flushed it if it is a primary. */
+    public long position() throws SQLException {
+        return one("SELECT " + POSITION, row -> row.getLong(1));
     }
 
     public CopyManager copies() throws SQLException {

@@ -62,7 +62,7 @@ public record Slot(String name) {
         return session.one(
                 "CREATE_REPLICATION_SLOT " + name + " LOGICAL pgoutput (SNAPSHOT '"
                         + (withSnapshot ? "export" : "nothing") + "')",
-                row -> new Start(Session.position(row.getString(2)), String.valueOf(row.getString(3))));
+                row -> new Start(Session.parseLsn(row.getString(2)), String.valueOf(row.getString(3))));
     }
 
     public void advance(Session session, long position) throws SQLException {

@@ -12,6 +12,7 @@ import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
@@ -68,6 +69,22 @@ public final class Urls {
         }
         return new SourceDef.Server(
                 parts.group("host"), port, database.isEmpty() ? user : database, user, password, parameters);
+    }
+
+    /** The source for another cluster, which has a secret of its own. */
+    public static SourceDef resealed(SourceDef source, ClusterConfig from, ClusterConfig to) {
+        List<SourceDef.Server> servers = new ArrayList<>();
+        for (SourceDef.Server server : source.servers()) {
+            try {
+                String password = seal(passwordOf(server, from), to);
+                servers.add(new SourceDef.Server(
+                        server.host(), server.port(), server.database(), server.user(), password, server.parameters()));
+            } catch (SQLException e) {
+                // It did not work before either, and the source will say so.
+                servers.add(server);
+            }
+        }
+        return source.on(servers);
     }
 
     static String passwordOf(SourceDef.Server server, ClusterConfig config) throws SQLException {

@@ -1,0 +1,197 @@
+package io.freshet.e2e.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.e2e.TestCluster;
+import io.freshet.testkit.PostgresCluster;
+import io.freshet.testkit.PostgresServer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A database of one test's own, which a shared Freshet cluster follows as a source of the same name. */
+final class Following implements AutoCloseable {
+    final String name;
+    final PostgresCluster servers;
+    /** Where writes go. */
+    PostgresServer primary;
+
+    private Following(String name, PostgresCluster servers) {
+        this.name = name;
+        this.servers = servers;
+        this.primary = servers.primary();
+    }
+
+    /** A cluster with no built-in source. */
+    static TestCluster freshet() {
+        return Shared.FRESHET;
+    }
+
+    /** One of three PostgreSQL clusters that tests share, and must leave as they found them. */
+    static PostgresCluster shared(int number) {
+        return Shared.SERVERS.get(number);
+    }
+
+    /** Makes the database and runs the statements in it. It is not a source yet. */
+    static Following prepare(String name, PostgresCluster servers, String... statements) {
+        servers.createDatabase(name);
+        Following database = new Following(name, servers);
+        database.write(statements);
+        return database;
+    }
+
+    static Following start(String name, PostgresCluster servers, String... statements) {
+        Following database = prepare(name, servers, statements);
+        run(servers.createSource(name));
+        return database;
+    }
+
+    /** Runs statements in one session of Freshet's, and gives the rows of the last. */
+    static List<String> run(String... statements) {
+        try (Connection connection = freshet().connect(1)) {
+            rows(connection, "SET statement_timeout = '2min'");
+            return rows(connection, statements);
+        } catch (SQLException e) {
+            throw new IllegalStateException(e.getSQLState() + " " + e.getMessage(), e);
+        }
+    }
+
+    /** Each row's values as text, joined by bars, and sorted. */
+    static List<String> rows(Connection connection, String... statements) throws SQLException {
+        List<String> rows = new ArrayList<>();
+        try (Statement sql = connection.createStatement()) {
+            for (String statement : statements) {
+                rows.clear();
+                boolean hasRows = sql.execute(statement);
+                for (ResultSet row = sql.getResultSet(); hasRows && row.next(); ) {
+                    StringJoiner values = new StringJoiner("|");
+                    for (int i = 1; i <= row.getMetaData().getColumnCount(); i++) {
+                        values.add(row.getString(i));
+                    }
+                    rows.add(values.toString());
+                }
+            }
+        }
+        return rows.stream().sorted().toList();
+    }
+
+    /** Waits until a view gives a reason for its stall that has these words. */
+    static void awaitStall(String view, String words) {
+        TestCluster.await(
+                view + " waits for " + words,
+                () -> run("SELECT waiting_for FROM freshet.views WHERE name = '" + view + "'")
+                        .getFirst()
+                        .contains(words));
+    }
+
+    Connection connect(PostgresServer server) throws SQLException {
+        return DriverManager.getConnection(server.jdbcUrl(name));
+    }
+
+    void write(String... statements) {
+        primary.execute(name, statements);
+    }
+
+    List<String> query(PostgresServer server, String query) {
+        try (Connection connection = connect(server)) {
+            return rows(connection, query);
+        } catch (SQLException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** The primary's position, as a frontier. */
+    String position() {
+        return name + ":"
+                + query(primary, "SELECT pg_current_wal_insert_lsn() - '0/0' - 40")
+                        .getFirst();
+    }
+
+    /** Reads from Freshet, no earlier than every commit so far. */
+    List<String> read(String query) {
+        write("SELECT pg_logical_emit_message(true, 'test', 'after every commit, even an asynchronous one')");
+        return run("SET freshet.min_frontier = '" + position() + "'", query);
+    }
+
+    /** Makes a view of a query in which {@code $} stands for the source's schema. */
+    void createView(String view, String query) {
+        run("CREATE MATERIALIZED VIEW " + view + " AS " + query.replace("$", name));
+    }
+
+    /** Checks that a view catches up with its query on the primary. */
+    void assertSame(String view, String query) {
+        assertThat(read("SELECT * FROM " + view)).isEqualTo(query(primary, query.replace("$", "public")));
+    }
+
+    /** A column of this source's row in {@code freshet.sources}. */
+    String status(String column) {
+        return run("SELECT " + column + " FROM freshet.sources WHERE name = '" + name + "'")
+                .getFirst();
+    }
+
+    void awaitStatus(String column, String words) {
+        TestCluster.await(
+                name + " has " + words + " as its " + column,
+                () -> status(column).contains(words));
+    }
+
+    /** How many snapshots of this source have been started, by the capture nodes' logs. */
+    long snapshots() {
+        return logs().filter(line -> line.contains("Taking a snapshot of source " + name + " "))
+                .count();
+    }
+
+    /** The capture node that decodes this source. */
+    String leader() {
+        return freshet()
+                .status()
+                .get("nodes")
+                .valueStream()
+                .filter(node -> node.path("detail").asText().matches(".*decoding " + name + "\\b.*"))
+                .map(node -> node.get("name").asText())
+                .findFirst()
+                .orElseThrow();
+    }
+
+    static Stream<String> logs() {
+        try (Stream<Path> files = Files.list(freshet().dir().resolve("logs"))) {
+            List<String> lines = new ArrayList<>();
+            for (Path file : files.toList()) {
+                lines.addAll(Files.readAllLines(file));
+            }
+            return lines.stream();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        run("DROP SOURCE IF EXISTS " + name + " CASCADE");
+    }
+
+    private static CompletableFuture<List<PostgresCluster>> startServers() {
+        return CompletableFuture.supplyAsync(() -> IntStream.range(0, 3)
+                .parallel()
+                .mapToObj(_ -> new PostgresCluster("logical_decoding_work_mem = 64kB"))
+                .toList());
+    }
+
+    private static final class Shared {
+        static final CompletableFuture<List<PostgresCluster>> STARTING = startServers();
+        static final TestCluster FRESHET = TestCluster.start(List.of());
+        static final List<PostgresCluster> SERVERS = STARTING.join();
+    }
+}
