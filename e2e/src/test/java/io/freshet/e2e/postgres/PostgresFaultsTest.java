@@ -151,7 +151,7 @@ class PostgresFaultsTest {
                 Connection connection = source.connect(source.primary)) {
             try (Writer writer = new Writer(step -> Following.rows(
                     connection, TRANSFER.formatted(2 + step * 7919 % 499_999), "SELECT pg_sleep(0.002)"))) {
-                servers.relay(servers.standby()).setDelay(Duration.ofMillis(100));
+                servers.relay(servers.standby()).setDelay(Duration.ofMillis(40));
                 run(servers.createSource("crash"));
                 source.createView("crash_v", totals);
                 source.awaitStatus("snapshot_rows > 0", "t");

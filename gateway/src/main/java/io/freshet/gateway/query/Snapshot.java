@@ -9,6 +9,8 @@ import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.mirror.Pin;
 import io.freshet.plan.Catalog;
+import io.freshet.plan.SourceDef;
+import io.freshet.postgres.log.SourceStatus;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
@@ -18,10 +20,12 @@ import org.jspecify.annotations.Nullable;
 /** One real moment for several reads. It is taken by the first of them, so it holds every commit made before that. */
 public final class Snapshot implements AutoCloseable {
     private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+    private static final Duration SOURCE_PATIENCE = Duration.ofSeconds(5);
 
     private final Cluster cluster;
     private @Nullable Pinned pinned;
     private boolean used;
+    private long waitingSinceNanos;
     private @Nullable Catalog latest;
     private @Nullable Catalog atMoment;
 
@@ -29,6 +33,7 @@ public final class Snapshot implements AutoCloseable {
 
     public Snapshot(Cluster cluster) {
         this.cluster = cluster;
+        this.waitingSinceNanos = cluster.env().nanoTime();
     }
 
     /**
@@ -39,7 +44,10 @@ public final class Snapshot implements AutoCloseable {
             Job job, Collection<String> sources, Frontier atLeast, Function<Pinned, CompletableFuture<T>> reads) {
         return take(job).thenCompose(at -> {
             for (String source : sources) {
-                if (!at.moment.frontier().has(source)) {
+                if (!at.moment.frontier().has(source) && isWorthWaitingFor(source)) {
+                    close();
+                    return job.sleep(RETRY_DELAY).thenCompose(_ -> read(job, sources, atLeast, reads));
+                } else if (!at.moment.frontier().has(source)) {
                     throw conflict("this transaction's moment lacks source \"" + source + "\", which did not answer");
                 }
             }
@@ -70,6 +78,19 @@ public final class Snapshot implements AutoCloseable {
             atMoment = current.asOf(pinned.moment.seq());
         }
         return atMoment;
+    }
+
+    /** Like a view that is filling, a PostgreSQL source that is new or being copied makes a first read wait. */
+    private boolean isWorthWaitingFor(String source) {
+        SourceDef followed = cluster.catalog().followed(source).orElse(null);
+        if (used || followed == null) {
+            return false;
+        }
+        SourceStatus status = cluster.capture(followed).status();
+        if (status != null && status.state() == SourceStatus.State.SNAPSHOTTING) {
+            waitingSinceNanos = cluster.env().nanoTime();
+        }
+        return cluster.env().nanoTime() - waitingSinceNanos < SOURCE_PATIENCE.toNanos();
     }
 
     private CompletableFuture<Pinned> take(Job job) {

@@ -30,7 +30,11 @@ public final class PostgresFeeder implements Feeder {
     private static final Logger LOG = LoggerFactory.getLogger(PostgresFeeder.class);
     private static final Duration REPORT_PERIOD = Duration.ofMillis(100);
     private static final Duration SURVEY_PATIENCE = Duration.ofMillis(700);
+    /** After a stall, for the sake of a server that is only far away. */
+    private static final Duration LONG_SURVEY_PATIENCE = Duration.ofSeconds(4);
+
     private static final Duration BETWEEN_TRIES = Duration.ofMillis(10);
+    private static final Duration FIRST_RETRY = Duration.ofMillis(25);
     private static final Duration RETRY = Duration.ofMillis(200);
     private static final Duration LONGEST_RETRY = Duration.ofSeconds(2);
     /** A snapshot is heavy on the server, so one that fails is not repeated at once. */
@@ -127,13 +131,13 @@ public final class PostgresFeeder implements Feeder {
     }
 
     private void feed() throws InterruptedException {
-        for (Duration pause = RETRY; ; ) {
+        for (Duration pause = FIRST_RETRY; ; ) {
             Stall stall;
             try {
                 LOG.info(
                         "Looking at source {} afresh, because {}",
                         bench.source().name(),
-                        follow());
+                        follow(pause.compareTo(RETRY) >= 0));
                 Thread.sleep(BETWEEN_TRIES);
                 continue;
             } catch (RuntimeException e) {
@@ -148,7 +152,7 @@ public final class PostgresFeeder implements Feeder {
                         + Check.notNull(current, "the try").server() + " failed (" + Sessions.describe(e) + ")");
             }
             boolean copied = progress.copier() != null;
-            pause = progress.state() == SourceStatus.State.STREAMING ? RETRY : pause;
+            pause = progress.state() == SourceStatus.State.STREAMING ? FIRST_RETRY : pause;
             if (!Objects.equals(stall.getMessage(), progress.activity())) {
                 LOG.warn("Source {} can't go on: {}", bench.source().name(), stall.getMessage());
             }
@@ -161,13 +165,14 @@ public final class PostgresFeeder implements Feeder {
         }
     }
 
-    private String follow() throws SQLException, Stall, InterruptedException {
+    private String follow(boolean hasStalled) throws SQLException, Stall, InterruptedException {
         bench.log().append(new Command.Discard());
         Standing log = bench.log().flush();
         long patience = TimeUnit.SECONDS.toNanos(
                 env.config().setting("postgres.slot_patience_seconds", DEFAULT_SLOT_PATIENCE_SECONDS));
-        Survey.Choice choice =
-                bench.servers().ask(SURVEY_PATIENCE).choose(log, System.nanoTime() - followedAtNanos < patience);
+        Survey.Choice choice = bench.servers()
+                .ask(hasStalled ? LONG_SURVEY_PATIENCE : SURVEY_PATIENCE)
+                .choose(log, System.nanoTime() - followedAtNanos < patience);
         try (Sessions sessions = new Sessions(env.config())) {
             current = new Try(choice.from().server(), sessions);
             if (Thread.interrupted()) {
