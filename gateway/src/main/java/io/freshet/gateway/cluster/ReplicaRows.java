@@ -4,9 +4,11 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBatch;
 import io.freshet.gateway.async.Done;
+import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.async.Signal;
 import io.freshet.gateway.rows.RowSource;
+import io.freshet.runtime.Env;
 import io.freshet.source.SourceReader;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -15,24 +17,30 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One read from a source's replicas. It starts when it is first polled, and pauses while a chunk is waiting.
+ * One read from a source's replicas. It starts when it is first polled, and pauses while a chunk is waiting. Chunks
+ * become rows on another thread, one at a time, so a long read delays no other client of its loop.
  *
  * @param <T> a chunk, as the source delivers it
  */
 public final class ReplicaRows<T> implements RowSource, SourceReader.Sink<T> {
+    private final Env env;
     private final Function<SourceReader.Sink<T>, SourceReader.Stream> start;
     private final Function<T, RowBatch> toRows;
     private final String notKeptMessage;
     private final Queue<T> chunks = new ArrayDeque<>();
     private final Signal changed = new Signal();
     private SourceReader.@Nullable Stream stream;
+    private @Nullable CompletableFuture<RowBatch> converted;
+    private boolean converting;
     private boolean complete;
     private boolean notKept;
 
     public ReplicaRows(
+            Env env,
             Function<SourceReader.Sink<T>, SourceReader.Stream> start,
             Function<T, RowBatch> toRows,
             String notKeptMessage) {
+        this.env = env;
         this.start = start;
         this.toRows = toRows;
         this.notKeptMessage = notKeptMessage;
@@ -46,16 +54,34 @@ public final class ReplicaRows<T> implements RowSource, SourceReader.Sink<T> {
         if (notKept) {
             throw new SqlException(SqlState.SNAPSHOT_TOO_OLD, notKeptMessage);
         }
-        T chunk = chunks.poll();
-        if (chunk != null && chunks.isEmpty() && !complete) {
+        if (converted == null) {
+            return null;
+        }
+        RowBatch rows = converted.join();
+        converted = null;
+        convertNext();
+        return rows;
+    }
+
+    private void convertNext() {
+        T chunk = converting || converted != null ? null : chunks.poll();
+        if (chunk == null) {
+            return;
+        }
+        if (stream != null && chunks.isEmpty() && !complete) {
             stream.setReading(true);
         }
-        return chunk == null ? null : toRows.apply(chunk);
+        converting = true;
+        env.offload(() -> Futures.attempt(() -> CompletableFuture.completedFuture(toRows.apply(chunk))), rows -> {
+            converting = false;
+            converted = rows;
+            changed.fire();
+        });
     }
 
     @Override
     public boolean ended() {
-        return complete && chunks.isEmpty();
+        return complete && chunks.isEmpty() && !converting && converted == null;
     }
 
     @Override
@@ -77,7 +103,7 @@ public final class ReplicaRows<T> implements RowSource, SourceReader.Sink<T> {
         if (stream != null) {
             stream.setReading(false);
         }
-        changed.fire();
+        convertNext();
     }
 
     @Override

@@ -166,6 +166,7 @@ final class InputReader {
         Selection selection =
                 new Selection(List.of(Selection.TableColumns.of(table, input.columns())), new KeyRange(0, 1));
         RowSource rows = new ReplicaRows<SourceReader.TableRows>(
+                cluster.env(),
                 sink -> {
                     SourceReader.RowStream stream =
                             cluster.reader(table.source()).open(selection);

@@ -86,6 +86,7 @@ final class ChangeLog {
                 return RowSource.of(List.of());
             }
             return new ReplicaRows<List<LoggedChange>>(
+                    caller.cluster().env(),
                     sink -> caller.cluster().reader(source).log(after, upto, sink),
                     new ChangeLog(catalog, table -> user.mayRead(catalog, table))::rows,
                     "source \"" + source + "\" no longer keeps the changes after position " + after);
