@@ -4,7 +4,8 @@ WITH slices AS (
   SELECT auction, date_bin(interval '2 seconds', date_time, timestamp '2000-01-01') AS slice, count(*) AS bids
   FROM nexmark.bid GROUP BY 1, 2),
 counts AS (
-  SELECT auction, slice - back * interval '2 seconds' AS start, CAST(sum(CAST(bids AS integer)) AS bigint) AS bids
-  FROM slices, generate_series(0, 4) AS hops (back) GROUP BY 1, 2)
+  SELECT auction, start, CAST(sum(bids) AS bigint) AS bids
+  FROM slices, generate_series(slice - interval '8 seconds', slice, interval '2 seconds') AS windows (start)
+  GROUP BY 1, 2)
 SELECT c.auction, c.bids
 FROM counts c JOIN (SELECT start, max(bids) AS most FROM counts GROUP BY start) m ON c.start = m.start AND c.bids >= m.most

@@ -24,7 +24,7 @@ final class Arena {
     private static final int PAGE_BYTES = UNIT << OFFSET_BITS;
     private static final int MAX_PAGES = 1 << (Integer.SIZE - 1 - OFFSET_BITS);
     /** Sizes up to this many units have a class each. Larger ones are rounded up to a power of two. */
-    private static final int EXACT_UNITS = 64;
+    private static final int EXACT_UNITS = 128;
 
     private final HeapStore store;
     private byte[][] pages = {ByteArrays.EMPTY_ARRAY};
