@@ -2,6 +2,7 @@ package io.freshet.e2e.scale;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.management.ManagementFactory;
 import io.freshet.controller.ControllerNode;
 import io.freshet.controller.load.RunLoad;
 import io.freshet.runtime.Env;
@@ -33,8 +34,12 @@ final class BigCluster {
     /** Long enough for the controller to have heard the tables' sizes, or the workers' load. */
     private static final Duration SETTLING = Duration.ofMillis(2500);
 
-    /** What one node did in so many seconds. */
-    record Activity(NodeSpec node, Usage.Counts counts, double seconds, int links) {}
+    /**
+     * What one node did in so many seconds.
+     *
+     * @param codeNanos the real time of its code, less its share of the time for which the simulator had no processor
+     */
+    record Activity(NodeSpec node, Usage.Counts counts, long codeNanos, double seconds, int links) {}
 
     final Miniature lumen;
     final Simulation sim;
@@ -74,12 +79,16 @@ final class BigCluster {
         List<NodeSpec> nodes = sim.config().nodes();
         List<Usage.Counts> before = nodes.stream().map(this::counts).toList();
         takeWorstLagMillis();
+        long startedAt = System.nanoTime();
+        long cpuBefore = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         sim.runFor(length);
+        double running = (double) (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - cpuBefore) / (System.nanoTime() - startedAt);
         List<Activity> activities = new ArrayList<>();
         for (NodeSpec node : nodes) {
+            Usage.Counts counts = counts(node).minus(before.get(activities.size()));
             activities.add(new Activity(
                     node,
-                    counts(node).minus(before.get(activities.size())),
+counts, Math.round(running * counts.hostNanos()),
                     length.toMillis() / 1000.0,
                     sim.node(node.name()).links()));
         }

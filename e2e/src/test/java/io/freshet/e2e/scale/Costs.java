@@ -68,7 +68,7 @@ final class Costs {
                 (counts.sent() + counts.received()) / activity.seconds(),
                 (counts.sentBytes() + counts.receivedBytes()) / activity.seconds(),
                 activity.links(),
-                (counts.hostNanos() + counts.cpuNanos(node.role() == Role.WORKER ? WORKER_PRICES : PRICES))
+                (activity.codeNanos() + counts.cpuNanos(node.role() == Role.WORKER ? WORKER_PRICES : PRICES))
                         / 1e9
                         / activity.seconds());
         return switch (node.role()) {

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 final class ScaleStudy {
     private static final List<Role> KINDS =
             List.of(Role.CONTROLLER, Role.SOURCE, Role.REPLICA, Role.STORE, Role.GATEWAY, Role.WORKER);
-    private static final Duration WINDOW = Duration.ofSeconds(1);
+    private static final Duration WINDOW = Duration.ofSeconds(2);
 
     private ScaleStudy() {}
 
@@ -26,15 +26,7 @@ final class ScaleStudy {
         BigCluster cluster = new BigCluster(machines, Integer.parseInt(args[1]), Integer.parseInt(args[2]));
         List<RunLoad> runs = cluster.runs();
         Costs costs = new Costs(cluster.sim.config(), workByWorker(cluster, runs));
-        List<Activity> first = cluster.watch(WINDOW);
-        List<Activity> second = cluster.watch(WINDOW);
-        // A pause of the simulator's own collector counts against whichever node it falls in, but hardly twice.
-        List<Activity> activities = IntStream.range(0, first.size())
-                .mapToObj(node -> first.get(node).counts().hostNanos()
-                                < second.get(node).counts().hostNanos()
-                        ? first.get(node)
-                        : second.get(node))
-                .toList();
+        List<Activity> activities = cluster.watch(WINDOW);
         System.out.printf(
                 "%d machines, %d nodes, %d workers with leases, %d key ranges, %d in the widest run, worst lag %d ms%n",
                 machines,

@@ -93,7 +93,7 @@ final class TakeoverPolicy {
             } else if (holder.run() == run) {
                 // The run's own lease, whose grant or sequel it lost track of.
                 rescues.add(new Command.Claim(cohort.views(), holder.token(), null));
-            } else if (Math.min(ahead, now - cohort.stillSince()) > patience) {
+            } else if (Math.min(ahead, now - cohort.stillSince()) > patienceFor(cohort, patience)) {
                 rescues.add(new Command.Claim(cohort.views(), holder.token(), holder.progress()));
             } else if (mayDisplace(cohort, holder, ahead)) {
                 handovers.add(new Command.Claim(cohort.views(), holder.token(), null));
@@ -101,6 +101,11 @@ final class TakeoverPolicy {
         }
         // A lease starts from its oldest view, so views that are being served stay where they are until it is current.
         return rescues.isEmpty() ? handovers : rescues;
+    }
+
+    /** A run that has leapt over the holder's version can't go on from it. Its claim only gets it rebuilt, so it is a last resort. */
+    private long patienceFor(Cohort cohort, long usual) {
+        return backlog.leapsOver(cohort.version()) ? Math.max(usual, TRUCE) : usual;
     }
 
     private boolean mayDisplace(Cohort cohort, Publishing.Holder holder, long ahead) {
