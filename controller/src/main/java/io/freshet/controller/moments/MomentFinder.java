@@ -89,7 +89,7 @@ public final class MomentFinder {
         loggedAt.put(Frontier.TIME, tickMicros.getAsLong());
         long interval = env.config().setting("moments.interval_ms", DEFAULT_INTERVAL_MILLIS);
         this.pacing = new Pacing(
-                interval * 1000, Math.clamp(env.config().setting("moments.step_percent", 60), 20, 100) / 100.0);
+                interval * 1000, Math.clamp(env.config().setting("moments.step_percent", 85), 20, 100) / 100.0);
         this.ticker = env.every(Duration.ofMillis(interval), this::tick);
     }
 

@@ -153,7 +153,7 @@ class MomentFinderTest {
         int usual = stepsInASecondAfterLoad(0);
         assertThat(usual).isGreaterThan(20);
         assertThat(stepsInASecondAfterLoad(1_000_000)).isBetween(3, 6);
-        assertThat(stepsInASecondAfterLoad(50_000)).isBetween(7, 11);
+        assertThat(stepsInASecondAfterLoad(80_000)).isBetween(7, 11);
         assertThat(stepsInASecondAfterLoad(5_000)).isBetween(usual - 1, usual + 1);
     }
 

@@ -2,7 +2,6 @@ package io.freshet.e2e.scale;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.lang.management.ManagementFactory;
 import io.freshet.controller.ControllerNode;
 import io.freshet.controller.load.RunLoad;
 import io.freshet.runtime.Env;
@@ -20,6 +19,7 @@ import io.freshet.source.SourceWriter;
 import io.freshet.source.TransactionResult;
 import io.freshet.store.StoreNode;
 import io.freshet.worker.WorkerNode;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,13 +82,15 @@ final class BigCluster {
         long startedAt = System.nanoTime();
         long cpuBefore = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         sim.runFor(length);
-        double running = (double) (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - cpuBefore) / (System.nanoTime() - startedAt);
+        double running = (double) (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - cpuBefore)
+                / (System.nanoTime() - startedAt);
         List<Activity> activities = new ArrayList<>();
         for (NodeSpec node : nodes) {
             Usage.Counts counts = counts(node).minus(before.get(activities.size()));
             activities.add(new Activity(
                     node,
-counts, Math.round(running * counts.hostNanos()),
+                    counts,
+                    Math.round(running * counts.hostNanos()),
                     length.toMillis() / 1000.0,
                     sim.node(node.name()).links()));
         }

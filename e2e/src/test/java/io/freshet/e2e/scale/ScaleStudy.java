@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /**
  * Prints what the busiest node of each kind does, as docs/sizing.md gives it. The arguments are the machines, the

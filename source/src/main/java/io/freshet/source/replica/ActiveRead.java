@@ -31,7 +31,7 @@ interface ActiveRead {
             return new Work(work, isHeavy(spans));
         }
 
-        static boolean isHeavy(List<LogWalk.Span> spans) {
+        private static boolean isHeavy(List<LogWalk.Span> spans) {
             long bytes = 0;
             for (LogWalk.Span span : spans) {
                 bytes += span.byteSize();

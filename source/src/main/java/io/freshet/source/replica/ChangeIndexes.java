@@ -11,8 +11,11 @@ import java.util.Arrays;
  * one key range then touches only its own changes, so splitting a group over more workers costs the replica little.
  */
 final class ChangeIndexes {
-    /** A few seconds of entries under load. Readers that are further behind take big steps, on other threads. */
-    private static final int KEPT = 1024;
+    /** How much of the log stays indexed. The ranges of a run that is catching up may be many seconds apart. */
+    private static final long KEPT_BYTES =
+            Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 16);
+    /** What an entry takes here beside its changes. */
+    private static final int OVERHEAD_BYTES = 100;
 
     private static final int MAX_INDEXED_BYTES = 256 << 10;
 
@@ -22,13 +25,16 @@ final class ChangeIndexes {
     /** The arrays of the entries, by identity. */
     private final Reference2ObjectLinkedOpenHashMap<byte[], long[]> indexes = new Reference2ObjectLinkedOpenHashMap<>();
 
+    private long keptBytes;
+
+    /** Whether {@link #project} is the cheaper way to give the projector this span. */
+    static boolean suits(LogWalk.Span span, Projector projector) {
+        return projector.selection().range().count() >= LEAST_RANGES && span.data().length <= MAX_INDEXED_BYTES;
+    }
+
     /** Gives the projector those changes of the span that may be in its key range. A key's changes keep their order. */
     void project(LogWalk.Span span, Projector projector) {
         KeyRange range = projector.selection().range();
-        if (range.count() < LEAST_RANGES || span.data().length > MAX_INDEXED_BYTES) {
-            projector.addChanges(span.changes());
-            return;
-        }
         long[] index = indexOf(span.data());
         int start = span.start(span.from());
         int end = span.start(span.to());
@@ -51,7 +57,9 @@ final class ChangeIndexes {
             index = entries.toLongArray();
             Arrays.sort(index);
             indexes.put(data, index);
-            if (indexes.size() > KEPT) {
+            keptBytes += OVERHEAD_BYTES + data.length;
+            while (keptBytes > KEPT_BYTES) {
+                keptBytes -= OVERHEAD_BYTES + indexes.firstKey().length;
                 indexes.removeFirst();
             }
         }

@@ -35,6 +35,7 @@ final class ReplicaLog {
     private final Env env;
     private final SegmentLog segments;
     private final EntryWindow window;
+    private final SharedPages pages;
     private final long clockOffsetMicros;
     /** In order, and never empty. The first is where the kept log starts. */
     private final List<Mark> marks = new ArrayList<>();
@@ -46,6 +47,7 @@ final class ReplicaLog {
         this.env = env;
         this.segments = SegmentLog.open(env, "log", SEGMENT_BYTES);
         this.window = new EntryWindow(env);
+        this.pages = new SharedPages(env, this::readPage);
         this.clockOffsetMicros = env.wallMicros() - TimeUnit.NANOSECONDS.toMicros(env.nanoTime());
     }
 
@@ -80,6 +82,7 @@ final class ReplicaLog {
     /** Forgets everything, and goes on after this point. */
     void reset(LogPoint point) {
         segments.reset(point.sequence());
+        pages.clear();
         window.reset(point);
         marks.clear();
         marks.add(new Mark(point.sequence(), point.head(), nowMicros()));
@@ -87,6 +90,7 @@ final class ReplicaLog {
 
     void truncateAfter(LogPoint point) {
         segments.truncateAfter(point.sequence());
+        pages.clear();
         window.reset(point);
         marks.removeIf(mark -> mark.sequence() > point.sequence());
     }
@@ -129,6 +133,10 @@ final class ReplicaLog {
 
     /** Reads some entries from this sequence number on. There are none if that one is not kept or is damaged. */
     void load(long sequence, Consumer<List<CommittedEntry>> done) {
+        pages.load(sequence, done);
+    }
+
+    private void readPage(long sequence, Consumer<List<CommittedEntry>> done) {
         segments.read(
                 sequence - 1,
                 PAGE_BYTES,

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class Exchange {
     private static final Duration OVERDUE = Duration.ofSeconds(1);
     /** One more than the most ranges that one sends to in a hop. */
-    private static final int FAN_OUT = 4;
+    private static final int FAN_OUT = 8;
 
     /** Hears from the other ranges. */
     public interface Listener {

@@ -35,11 +35,11 @@ class ShuffleTest {
     void aRangeHasFewPeersAndBothEndsAgreeOnThem() {
         for (int count : new int[] {1, 2, 8, 9, 64, 65, 200, 500}) {
             for (int range = 0; range < count; range++) {
-                assertThat(routes(range, count, 4).peers())
+                assertThat(routes(range, count, 8).peers())
                         .doesNotContain(range)
-                        .hasSizeLessThanOrEqualTo(26);
-                for (int peer : routes(range, count, 4).peers()) {
-                    assertThat(routes(peer, count, 4).peers()).contains(range);
+                        .hasSizeLessThanOrEqualTo(42);
+                for (int peer : routes(range, count, 8).peers()) {
+                    assertThat(routes(peer, count, 8).peers()).contains(range);
                 }
             }
         }
