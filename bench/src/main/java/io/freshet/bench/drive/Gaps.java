@@ -2,10 +2,12 @@ package io.freshet.bench.drive;
 
 import io.freshet.bench.measure.Acks;
 import io.freshet.bench.measure.Clock;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
@@ -17,11 +19,18 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  * attempt that a cut held up may land after its repeat. Only {@link #ignore} may be called from other threads.
  */
 final class Gaps {
+    /** Stands for any change to a table that is not the workload's. */
+    static final String FOREIGN = "another client's change";
+
     private record Gap(long since, Set<String> changes) {}
 
     private final SortedMap<Long, Gap> gaps = new TreeMap<>();
     private final Queue<Long> foreign = new ConcurrentLinkedQueue<>();
+    /** For each change, how many attempts were taken as not saved, and have not been seen to land after all. */
+    private final Map<String, Integer> givenUp = new HashMap<>();
+
     private long scanned;
+    private long judged;
 
     /** Says that a position is another client's. */
     void ignore(long position) {
@@ -63,6 +72,33 @@ final class Gaps {
         if (gap != null) {
             gap.changes().add(change);
         }
+    }
+
+    /** Notes that an attempt with this change was taken as not saved. */
+    void giveUp(String change) {
+        givenUp.merge(change, 1, Integer::sum);
+    }
+
+    /**
+     * The known gaps, found before this time, that no attempt that was given up accounts for. The source has then saved
+     * a commit twice, or one that it refused. Each gap is judged once.
+     */
+    List<Long> unexplained(long foundBefore) {
+        List<Long> unexplained = new ArrayList<>();
+        for (Map.Entry<Long, Gap> entry : gaps.tailMap(judged + 1).entrySet()) {
+            Gap gap = entry.getValue();
+            if (gap.since() >= foundBefore || gap.changes().isEmpty()) {
+                break;
+            }
+            judged = entry.getKey();
+            Optional<String> late =
+                    gap.changes().stream().filter(givenUp::containsKey).findAny();
+            late.ifPresent(change -> givenUp.computeIfPresent(change, (_, count) -> count > 1 ? count - 1 : null));
+            if (late.isEmpty() && !gap.changes().contains(FOREIGN)) {
+                unexplained.add(judged);
+            }
+        }
+        return unexplained;
     }
 
     /** Each known change, with the latest gap that has it. */

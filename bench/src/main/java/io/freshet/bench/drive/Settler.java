@@ -58,6 +58,7 @@ final class Settler implements AutoCloseable {
     private final Queue<Case> cases = new ConcurrentLinkedQueue<>();
     private final AtomicLong count = new AtomicLong();
     private final Map<Source, Gaps> gaps = new ConcurrentHashMap<>();
+    private final Queue<String> unexplained = new ConcurrentLinkedQueue<>();
     private final Thread thread;
     private volatile String trouble = "the log was readable";
     private int gateway;
@@ -85,6 +86,11 @@ final class Settler implements AutoCloseable {
     /** Why doubts may be left. */
     String trouble() {
         return cases.size() + " are in doubt, and " + trouble;
+    }
+
+    /** The positions that have held, for a minute, a change that was neither acknowledged nor ever in doubt. */
+    List<String> unexplained() {
+        return List.copyOf(unexplained);
     }
 
     long count() {
@@ -124,6 +130,9 @@ final class Settler implements AutoCloseable {
                 .toList();
         // A gap that lasts is read even if nobody asks, because the log won't keep it until somebody does.
         readLog(source, known.unread(open.isEmpty() ? Clock.now() - LASTING : Long.MAX_VALUE), known);
+        if (open.isEmpty()) {
+            known.unexplained(Clock.now() - LASTING).forEach(gap -> unexplained.add(source.sqlName() + ":" + gap));
+        }
         if (open.isEmpty() || !known.unread(Long.MAX_VALUE).isEmpty()) {
             return;
         }
@@ -132,12 +141,14 @@ final class Settler implements AutoCloseable {
             Change change = each.doubt().commit().changes().getFirst();
             StringBuilder row = new StringBuilder();
             change.table().appendLine(change.row(), row);
-            Long position = logged.get(describe(change.table(), change.isDelete(), row.toString()));
+            String sent = describe(change.table(), change.isDelete(), row.toString());
+            Long position = logged.get(sent);
             if (position != null && acks.timeOf(position) == Clock.NEVER) {
                 cases.remove(each);
                 each.doubt().foundAt(position);
             } else if (acks.timeOf(highest) > each.since() + PATIENCE) {
                 cases.remove(each);
+                known.giveUp(sent);
                 each.doubt().notSaved();
             }
         }
@@ -180,7 +191,7 @@ final class Settler implements AutoCloseable {
                 .findAny()
                 .orElse(null);
         if (table == null) {
-            return "another client's commit at " + change.getLong("position");
+            return Gaps.FOREIGN;
         }
         return describe(table, isDelete(change), line(table, change));
     }

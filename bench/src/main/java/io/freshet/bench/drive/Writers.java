@@ -122,6 +122,11 @@ public final class Writers implements AutoCloseable {
                         () -> unfinished + " commits have no outcome (" + lastTrouble + "): " + settler.trouble());
     }
 
+    /** The positions at which a source has saved a commit twice, or one that it refused, unless somebody else writes. */
+    public List<String> unexplained() {
+        return settler.unexplained();
+    }
+
     /** Says that another client has committed at a position. Without this, doubts take longer to settle. */
     public void ignore(Source source, long position) {
         settler.ignore(source, position);
