@@ -68,6 +68,12 @@ public final class Checker implements Callable<Integer> {
     @Option(names = "--up", paramLabel = "OPTION", description = "An option for freshet up, such as --up=--port=7000.")
     private List<String> upOptions = List.of();
 
+    @Option(
+            names = "--on",
+            paramLabel = "D",
+            description = "Use this empty cluster, which agents run on other machines. For cuts, lag and membership.")
+    private @Nullable Path agentsFolder;
+
     @ArgGroup(exclusive = false, heading = "On several machines, run the same command on each:%n")
     private @Nullable Machines machines;
 
@@ -140,6 +146,9 @@ public final class Checker implements Callable<Integer> {
     }
 
     private Cluster startCluster(Path folder) throws IOException {
+        if (agentsFolder != null) {
+            return Cluster.on(agentsFolder);
+        }
         return machines == null ? Cluster.up(folder, upOptions) : Cluster.join(folder, machines.file, machines.host);
     }
 

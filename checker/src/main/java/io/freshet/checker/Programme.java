@@ -15,6 +15,9 @@ record Programme(List<String> named, Duration randomFor, long seed) {
     /** Every machine looks at the cluster this long before a fault, so that all pick the same victim. */
     private static final Duration LOOK_AHEAD = Duration.ofSeconds(5);
 
+    /** A machine that is this late still plays its part. Otherwise it would leave a frozen worker asleep for good. */
+    private static final Duration GRACE = Duration.ofSeconds(4);
+
     /** Plays this machine's part of a fault. */
     interface Player {
         /** Returns whether another fault can follow. */
@@ -60,7 +63,7 @@ record Programme(List<String> named, Duration randomFor, long seed) {
         Pause.until(due.minus(LOOK_AHEAD));
         Status status = inspector.cluster().status();
         Optional<String> missing = inspector.missing(status);
-        if (missing.isPresent() || Instant.now().isAfter(due)) {
+        if (missing.isPresent() || Instant.now().isAfter(due.plus(GRACE))) {
             inspector.verdict().announce("LEFT OUT " + name + ": " + missing.orElse("this machine is late for it"));
             inspector.verdict().tally().leaveOut(name);
         } else {

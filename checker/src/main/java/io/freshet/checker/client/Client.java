@@ -154,6 +154,10 @@ public abstract class Client {
         return stateOf(error).startsWith("08");
     }
 
+    static boolean isOutcomeUnknown(SQLException error) {
+        return isConnectionLost(error) || stateOf(error).equals("40003");
+    }
+
     private void run() {
         while (!stopping) {
             try {

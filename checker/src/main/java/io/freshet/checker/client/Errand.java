@@ -1,6 +1,7 @@
 package io.freshet.checker.client;
 
 import io.freshet.checker.cluster.Pause;
+import io.freshet.checker.model.Rows;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -47,6 +48,14 @@ public abstract class Errand extends Client {
                 moveOn();
                 Pause.millis(200);
             }
+        }
+    }
+
+    /** Waits until a new view has its standby, from when on it is held to the limits. */
+    final void awaitSettled(String view) {
+        String query = "SELECT name FROM freshet.views WHERE settled AND name = '" + view + "'";
+        while (persist(() -> Reader.query(connection(), query)).equals(Rows.NONE)) {
+            Pause.millis(100);
         }
     }
 

@@ -95,6 +95,9 @@ public final class LumenLoad implements AutoCloseable {
             verdict.broken(Promise.RECOVERS, "Lumen's clients could not finish: " + e.getMessage());
             hasFailed = true;
         }
+        List<String> unexplained = lumen.writers().unexplained();
+        verdict.check(
+                Promise.SAVED_ONCE, unexplained.isEmpty(), () -> "no attempt of Lumen's accounts for " + unexplained);
         checkFindings();
     }
 

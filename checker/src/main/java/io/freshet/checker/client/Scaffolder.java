@@ -48,7 +48,7 @@ public final class Scaffolder extends Errand {
             return Optional.of(true);
         } catch (SQLException e) {
             failed(e);
-            return isConnectionLost(e) || stateOf(e).equals("40003") ? Optional.empty() : Optional.of(false);
+            return isOutcomeUnknown(e) ? Optional.empty() : Optional.of(false);
         }
     }
 

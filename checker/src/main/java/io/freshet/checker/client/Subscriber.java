@@ -11,6 +11,7 @@ import io.freshet.checker.model.View;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Sums a subscription's lines, and resumes on the other gateway after an error or 1.5 s of silence. */
@@ -42,6 +43,7 @@ public final class Subscriber extends Client implements Meter.Waiter {
     private final Route route;
     private final Style style;
     private final @Nullable Integer branch;
+    private final Witness witness;
     private Rows sum = Rows.NONE;
     private boolean canResume;
     private long heardAt;
@@ -49,8 +51,13 @@ public final class Subscriber extends Client implements Meter.Waiter {
     private volatile boolean isAsleep;
 
     public Subscriber(Context context, View view, Route route, Style style, int home) {
+        this(context, view, route, style, home, context.judge()::saw);
+    }
+
+    Subscriber(Context context, View view, Route route, Style style, int home, Witness witness) {
         super(context, style + "-" + route + "-" + home, home, SILENCE);
         this.view = view;
+        this.witness = witness;
         this.route = route;
         this.style = style;
         this.branch = style == Style.ROAMER ? home : null;
@@ -73,10 +80,11 @@ public final class Subscriber extends Client implements Meter.Waiter {
         if (style == Style.PROBE && !reached.equals(Frontier.EMPTY) && !isStopping()) {
             long now = System.nanoTime();
             long since = now;
-            for (String source : view.sources()) {
+            List<String> sources = List.copyOf(reached.positions().keySet());
+            for (String source : sources) {
                 since = Math.min(since, context.judge().ledger(source).firstAcknowledgedAfter(reached.at(source)));
             }
-            meter.add(new Wait(isDisplaced() ? Wait.Kind.RESUMED : Wait.Kind.FRESHNESS, view.sources()), now - since);
+            meter.add(new Wait(isDisplaced() ? Wait.Kind.RESUMED : Wait.Kind.FRESHNESS, sources), now - since);
         }
     }
 
@@ -84,9 +92,11 @@ public final class Subscriber extends Client implements Meter.Waiter {
     void takeTurn() throws SQLException, IOException {
         long start = System.nanoTime();
         Frontier least = canResume ? frontier : context.judge().published(view);
+        boolean isServed = false;
         try (Feed feed = open()) {
             do {
                 received(feed.next(), least);
+                isServed = true;
                 least = frontier;
                 while (isAsleep && !isStopping()) {
                     Pause.millis(100);
@@ -96,7 +106,7 @@ public final class Subscriber extends Client implements Meter.Waiter {
             if (!stateOf(e).equals(TOO_OLD)) {
                 throw e;
             }
-            startOver(e);
+            startOver(e, isServed);
         }
         if (style == Style.ROAMER) {
             moveOn();
@@ -126,17 +136,22 @@ public final class Subscriber extends Client implements Meter.Waiter {
         if (frontier.covers(context.judge().published(view))) {
             served();
         }
-        context.judge().saw(new Sighting(label(), view, branch, frontier, sum), Promise.FORWARD, least);
+        witness.saw(sighting(), Promise.FORWARD, least);
     }
 
-    private void startOver(SQLException refusal) {
+    private Sighting sighting() {
+        return new Sighting(label(), view, branch, frontier, sum);
+    }
+
+    private void startOver(SQLException refusal, boolean wasServed) {
         Duration age = Duration.ofNanos(System.nanoTime() - heardAt);
         context.verdict()
                 .check(
                         Promise.RESUMABLE,
                         style == Style.SLEEPER
                                 || context.judge().wasRestoredSince(heardAt)
-                                || age.compareTo(SURELY_RESUMABLE) > 0,
+                                || age.compareTo(SURELY_RESUMABLE) > 0
+                                || (!wasServed && witness.excusesRefusal(sighting())),
                         () -> "%s can't resume %s from %s, which it got %d ms ago: %s"
                                 .formatted(label(), view.name(), frontier, age.toMillis(), refusal.getMessage()));
         disconnect();

@@ -150,8 +150,7 @@ final class Writer extends Client implements Meter.Waiter {
             acknowledged(source);
         } catch (SQLException e) {
             String why = stateOf(e) + " " + Objects.requireNonNullElse(e.getMessage(), "");
-            boolean isUnknown = isConnectionLost(e) || stateOf(e).equals("40003");
-            ledger.answered(attempt, isUnknown ? new Attempt.Unknown(why) : new Attempt.Refused(why));
+            ledger.answered(attempt, isOutcomeUnknown(e) ? new Attempt.Unknown(why) : new Attempt.Refused(why));
             if (isConnectionLost(e)) {
                 throw e;
             } else if (!stateOf(e).equals(DUPLICATE_KEY)) {

@@ -46,6 +46,18 @@ public final class Cluster implements AutoCloseable {
         return cluster;
     }
 
+    /** Takes a cluster that agents run on other machines. */
+    public static Cluster on(Path folder) {
+        return new Cluster(folder, "");
+    }
+
+    /** Starts a new history from a backup, on this machine. */
+    public static Cluster restore(Path backup, Path folder, int port) throws IOException {
+        Cluster cluster = new Cluster(folder, null);
+        cluster.freshet(List.of("restore", "--from", backup.toString()), List.of("--new-history", "--port=" + port));
+        return cluster;
+    }
+
     /** Whether the run's clients are on this machine. Among several, that is the one without nodes. */
     public boolean isDirectedHere() throws IOException {
         return host == null || namesHere().isEmpty();
@@ -110,6 +122,19 @@ public final class Cluster implements AutoCloseable {
         if (isHere(voter)) {
             freshet(List.of("replace", voter.name()), List.of());
         }
+    }
+
+    /** Changes one of the layout's numbers, as in {@code --workers=5}. */
+    public void apply(String option) throws IOException {
+        freshet(List.of("apply", option), List.of());
+    }
+
+    public void drain(List<String> nodes) throws IOException {
+        freshet(List.of("drain"), nodes);
+    }
+
+    public void restart() throws IOException {
+        freshet(List.of("restart"), List.of());
     }
 
     public void backUp(Path backup) throws IOException {

@@ -1,5 +1,7 @@
 package io.freshet.checker.fault;
 
+import io.freshet.checker.client.Alterer;
+import io.freshet.checker.client.Replacer;
 import io.freshet.checker.fault.NodeFault.During;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -17,7 +19,8 @@ public final class Faults {
     private static final SequencedMap<String, Entry> ALL = catalogue();
 
     /** These need a cluster that was made for them. */
-    private static final Set<String> BY_NAME_ONLY = Set.of("behind-log", "restore-stores");
+    private static final Set<String> BY_NAME_ONLY =
+            Set.of("behind-log", "restore-stores", "rolling-restart", "backup", "restore-cluster");
 
     private record Entry(Fault fault, int seconds) {}
 
@@ -83,6 +86,16 @@ public final class Faults {
             all.put("kill" + machine, new Entry(stage -> Scripts.loseMachine(stage, example, false), 50));
             all.put("pause" + machine, new Entry(stage -> Scripts.loseMachine(stage, example, true), 30));
         }
+        all.put("replace-view", new Entry(stage -> Scripts.change(stage, Replacer::new), 35));
+        all.put(
+                "alter-table",
+                new Entry(stage -> Scripts.change(stage, clients -> new Alterer(clients, "shipments")), 30));
+        for (Membership.Kind kind : Membership.Kind.values()) {
+            all.put("resize/" + nameOf(kind), new Entry(stage -> Membership.resize(stage, kind), 0));
+        }
+        all.put("rolling-restart", new Entry(Membership::rollingRestart, 0));
+        all.put("backup", new Entry(Restores::backUp, 0));
+        all.put("restore-cluster", new Entry(Restores::cluster, 0));
         all.put("replace-voter", new Entry(Scripts::replaceVoter, 35));
         all.put("restore-stores", new Entry(Restores::stores, 90));
         all.put("stuck-subscribers", new Entry(Scripts::stuckSubscribers, 60));

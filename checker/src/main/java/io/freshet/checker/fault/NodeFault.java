@@ -1,8 +1,10 @@
 package io.freshet.checker.fault;
 
+import io.freshet.checker.client.Alterer;
 import io.freshet.checker.client.BulkLoader;
 import io.freshet.checker.client.Context;
 import io.freshet.checker.client.Errand;
+import io.freshet.checker.client.Replacer;
 import io.freshet.checker.client.Scaffolder;
 import io.freshet.checker.cluster.Node;
 import io.freshet.checker.cluster.Pause;
@@ -22,6 +24,8 @@ record NodeFault(Blow blow, Target target, During during) implements Fault {
         BIG_TRANSACTION,
         FILL,
         DDL,
+        REPLACE,
+        ALTER,
         CHECKPOINT,
         TAKEOVER
     }
@@ -39,7 +43,7 @@ record NodeFault(Blow blow, Target target, During during) implements Fault {
                 yield Aftermath.of(usual);
             }
             case BIG_TRANSACTION -> {
-                String source = node.source().isEmpty() ? stage.anyOf(View.SOURCES) : node.source();
+                String source = sourceOf(stage, node);
                 boolean isAtCommit = stage.random().nextBoolean();
                 yield interrupt(
                         stage,
@@ -50,6 +54,11 @@ record NodeFault(Blow blow, Target target, During during) implements Fault {
             case FILL, DDL -> {
                 boolean isHeavy = during == During.FILL && stage.setting().hasLumen();
                 yield interrupt(stage, node, clients -> new Scaffolder(clients, isHeavy), usual);
+            }
+            case REPLACE -> interrupt(stage, node, Replacer::new, usual);
+            case ALTER -> {
+                String source = sourceOf(stage, node);
+                yield interrupt(stage, node, clients -> new Alterer(clients, source), usual);
             }
             case CHECKPOINT -> {
                 Checkpoints.strike(stage, blow, target, node);
@@ -71,15 +80,25 @@ record NodeFault(Blow blow, Target target, During during) implements Fault {
                 + (isSlowToReturn ? 10 : 0);
     }
 
+    private static String sourceOf(Stage stage, Node node) {
+        return node.source().isEmpty() ? stage.anyOf(View.SOURCES) : node.source();
+    }
+
     private Aftermath interrupt(Stage stage, Node node, Function<Context, Errand> newErrand, Limits limits)
             throws IOException {
         Optional<Errand> errand = stage.begin(newErrand);
         if (stage.setting().isByClock()) {
-            Pause.millis(during == During.BIG_TRANSACTION ? stage.random().nextInt(1000, 4000) : 100);
+            Pause.millis(
+                    switch (during) {
+                        case BIG_TRANSACTION -> stage.random().nextInt(1000, 4000);
+                        case REPLACE -> 5000;
+                        default -> 100;
+                    });
         } else {
             errand.ifPresent(Errand::awaitMidway);
         }
-        Pause.millis(stage.random().nextInt(300));
+        // A replacement takes seconds, and the blow should fall in any part of one.
+        Pause.millis(stage.random().nextInt(during == During.REPLACE ? 4000 : 300));
         if (during == During.FILL) {
             errand.ifPresent(Errand::stop);
         }

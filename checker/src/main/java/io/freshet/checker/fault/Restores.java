@@ -1,12 +1,16 @@
 package io.freshet.checker.fault;
 
 import io.freshet.checker.client.Context;
+import io.freshet.checker.client.Heir;
+import io.freshet.checker.cluster.Cluster;
 import io.freshet.checker.cluster.Folders;
 import io.freshet.checker.cluster.Node;
 import io.freshet.checker.cluster.Pause;
 import io.freshet.checker.fault.Fault.Aftermath;
 import io.freshet.checker.judge.Judge;
+import io.freshet.checker.model.Frontier;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -16,6 +20,9 @@ import java.util.Optional;
 final class Restores {
     /** When other machines play along, the stores go back this long after the backup began. */
     private static final int BACKUP_SECONDS = 40;
+
+    /** How far above the first cluster's ports a restored one begins. */
+    private static final int SECOND_CLUSTER_PORTS = 500;
 
     private Restores() {}
 
@@ -27,9 +34,7 @@ final class Restores {
         if (stores.stream().map(Node::machine).distinct().count() > 1) {
             stage.notDealt("a backup needs all the stores' folders on one machine");
         } else if (stage.cluster().isHere(stores.getFirst())) {
-            Path backup = stage.setting().scratch().resolve("backup");
-            stage.say("back up");
-            stage.cluster().backUp(backup);
+            Path backup = takeBackup(stage);
             Pause.seconds(5);
             Pause.until(due);
             stage.say("restore the view stores");
@@ -43,6 +48,59 @@ final class Restores {
         }
         judge.ifPresent(each -> each.restoring(true));
         return Aftermath.of(Limits.VIEWS_STALL);
+    }
+
+    static Aftermath backUp(Stage stage) throws IOException {
+        if (isOnOneMachine(stage)) {
+            Folders.delete(takeBackup(stage));
+        }
+        return Aftermath.of(Limits.ONE_NODE);
+    }
+
+    /** Restores everything as a new cluster beside the running one. The two share a machine, so no time is judged. */
+    static Aftermath cluster(Stage stage) throws IOException {
+        Context clients = stage.clients();
+        if (!isOnOneMachine(stage) || clients == null) {
+            return Aftermath.of(Limits.NONE);
+        }
+        Frontier before = clients.judge().acknowledged();
+        Path backup = takeBackup(stage);
+        Pause.seconds(1);
+        Frontier after = clients.judge().acknowledged();
+        Path folder = stage.setting().scratch().resolve("restored");
+        int port = stage.cluster().gateways().getFirst().sqlPort() + SECOND_CLUSTER_PORTS;
+        stage.say("restore it as a new cluster");
+        try (Cluster restored = Cluster.restore(backup, folder, port)) {
+            stage.say("the new cluster runs");
+            Heir.examine(
+                    clients,
+                    restored.gateways().getFirst(),
+                    before,
+                    after,
+                    stage.setting().hasLumen());
+            stage.say("the new cluster has answered");
+        }
+        Folders.delete(backup);
+        Files.move(
+                folder.resolve("logs"),
+                Files.createTempDirectory(stage.setting().scratch(), "restored").resolve("logs"));
+        Folders.delete(folder);
+        return Aftermath.of(Limits.NONE);
+    }
+
+    private static boolean isOnOneMachine(Stage stage) {
+        boolean isAllHere = stage.status().nodes().stream().allMatch(Node::runsHere);
+        if (!isAllHere) {
+            stage.notDealt("the whole cluster must be on this machine");
+        }
+        return isAllHere;
+    }
+
+    private static Path takeBackup(Stage stage) throws IOException {
+        Path backup = stage.setting().scratch().resolve("backup");
+        stage.say("back up");
+        stage.cluster().backUp(backup);
+        return backup;
     }
 
     /** Waits until the stores have gone silent, and answer again. */

@@ -2,6 +2,7 @@ package io.freshet.checker.fault;
 
 import io.freshet.checker.client.BulkLoader;
 import io.freshet.checker.client.Context;
+import io.freshet.checker.client.Errand;
 import io.freshet.checker.client.LogFollower;
 import io.freshet.checker.client.Sleepers;
 import io.freshet.checker.cluster.Cluster;
@@ -14,6 +15,7 @@ import io.freshet.checker.model.View;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** The faults that are more than one blow to one node. */
 final class Scripts {
@@ -90,9 +92,9 @@ final class Scripts {
     /** Lumen's three failures at once. */
     static Aftermath threeFailures(Stage stage) throws IOException {
         List<Node> worker = List.of(Target.WORKER.pick(stage));
-        lag(stage, replicasOf(stage, "shipments"), LAG_SECONDS);
         stage.strike("freeze", worker);
         stage.cluster().freeze(worker.getFirst());
+        lag(stage, replicasOf(stage, "shipments"), LAG_SECONDS);
         stage.stayDown(worker, ZOMBIE_SECONDS - PARTITION_SECONDS);
         Limits partition = partition(stage).limits();
         stage.cluster().resume(worker);
@@ -191,6 +193,14 @@ final class Scripts {
         return Aftermath.of(stage.withoutWorker());
     }
 
+    /** Lets a client change the catalog for a while, with no other fault. */
+    static Aftermath change(Stage stage, Function<Context, Errand> newErrand) {
+        Optional<Errand> errand = stage.begin(newErrand);
+        Pause.seconds(20);
+        errand.ifPresent(Errand::stop);
+        return new Aftermath(Limits.ONE_NODE, () -> errand.ifPresent(stage::finish));
+    }
+
     static Aftermath stuckSubscribers(Stage stage) {
         Optional<Sleepers> sleepers = stage.begin(Sleepers::new);
         sleepers.ifPresent(Sleepers::awaitMidway);
@@ -215,7 +225,7 @@ final class Scripts {
         }
     }
 
-    private static List<Node> replicasOf(Stage stage, String source) {
+    static List<Node> replicasOf(Stage stage, String source) {
         return stage.status()
                 .nodes(node -> node.role().equals("replica") && node.source().equals(source));
     }

@@ -92,6 +92,20 @@ public final class Judge implements AutoCloseable {
         return List.copyOf(waiting);
     }
 
+    /**
+     * Judges a restored copy of a view. Its moment is known only as far as the checker's own commits show it, which
+     * decides its rows and whether it is real, but not its order among frontiers.
+     */
+    public synchronized void judgeCopy(View view, Frontier moment, Rows rows) throws SQLException {
+        Frontier frontier = moment.restrict(view.sources());
+        checkReal(view, frontier);
+        Rows right = oracle.recompute(view, List.of(frontier)).getOrDefault(frontier, Rows.NONE);
+        verdict.check(
+                Promise.RESTORED,
+                rows.equals(right),
+                () -> view.name() + " of " + frontier + " has these extra (+) or missing (-): " + rows.plus(right, -1));
+    }
+
     @Override
     public synchronized void close() throws SQLException {
         oracle.close();
@@ -116,7 +130,10 @@ public final class Judge implements AutoCloseable {
     private void judge(View view, List<Sighting> sightings) throws SQLException {
         List<Frontier> frontiers =
                 sightings.stream().map(Sighting::frontier).distinct().toList();
-        frontiers.forEach(frontier -> checkMoment(view, frontier));
+        for (Frontier frontier : frontiers) {
+            checkReal(view, frontier);
+            checkOrder(view, frontier);
+        }
         Map<Frontier, Rows> recomputed = oracle.recompute(view, frontiers);
         for (Sighting sighting : sightings) {
             Rows seen = sighting.rows();
@@ -132,7 +149,7 @@ public final class Judge implements AutoCloseable {
     }
 
     /** A frontier is unreal if a commit that it lacks was acknowledged before one that it holds was sent. */
-    private void checkMoment(View view, Frontier frontier) {
+    private void checkReal(View view, Frontier frontier) {
         long lastSent = Long.MIN_VALUE;
         long firstMissed = Long.MAX_VALUE;
         for (String source : view.sources()) {
@@ -145,6 +162,9 @@ public final class Judge implements AutoCloseable {
                 lastSent <= firstMissed,
                 () -> "%s at %s lacks a commit that was acknowledged %,d µs before one that it holds was sent"
                         .formatted(view.name(), frontier, overlap / 1000));
+    }
+
+    private void checkOrder(View view, Frontier frontier) {
         Optional<Frontier> crossed = order.add(frontier);
         verdict.check(
                 Promise.ORDERED,

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -40,6 +41,8 @@ public final class Ledger {
     private final NavigableMap<Long, Long> acknowledgedAt = new ConcurrentSkipListMap<>();
     /** For each commit, the latest time at which it or any commit before it was sent. */
     private final NavigableMap<Long, Long> latestSentAt = new ConcurrentSkipListMap<>();
+
+    private final NavigableMap<Long, Long> tickets = new ConcurrentSkipListMap<>();
 
     private Books books = Books.opening();
     private volatile long readUpTo;
@@ -106,6 +109,7 @@ public final class Ledger {
         long horizon = Math.min(versions.oldest(), lastAcknowledged());
         acknowledgedAt.headMap(horizon).clear();
         latestSentAt.headMap(horizon).clear();
+        tickets.headMap(horizon).clear();
     }
 
     public long readUpTo() {
@@ -122,6 +126,15 @@ public final class Ledger {
                 .limit(OVERTAKING)
                 .min(Long::compare)
                 .orElse(Long.MAX_VALUE);
+    }
+
+    /** The last position at which the log has one of these tickets, or 0. */
+    public long lastPositionOf(Set<Long> wanted) {
+        return tickets.reversed().entrySet().stream()
+                .filter(entry -> wanted.contains(entry.getValue()))
+                .mapToLong(Map.Entry::getKey)
+                .findFirst()
+                .orElse(0);
     }
 
     /** The latest time at which a commit up to the position was sent, or the least long. */
@@ -150,6 +163,7 @@ public final class Ledger {
                 Promise.SERIALIZABLE,
                 possible && replayed.equals(logged),
                 () -> attempt + " on " + books + " can't leave " + source + ":" + position + " with " + logged);
+        tickets.put(position, attempt.ticket());
         latestSentAt.put(position, Math.max(attempt.sentAt(), lastSentUpTo(position)));
     }
 
