@@ -36,6 +36,11 @@ public record Layout(List<String> sources, int shards, int workers, int gateways
         require(port >= 1 && port + ports <= 65536, "the port must be from 1 to " + (65536 - ports));
     }
 
+    /** The value of {@code --sources}, in which an empty name stands for none. */
+    public static List<String> named(List<String> given) {
+        return given.equals(List.of("")) ? List.of() : given;
+    }
+
     public static void requireSourceNames(List<String> sources) {
         for (String source : sources) {
             String objection = SourceDef.objectionTo(source);
@@ -70,9 +75,7 @@ public record Layout(List<String> sources, int shards, int workers, int gateways
     /** This layout with the choices that aren't null. */
     public Layout choosing(@Nullable List<String> newSources, @Nullable Integer newWorkers, @Nullable Integer newPort) {
         return new Layout(
-                newSources == null
-                        ? sources
-                        : newSources.stream().filter(name -> !name.isEmpty()).toList(),
+                newSources == null ? sources : named(newSources),
                 shards,
                 newWorkers == null ? workers : newWorkers,
                 gateways,

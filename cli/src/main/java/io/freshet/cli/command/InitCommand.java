@@ -52,7 +52,7 @@ final class InitCommand extends ClusterCommand {
             names = "--sources",
             split = ",",
             paramLabel = "NAME",
-            description = "The sources' names. The default is carriers,orders,shipments.")
+            description = "The built-in sources' names, or '' for none. The default is carriers,orders,shipments.")
     private List<String> sources = Workload.LUMEN.sourceNames();
 
     @Mixin
@@ -73,6 +73,7 @@ final class InitCommand extends ClusterCommand {
     @Override
     void run() throws IOException {
         require(!Files.exists(dir.resolve(ClusterConfig.FILE_NAME)), dir + " holds a cluster already");
+        sources = Layout.named(sources);
         Layout.requireSourceNames(sources);
         List<Blueprint.Pool> pools = machines.stream().map(this::pool).toList();
         List<Host> hosts = Host.of(pools);

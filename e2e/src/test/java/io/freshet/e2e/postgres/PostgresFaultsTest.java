@@ -155,9 +155,11 @@ class PostgresFaultsTest {
                 run(servers.createSource("crash"));
                 source.createView("crash_v", totals);
                 source.awaitStatus("snapshot_rows > 0", "t");
+                servers.cut();
                 Following.awaitStall("crash_v", "the first snapshot is");
                 String leader = source.leader();
                 Following.freshet().kill(leader);
+                servers.heal();
                 servers.relay(servers.standby()).setDelay(Duration.ZERO);
                 assertThat(source.read("SELECT * FROM crash_v").getFirst()).startsWith("500000|0|");
                 assertThat(source.snapshots()).isEqualTo(2);
