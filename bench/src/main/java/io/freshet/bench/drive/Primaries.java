@@ -29,8 +29,8 @@ import java.util.stream.Stream;
 public final class Primaries implements AutoCloseable {
     /** Makes a write say which transaction it is. */
     static final String RETURNING_XID = " RETURNING pg_current_xact_id()::xid";
-    /** Each is a process on the server. */
-    static final int MOST_CONNECTIONS = 300;
+    /** To one primary, where each is a process. */
+    static final int MOST_CONNECTIONS = 256;
 
     private static final String NAME = "freshet_bench";
     private static final Duration MARK_PERIOD = Duration.ofMillis(2);

@@ -186,10 +186,11 @@ public final class Writers implements AutoCloseable {
             this.loop = loop;
             this.pacer = new Pacer(loop, random, this, run.supervisor());
             traffic.workload().sources().forEach(source -> {
-                int size = Math.max(4, (int)
-                        (Math.min(rate * ROOM_SECONDS, toPostgres ? Primaries.MOST_CONNECTIONS : MAX_CONNECTIONS)
-                                * source.share()
-                                / loops.all().size()));
+                double wanted = Math.min(rate * ROOM_SECONDS, MAX_CONNECTIONS) * source.share();
+                int size = Math.max(
+                        4,
+                        (int) (toPostgres ? Math.min(wanted, Primaries.MOST_CONNECTIONS) : wanted)
+                                / loops.all().size());
                 pools.put(source, new Pool(loop, gateways.forWriters(source), size, run.supervisor()::fail));
             });
         }

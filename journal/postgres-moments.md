@@ -1,0 +1,81 @@
+# Real moments of PostgreSQL clusters
+
+## The problem
+
+A frontier must never hold a commit B without a commit A that was acknowledged before B was sent. A built-in source knows
+what it has acknowledged. PostgreSQL doesn't say, may not be modified, and by default may have nothing installed.
+
+The experiment that came before any code read the insert positions, then the flush positions, and accepted the first readings if
+no commit lay between the two. It found no unreal cut. But it assumed that a commit is flushed before it is acknowledged, that a
+position keeps its meaning, and that the server that answers is still the primary. None of the three need hold.
+
+## The argument
+
+Let *t* be an instant after every primary has answered round one, and before any is asked round two. Positions *L*, one for each
+source, are a real moment if on each source
+
+1. every commit at or before *L* was sent before *t*, and
+2. every commit acknowledged before *t* is at or before *L*.
+
+Then if B is in the cut it was sent before *t*, so A was acknowledged before *t*, and is in the cut.
+
+**Round one** reads the insert position, *L*. Whatever is at or before it was in the log before *t*, which gives 1.
+
+**Round two** takes a snapshot, and then reads the insert position again, *I*. A backend leaves the set of running transactions
+before it answers its client. So a commit that was acknowledged before *t* has ended in that snapshot, and its record is at or
+before *I*. Decoding gives each commit's position and transaction id. Once it has reached *I*, 2 holds if no commit in (*L*, *I*]
+has ended in the snapshot. Commits that touch no published table are never decoded, and don't count.
+
+If one has ended, *I* is still a moment of that source alone, since any prefix of one log is. So a view over one source never starves.
+
+| What could go wrong | Why it doesn't |
+| --- | --- |
+| **Asynchronous commit** acknowledges before the flush. Any session may turn it on, and the log doesn't record that. | The argument doesn't use the flush. We had meant to refuse `synchronous_commit = off` by name, which can't be checked. |
+| **A synchronous standby** makes commits end late, and out of the log's order. | The cut is a prefix of the log, not a snapshot. It may hold a commit that has not ended, which 1 allows. A commit that is waiting doesn't spoil the attempt, so these servers succeed more often. |
+| **A crash** loses the unflushed end of the log, and gives those positions to later commits, on the same timeline. | Readings count only once the same connection has seen the flush reach *I*. A crash would have closed it. |
+| **A deposed primary** answers honestly while the promoted standby acknowledges commits. | After the readings have arrived, the decoded server is asked for its timeline, which must be theirs. So it had not been promoted at *t*. Other listed standbys that answer are asked too. |
+| **A promotion** forks the log, and a stream crosses to the new timeline without a word. | Each batch is appended only after its server has named its timeline, so the log is always a prefix of one known history. A later timeline must fork at or after the head. |
+| **Two attempts overlap**, and the earlier instant gets the later position, so that two frontiers are not ordered. | Of attempts that overlap on a source, only the first to be read twice counts. |
+| **The hold** is missing, late or expired. | Nothing above mentions it. |
+
+What remains is a promotion of a server that Freshet can't see, while the old primary and its standby both keep answering. No
+reader of those two could tell, so the manual asks for fencing.
+
+The price of reading *I* is that it may not be flushed: an open transaction's records can stay in memory for 15 s. After 10 ms the
+probe commits an empty logical message, which flushes them. If no transaction has ended it waits 450 ms, which is longer than
+PostgreSQL takes over its own records. Otherwise each message would cause a record of running transactions, that record another
+message, and an idle primary would never be idle.
+
+## Can the tests fail?
+
+`CaptureSimulationTest` runs the real controller, probe and capture nodes against a model of PostgreSQL, and judges every logged
+moment by when each commit was sent and ended. It also breaks four rules, one at a time, and requires an unreal moment from each:
+sampling once, using the flush position in round two (the first experiment's rule), not waiting for the flush, and not asking for
+the timeline. All four are caught.
+
+MUTATION
+
+## Where the probe runs
+
+In the controller, not in the capture node that has the other connections. Reading twice succeeds only if no commit both starts and
+ends between the rounds, and a hop through another process would add to that time twice, and to every hold. We did not build the other.
+
+A verdict takes a replay and a round of the capture log, which is too long to wait for before trying again. But a flush position beyond
+*L* in round two foretells failure well, so such an attempt is given up at once and repeated, up to 12 times, provided that it held nobody.
+
+## The hold
+
+The experiment's hold had no expiry. Options for one:
+
+- **Writers wait with a timeout.** That needs an exception block in the trigger, and so a subtransaction in every commit. Not built.
+- **The holder's session ends itself**, by `lock_timeout` and `idle_in_transaction_session_timeout`. Writers pay nothing for it. Each
+  request is one simple-protocol message, because the idle timer starts only when a request is complete. We chose this.
+
+The trigger's `WHEN` clause sets a transaction-local flag, so a million-row transaction queues one event and holds the shared lock only
+while it commits. [The manual](../docs/postgres.md#figures) has what it costs.
+
+## A slow source
+
+Attempts had two paces, prompt (8 ms) and slow (400 ms). A hold waits for the commits in progress, so healthy PostgreSQL sources are
+often not prompt, and one distant source would have had them all held until their holds expired. There is now a pace between the two, of
+60 ms, with attempts of its own.
