@@ -69,6 +69,7 @@ public final class Planner {
     private final Map<Long, Birth> births = new HashMap<>();
     private final Map<Long, Duration> startedAt = new HashMap<>();
     private final Map<Long, Duration> retries = new HashMap<>();
+    private final Set<Long> knownEvicted = new HashSet<>();
     private final Rebalancer rebalancer;
     private Duration examinedAt = Duration.ZERO;
     private int examinations;
@@ -169,6 +170,9 @@ public final class Planner {
             if (!homeless.isEmpty() && latest != null) {
                 startGroup(homeless, latest);
                 placed.addAll(homeless);
+            }
+            // Also if an earlier leader rehoused them.
+            if (knownEvicted.addAll(group.evicted())) {
                 mergeAfter = now.plus(MERGE_AFTER_BREAK);
             }
         }

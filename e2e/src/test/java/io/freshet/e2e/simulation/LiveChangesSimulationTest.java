@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.plan.Catalog;
-import io.freshet.plan.ViewDef;
-import io.freshet.runtime.config.Role;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -30,23 +30,20 @@ class LiveChangesSimulationTest {
     /** Under this limit any row that a join gives after its fill is an explosion. */
     @Test
     void viewsThatAreEvictedInTheMiddleOfAStepStayRightAndSoDoTheirNeighbours() {
+        Set<Long> sawEviction = ConcurrentHashMap.newKeySet();
         ClusterSimulationTest.runAll(seeds(), seed -> {
             Scenario scenario = new Scenario(seed, 1, config -> config.withSetting("worker.join_rows", -1_000_000));
+            scenario.addClients(gateway -> gateway.env.every(Duration.ofMillis(50), () -> {
+                if (scenario.subscribers.stream()
+                        .map(subscriber -> gateway.controller().waitingFor(subscriber.view.id()))
+                        .anyMatch(reason -> reason != null && reason.contains("worker.join_rows"))) {
+                    sawEviction.add(seed);
+                }
+            }));
             scenario.strike(Duration.ofSeconds(6));
             scenario.check();
-
-            List<Long> joins = scenario.subscribers.stream()
-                    .map(subscriber -> subscriber.view)
-                    .filter(view -> view.sources().size() > 1)
-                    .map(ViewDef::id)
-                    .toList();
-            scenario.await(scenario.clients().controller().load());
-            assertThat(joins.stream()
-                            .map(view -> scenario.clients().controller().lastLoad(view))
-                            .map(load -> load.run().group()))
-                    .hasSize(2)
-                    .doesNotHaveDuplicates();
         });
+        assertThat(sawEviction).hasSizeGreaterThan((int) seeds().count() / 2);
     }
 
     private static void run(long seed) {
@@ -55,12 +52,7 @@ class LiveChangesSimulationTest {
         List<ChangingClients.Copy> copies =
                 Generations.NAMES.stream().map(ChangingClients.Copy::new).toList();
 
-        scenario.moreClients = gateway -> new ChangingClients(gateway, scenario, generations, copies);
-        scenario.sim
-                .config()
-                .names(Role.GATEWAY)
-                .forEach(name ->
-                        scenario.moreClients.accept(scenario.sim.node(name).instance(Clients.class)));
+        scenario.addClients(gateway -> new ChangingClients(gateway, scenario, generations, copies));
 
         scenario.strike(Duration.ofSeconds(8));
 

@@ -78,7 +78,6 @@ final class Scenario {
     final List<Subscriber> subscribers = new ArrayList<>();
     boolean loaded;
 
-    /** Starts a test's own clients on each gateway that starts from now on. */
     Consumer<Clients> moreClients = _ -> {};
 
     /** Whether faults may keep a subscriber away for longer than a moving view's two shards overlap. */
@@ -139,6 +138,14 @@ final class Scenario {
             case GATEWAY, TOOL -> new Clients(env, this);
             case CAPTURE -> throw new IllegalArgumentException("this cluster has no PostgreSQL source");
         };
+    }
+
+    /** Runs a test's own clients on every gateway, now and after each restart. */
+    void addClients(Consumer<Clients> start) {
+        moreClients = start;
+        sim.config()
+                .names(Role.GATEWAY)
+                .forEach(name -> start.accept(sim.node(name).instance(Clients.class)));
     }
 
     /** Strikes every kind of node with random faults for a while, then ends them all. */
