@@ -145,7 +145,10 @@ final class JvmOptions {
 
     /** Where cores are few, two dozen optimising compilers take them from the load for a minute or more. */
     private static List<String> compiler(Role role, ClusterConfig config, Machine machine) {
-        if (machine.isSmall() || (role == Role.CONTROLLER && config.nodes().size() <= QUIET_CONTROLLER_NODES)) {
+        if (machine.isSmall()
+                || (role == Role.CONTROLLER
+                        && config.runsInOneFolder()
+                        && config.nodes().size() <= QUIET_CONTROLLER_NODES)) {
             return FIRST_COMPILER;
         }
         return machine.hasSpareCores()
