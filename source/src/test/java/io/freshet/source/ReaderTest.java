@@ -98,6 +98,27 @@ class ReaderTest {
     }
 
     @Test
+    void rangesThatReadABigTransactionFromDiskTogetherEachGetTheirPart() {
+        load(20_000);
+        source.commit("UPDATE s.accounts SET balance = balance + 1");
+        source.commit("UPDATE s.accounts SET owner = 7 WHERE id > 100");
+        List<SourceReader.RowStream> streams = IntStream.range(0, 5)
+                .mapToObj(range -> open(new KeyRange(range, 5), 0, 1, 2))
+                .toList();
+        List<Collected> sums = streams.stream()
+                .map(stream -> read(sink -> stream.snapshot(1, sink)))
+                .toList();
+        IntStream.range(0, 5).forEach(range -> streams.get(range).changes(1, 3, sums.get(range)));
+        sim.runUntil(() -> sums.stream().allMatch(sum -> sum.completed == 2));
+        for (int range = 0; range < 5; range++) {
+            SourceReader.RowStream stream = streams.get(range);
+            assertThat(sums.get(range).rows)
+                    .hasSizeGreaterThan(3000)
+                    .isEqualTo(read(sink -> stream.snapshot(3, sink)).rows);
+        }
+    }
+
+    @Test
     void anUpdateOfOtherColumnsIsLeftOut() {
         load(3);
         source.commit(CREDIT);

@@ -15,6 +15,9 @@ final class LoadMeter {
     /** Hot keys are told from a sample, which takes longer to gather. */
     private static final long SAMPLE_NANOS = 5_000_000_000L;
 
+    /** The weight of the latest reading. One quiet second must not wipe out a reason to move that has held for nine. */
+    private static final double SMOOTHING = 0.3;
+
     private static final int LONGEST_VALUE = 200;
     private static final int MOST_KEYS = 24;
 
@@ -27,7 +30,10 @@ final class LoadMeter {
     private long cpuBefore;
     private long rows;
     private long filledRows;
+    private double cores;
+    private double dataflowCores;
     private boolean wasLevel;
+    private boolean wasSteady;
 
     LoadMeter(Env env, KeySampler sampler, long stateLimitBytes) {
         this.env = env;
@@ -49,7 +55,7 @@ final class LoadMeter {
     }
 
     /** @param isLevel whether the range is past its fill and, as far as it knows, its catching up */
-    RangeLoad read(long stateBytes, long stepNanos, boolean isLevel, ViewShares shares) {
+    RangeLoad read(long stateBytes, StepTimes times, boolean isLevel, ViewShares shares) {
         long now = env.nanoTime();
         long cpu = env.cpuNanos();
         if (now - sampledSince >= SAMPLE_NANOS) {
@@ -62,14 +68,21 @@ final class LoadMeter {
                     .toList();
             sampledSince = now;
         }
+        double weight = wasSteady ? SMOOTHING : 1;
+        cores += weight * ((double) (cpu - cpuBefore) / (now - readAt) - cores);
+        // The operators are timed by the clock, which goes on while the thread waits for a processor.
+        long dataflowNanos = Math.min(times.takeDataflowNanos(), cpu - cpuBefore);
+        dataflowCores += weight * ((double) dataflowNanos / (now - readAt) - dataflowCores);
+        wasSteady = wasLevel && isLevel;
         RangeLoad load = new RangeLoad(
-                (double) (cpu - cpuBefore) / (now - readAt),
+                cores,
+                dataflowCores,
                 perSecond(rows, now - readAt),
                 stateBytes,
                 stateLimitBytes,
-                stepNanos / 1000,
+                times.takeMedianNanos() / 1000,
                 hotKeys,
-                wasLevel && isLevel,
+                wasSteady,
                 filledRows,
                 shares);
         wasLevel = isLevel;

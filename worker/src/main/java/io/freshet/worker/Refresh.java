@@ -140,7 +140,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
         operators.read();
         return meter.read(
                 dataflow.stateBytes(),
-                times.takeMedianNanos(),
+                times,
                 phase() == Phase.READY,
                 reportsShares ? operators.shares(run.views()) : ViewShares.NONE);
     }
@@ -305,7 +305,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
         RangeOutput piece = new RangeOutput(step, changes, !dataflow.hasOutput(), dataflow.evicted());
         exchange.sendOutput(piece);
         if (piece.last()) {
-            times.computed();
+            times.delivered();
             times.endStep(computed > 0 && !idle);
             leasedSteps.increment(leased && !idle ? 1 : 0);
             computed = step.seq();

@@ -13,6 +13,7 @@ final class StepTimes {
     private final LongArrayList durations = new LongArrayList();
     private long markedAt;
     private long computing;
+    private long inDataflow;
     private long exchanging;
     /** The wait in a step's first exchange is mostly for other ranges' input, and the next step's overlaps it. */
     private long firstWait = -1;
@@ -29,7 +30,20 @@ final class StepTimes {
     }
 
     void computed() {
+        long nanos = lap();
+        computing += nanos;
+        inDataflow += nanos;
+    }
+
+    void delivered() {
         computing += lap();
+    }
+
+    /** The time that the operators have taken since the last call. */
+    long takeDataflowNanos() {
+        long nanos = inDataflow;
+        inDataflow = 0;
+        return nanos;
     }
 
     void exchanged() {

@@ -3,6 +3,7 @@ package io.freshet.controller.placement;
 import io.freshet.controller.load.HotKey;
 import io.freshet.controller.load.RunLoad;
 import io.freshet.controller.placement.Group.Member;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -11,7 +12,9 @@ import java.util.stream.Stream;
  * is compiled knowing the key can. That may cost it a stage, so it is done only where one range really suffers.
  */
 final class Skew {
-    private static final double BUSY_CORES = 0.3;
+    /** Only the operators' time counts, since range 0 of a wide run is always the busiest, for its publishing. */
+    private static final double EXCESS_CORES = 0.1;
+
     private static final double BUSIEST_TO_MEAN = 1.25;
     /** Workers report keys at well under this part of a range's share, so a key near the line moves no run. */
     private static final double SHARE_OF_A_RANGE = 0.4;
@@ -38,12 +41,11 @@ final class Skew {
     private static boolean suffers(Member member) {
         RunLoad load = member.load();
         int ranges = load.ranges().size();
-        double busiest = load.ranges().stream()
-                .mapToDouble(range -> range.load().cores())
-                .max()
-                .orElse(0);
+        DoubleSummaryStatistics cores = load.ranges().stream()
+                .mapToDouble(range -> range.load().dataflowCores())
+                .summaryStatistics();
         return member.isMeasured()
-                && busiest >= Math.max(BUSY_CORES, BUSIEST_TO_MEAN * load.cores() / ranges)
+                && cores.getMax() >= Math.max(cores.getAverage() + EXCESS_CORES, BUSIEST_TO_MEAN * cores.getAverage())
                 && load.hotKeys().stream()
                         .anyMatch(key -> key.rowsPerSecond() >= SHARE_OF_A_RANGE * load.rowsPerSecond() / ranges
                                 && !member.run().hotKeys().contains(key.withoutRate()));

@@ -143,7 +143,8 @@ final class FakeCluster {
             share = share / 2 + (worker.equals(run.workers().getFirst()) ? 0.5 : 0);
         }
         double used = share * cores.getOrDefault(run.views().getFirst(), 0.0);
-        return new RangeLoad(used, ROWS_A_SECOND, 0, Long.MAX_VALUE, 0, hotKeys, isFilled(run), 0, ViewShares.NONE);
+        return new RangeLoad(
+                used, used, ROWS_A_SECOND, 0, Long.MAX_VALUE, 0, hotKeys, isFilled(run), 0, ViewShares.NONE);
     }
 
     private RangeReport reportOf(Run run) {
