@@ -79,9 +79,9 @@ public final class Provenance {
                                 "the group (",
                                 columns(node).subList(0, aggregate.keys().size())));
             }
-            case Plan.TopK top -> throughLast(top, top.input());
-            case Plan.Window window -> throughLast(window, window.input());
-            case Plan.Expand expand -> throughLast(expand, expand.input());
+            case Plan.TopK top -> throughLast(top, top.input(), List.of());
+            case Plan.Window window -> throughLast(window, window.input(), List.of());
+            case Plan.Expand expand -> throughLast(expand, expand.input(), expand.arrays());
             default -> project(node, columns(node), tuple("(", columns(node)));
         };
     }
@@ -105,8 +105,9 @@ public final class Provenance {
     }
 
     /** For an operator that appends columns to its input's. */
-    private Plan throughLast(Plan node, Plan input) {
+    private Plan throughLast(Plan node, Plan input, List<Expr> expressions) {
         Plan traced = trace(input);
+        probe(traced, fallible(expressions), input);
         Plan result = node.mapInputs(_ -> traced);
         List<Expr> kept = new ArrayList<>(columns(result));
         Expr origin = kept.remove(input.types().size());

@@ -122,14 +122,22 @@ class InsightTest {
         run("CREATE MATERIALIZED VIEW @v_groups AS SELECT region, 5 / min(n) AS ratio FROM @t GROUP BY region");
         run(
                 "CREATE MATERIALIZED VIEW @v_joined AS SELECT code FROM @t JOIN shipments.@v ON item = id WHERE boxes / n >= 0");
+        run("CREATE MATERIALIZED VIEW @v_series AS SELECT g FROM @t, generate_series(1, 1 / n) g");
         admin.write(sql("UPDATE @t SET n = 0 WHERE id = 8"));
 
         Map.of(
-                        "@v", "View \"@v\" fails on @t (id)=(8).",
-                        "@v_above", "View \"@v\" fails on @t (id)=(8).",
-                        "@v_sums", "fails on @t (id)=(8).",
-                        "@v_groups", "fails on the group (r3).",
-                        "@v_joined", "fails on @t (id)=(8) with shipments.@v (code)=(x).")
+                        "@v_series",
+                        "fails on @t (id)=(8)",
+                        "@v",
+                        "View \"@v\" fails on @t (id)=(8).",
+                        "@v_above",
+                        "View \"@v\" fails on @t (id)=(8).",
+                        "@v_sums",
+                        "fails on @t (id)=(8).",
+                        "@v_groups",
+                        "fails on the group (r3).",
+                        "@v_joined",
+                        "fails on @t (id)=(8) with shipments.@v (code)=(x).")
                 .forEach((view, detail) -> {
                     TestCluster.await(
                             "the search",
