@@ -248,7 +248,7 @@ public final class Replacements {
 
     private static SqlError concurrent(ViewDef view, String fate) {
         return new SqlError(
-                SqlState.SERIALIZATION_FAILURE,
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                 "materialized view " + view.name() + " was " + fate + " before the switch");
     }
 }

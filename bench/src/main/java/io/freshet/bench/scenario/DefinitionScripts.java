@@ -7,6 +7,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 
@@ -14,7 +15,8 @@ import java.util.Objects;
 final class DefinitionScripts {
     private static final int CALM = 5;
     private static final int PATIENCE_SECONDS = 120;
-    private static final int EXPLOSION_SECONDS = 30;
+    private static final int FUSE_SECONDS = 20;
+    private static final int EXPLOSION_SECONDS = 15;
 
     private final Stage stage;
     private final Statement sql;
@@ -53,7 +55,10 @@ final class DefinitionScripts {
         stage.note("its standby is built too");
     }
 
-    /** The second join is harmless while its table is empty. It is created with a neighbour, which reports its own lag. */
+    /**
+     * The second join is harmless until a set time. A write would do too, but every position must belong to one of the
+     * load's commits. It is created with a neighbour, which reports its own lag.
+     */
     void explodingJoin() throws SQLException {
         stage.note("every shipment is joined to every other of its carrier");
         sql.execute("""
@@ -61,16 +66,19 @@ final class DefinitionScripts {
                 FROM shipments.shipments a JOIN shipments.shipments b USING (carrier_id)""");
         await("rivals", "waiting_for LIKE '%limit%'");
         sql.execute("DROP MATERIALIZED VIEW rivals");
+        Instant fuse = Instant.now().plusSeconds(FUSE_SECONDS);
         sql.execute("""
-                CREATE TABLE shipments.recalls (id int PRIMARY KEY, carrier_id int);
-                INSERT INTO shipments.recalls SELECT g, 0 FROM generate_series(1, 1000) g;
                 CREATE MATERIALIZED VIEW recalled AS SELECT r.id, s.id AS shipment
-                FROM shipments.recalls r JOIN shipments.shipments s USING (carrier_id);
-                CREATE MATERIALIZED VIEW neighbour AS
-                SELECT carrier_id, max(eta) FROM shipments.shipments GROUP BY carrier_id""");
+                FROM (SELECT id, min(1) AS carrier_id FROM generate_series(1, 1000) id WHERE now() > '%s' GROUP BY id) r
+                JOIN shipments.shipments s USING (carrier_id);
+                CREATE MATERIALIZED VIEW neighbour AS SELECT carrier_id, max(eta) < now() AS overdue
+                FROM shipments.shipments GROUP BY carrier_id""".formatted(fuse));
         await("recalled", "settled");
+        if (Instant.now().isAfter(fuse)) {
+            throw new BenchException("the second join was not filled within " + FUSE_SECONDS + " s");
+        }
+        stage.supervisor().sleep(Duration.between(Instant.now(), fuse));
         stage.note("a thousand rows come to match every shipment of the biggest carrier");
-        sql.execute("UPDATE shipments.recalls SET carrier_id = 1");
         stage.note("the view in the same group was at most " + worstLag("neighbour") + " ms behind");
         stage.note("recalled waits for " + describe("recalled", "waiting_for"));
     }

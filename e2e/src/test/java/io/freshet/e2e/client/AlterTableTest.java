@@ -10,6 +10,8 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -114,6 +116,20 @@ class AlterTableTest {
                 + table);
         assertThat(admin.value("SELECT * FROM " + name)).isEqualTo(rows + "|" + (rows + 28));
         assertThat(admin.value("SELECT * FROM " + name + "_w")).isEqualTo((2 * rows + 1) + "|" + rows + "|t");
+    }
+
+    @Test
+    void statementsThatAlterOneTableAtOnceAllSucceed() {
+        List<String> outcomes = Stream.of(admin, other)
+                .parallel()
+                .flatMap(client -> IntStream.range(0, 10)
+                        .mapToObj(i -> client.outcome(
+                                "ALTER TABLE " + table + " ADD " + (client.equals(admin) ? "a" : "b") + i + " int")))
+                .flatMap(List::stream)
+                .toList();
+
+        assertThat(outcomes).isEmpty();
+        assertThat(admin.outcome("SELECT a9, b9 FROM " + table)).hasSize(2);
     }
 
     private int insertWhile(AtomicBoolean altering) {

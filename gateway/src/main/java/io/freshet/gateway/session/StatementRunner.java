@@ -19,6 +19,7 @@ import io.freshet.sql.bound.Bound;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a session's statements, for either protocol. */
@@ -56,11 +57,18 @@ final class StatementRunner {
             return commands.run(job, command);
         }
         session.transactions.current().startStatement(invocation.last());
-        // DDL is checked against the newest catalog, or IF EXISTS could skip what another gateway has just made.
-        CompletableFuture<?> ready = statement.isDefinition()
-                ? job.await(session.cluster.controller().refreshCatalog())
-                : session.transactions.makeRoom(job);
-        return ready.thenCompose(_ -> session.cluster.withCurrentCatalog(job, () -> planAndRun(job, invocation)))
+        Supplier<CompletableFuture<Result>> run =
+                () -> session.cluster.withCurrentCatalog(job, () -> planAndRun(job, invocation));
+        if (statement.isDefinition()) {
+            // DDL is checked against the newest catalog, or IF EXISTS could skip what another gateway has just made.
+            return session.transactions.withoutConflict(
+                    job,
+                    () -> job.await(session.cluster.controller().refreshCatalog())
+                            .thenCompose(_ -> run.get()));
+        }
+        return session.transactions
+                .makeRoom(job)
+                .thenCompose(_ -> run.get())
                 .thenCompose(result -> result instanceof Result.Transfer transfer
                         ? transfer.run().get()
                         : CompletableFuture.completedFuture(result));

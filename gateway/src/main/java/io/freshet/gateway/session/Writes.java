@@ -1,6 +1,5 @@
 package io.freshet.gateway.session;
 
-import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowReader;
 import io.freshet.dataflow.Dataflow;
@@ -23,7 +22,6 @@ import io.freshet.plan.Write;
 import io.freshet.source.Operation;
 import io.freshet.source.TransactionResult.Effect;
 import io.freshet.sql.bound.Bound;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -77,24 +75,8 @@ final class Writes {
         return effects.stream().flatMap(effect -> effect.rows().stream()).toList();
     }
 
-    /** A statement that stands alone must never conflict, so it is committed here, and run again if it does. */
     CompletableFuture<Result> modifyEach(Job job, Bound.ModifyEach modify, Planned planned, Bindings bindings) {
-        boolean alone = session.transactions.current().isSingleStatement();
-        CompletableFuture<Result> written = writeEach(job, modify, planned, bindings);
-        if (!alone) {
-            return written;
-        }
-        return written.thenCompose(result -> session.transactions.commit(job).thenApply(_ -> result))
-                .exceptionallyCompose(failure -> {
-                    if (!Futures.hasState(failure, SqlState.SERIALIZATION_FAILURE)) {
-                        return CompletableFuture.failedFuture(failure);
-                    }
-                    session.transactions.rollback();
-                    session.transactions.current().startStatement(true);
-                    return job.sleep(Duration.ofMillis(
-                                    session.cluster.env().random().nextInt(5)))
-                            .thenCompose(_ -> modifyEach(job, modify, planned, bindings));
-                });
+        return session.transactions.withoutConflict(job, () -> writeEach(job, modify, planned, bindings));
     }
 
     private CompletableFuture<Result> writeEach(Job job, Bound.ModifyEach modify, Planned planned, Bindings bindings) {

@@ -10,8 +10,10 @@ import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.net.Output;
 import io.freshet.gateway.settings.Settings;
 import io.freshet.gateway.wire.Backend.TransactionStatus;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,6 +106,24 @@ public final class Transactions {
                 end(failure == null);
             }
         });
+    }
+
+    /** Runs a statement. One that stands alone must never conflict, so it is committed here, and run again if it does. */
+    public <T> CompletableFuture<T> withoutConflict(Job job, Supplier<CompletableFuture<T>> statement) {
+        if (!current().isSingleStatement()) {
+            return statement.get();
+        }
+        return Futures.attempt(statement)
+                .thenCompose(result -> commit(job).thenApply(_ -> result))
+                .exceptionallyCompose(failure -> {
+                    if (!Futures.hasState(failure, SqlState.SERIALIZATION_FAILURE)) {
+                        return CompletableFuture.failedFuture(failure);
+                    }
+                    rollback();
+                    current().startStatement(true);
+                    return job.sleep(Duration.ofMillis(cluster.env().random().nextInt(5)))
+                            .thenCompose(_ -> withoutConflict(job, statement));
+                });
     }
 
     public void rollback() {
