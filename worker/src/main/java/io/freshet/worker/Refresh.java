@@ -32,7 +32,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
     private static final int PIECE_BYTES = 1 << 20;
 
     /** A range makes this many rows in about half a second. */
-    private static final long DEFAULT_JOIN_ROWS = 2_000_000;
+    private static final long DEFAULT_JOIN_ROWS = 1_000_000;
     /** How many actions are taken before the loop's links get a turn. */
     private static final int ACTIONS_PER_TURN = 4;
 
