@@ -36,8 +36,12 @@ final class Attempt {
         /** The attempt held nothing, and has probably failed. True gives it up for another, and nothing more is called. */
         boolean tryAgain();
 
-        /** The attempt no longer holds any source, and has waited for round two as long as is worth it. */
-        void onSettled();
+        /**
+         * The attempt no longer holds any source, and has waited for round two as long as is worth it.
+         *
+         * @param blockedWriters whether it held a source whose commits do no work while they wait
+         */
+        void onSettled(boolean blockedWriters);
     }
 
     /** A source may answer round two this late and still be logged. */
@@ -57,6 +61,7 @@ final class Attempt {
     private @Nullable Timer deadline;
     private int reported = -1;
     private boolean settled;
+    private boolean blockedWriters;
 
     Attempt(Env env, List<Wave> waves, Duration confirmPatience, Listener listener) {
         this.env = env;
@@ -119,7 +124,10 @@ final class Attempt {
             case Verdict.Stood _ -> confirmed.put(source.name(), positions.get(source));
             case Verdict.Moved _ -> {}
             case Verdict.MovedTo(long position) -> report(Map.of(source.name(), position));
-            case Verdict.Deferred later -> deferred.put(source, later);
+            case Verdict.Deferred later -> {
+                deferred.put(source, later);
+                blockedWriters |= later.held();
+            }
         }
         if (reported >= 0 || (unanswered.isEmpty() && deferred.isEmpty())) {
             report();
@@ -166,7 +174,7 @@ final class Attempt {
     private void settle() {
         if (!settled) {
             settled = true;
-            listener.onSettled();
+            listener.onSettled(blockedWriters);
         }
     }
 

@@ -40,6 +40,14 @@ public final class MomentFinder {
     /** How often an attempt that delays no commit may be made, until one looks like succeeding. */
     private static final int TRIES = 12;
 
+    /**
+     * A hold on PostgreSQL stops its commits, so the next waits this many times as long as the last took. Back to back,
+     * holds make a backlog, whose commits then take longer to drain for each hold.
+     */
+    private static final int REST_FOR_A_HOLD = 5;
+
+    private static final long LONGEST_REST_MICROS = 160_000;
+
     private static final Duration CONFIRM_PATIENCE = Duration.ofMillis(30);
     /** In a patient attempt, how long the prompt sources may take. */
     private static final Duration LENIENT = Duration.ofMillis(50);
@@ -271,8 +279,13 @@ public final class MomentFinder {
             }
 
             @Override
-            public void onSettled() {
-                running.remove(kind);
+            public void onSettled(boolean blockedWriters) {
+                if (blockedWriters) {
+                    long rest = Math.min(REST_FOR_A_HOLD * (tickMicros.getAsLong() - startedAt), LONGEST_REST_MICROS);
+                    env.schedule(Duration.ofNanos(rest * 1000), () -> running.remove(kind));
+                } else {
+                    running.remove(kind);
+                }
             }
         };
         new Attempt(env, waves, confirmPatience, listener).start();
