@@ -41,6 +41,7 @@ public final class CaptureNode implements Node {
     private final Feeders feeders;
     private final Map<Long, HostedSource> hosted = new ConcurrentSkipListMap<>();
     private final long maxRowBytes;
+    private final boolean hasRealServers;
     /** While a dropped source is being stopped, another that may have its name is not started. */
     private int leaving;
 
@@ -48,6 +49,7 @@ public final class CaptureNode implements Node {
 
     private CaptureNode(Env env, @Nullable Feeders chosen) {
         this.env = env;
+        this.hasRealServers = chosen == null;
         this.controller = new ControllerClient(env, this::onCatalog);
         this.feeders = chosen != null
                 ? chosen
@@ -111,6 +113,9 @@ public final class CaptureNode implements Node {
                 known.redefine(source);
             } else if (leaving == 0) {
                 hosted.put(source.id(), new HostedSource(env, source, feeders));
+                if (hasRealServers) {
+                    env.offload(() -> new PostgresSources(env.config()).rehearse(source), () -> {});
+                }
             }
         }
     }

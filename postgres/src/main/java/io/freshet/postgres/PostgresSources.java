@@ -122,6 +122,18 @@ public final class PostgresSources {
         }
     }
 
+    /** Loads the driver by asking a server something, which would otherwise take a second out of this node's first takeover. */
+    public void rehearse(SourceDef source) {
+        try {
+            on(
+                    source.servers().getLast(),
+                    REMOVAL_TIMEOUT,
+                    session -> Publication.describe(session, source.publication()));
+        } catch (SQLException e) {
+            // Whoever comes to need the server will say so.
+        }
+    }
+
     private SourceDef.Server primaryOf(SourceDef source) {
         List<String> silences = new ArrayList<>();
         for (SourceDef.Server server : source.servers()) {

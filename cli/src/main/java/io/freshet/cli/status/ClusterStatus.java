@@ -121,14 +121,13 @@ public record ClusterStatus(List<Node> nodes, List<Source> sources, List<ViewSta
 
     /** The PostgreSQL sources, as the capture nodes that lead them last reported. Their standbys are their replicas. */
     private static Stream<Source> followed(ClusterConfig config, Admin admin, Map<String, NodeStatus> answers) {
-        List<String> leaders = config.names(Role.CAPTURE).stream()
-                .filter(node -> answers.containsKey(node) && answers.get(node).leader())
-                .toList();
-        Map<String, Heard> roll = leaders.isEmpty() ? Map.of() : admin.roll(ROLL_PATIENCE);
+        List<String> hosts = config.names(Role.CAPTURE);
+        boolean any = hosts.stream().map(answers::get).anyMatch(status -> status != null && status.leader());
+        Map<String, Heard> roll = any ? admin.roll(ROLL_PATIENCE) : Map.of();
         Map<String, Map<String, Long>> gauges = new TreeMap<>();
-        leaders.stream()
+        hosts.stream()
                 .map(roll::get)
-                .filter(Objects::nonNull)
+                .filter(heard -> heard != null && heard.isRecent(System.nanoTime()))
                 .flatMap(heard -> heard.vitals().meters().stream())
                 .filter(meter -> meter.name().startsWith("freshet.postgres."))
                 .forEach(meter -> gauges.computeIfAbsent(

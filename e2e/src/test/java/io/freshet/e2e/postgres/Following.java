@@ -2,6 +2,7 @@ package io.freshet.e2e.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.freshet.e2e.TestCluster;
 import io.freshet.testkit.PostgresCluster;
 import io.freshet.testkit.PostgresServer;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -155,14 +157,21 @@ final class Following implements AutoCloseable {
 
     /** The capture node that decodes this source. */
     String leader() {
-        return freshet()
-                .status()
-                .get("nodes")
-                .valueStream()
-                .filter(node -> node.path("detail").asText().matches(".*decoding " + name + "\\b.*"))
-                .map(node -> node.get("name").asText())
-                .findFirst()
-                .orElseThrow();
+        return nodeWhere(node -> node.path("detail").asText().matches(".*decoding " + name + "\\b.*"));
+    }
+
+    /** Waits until {@code status} shows such a node. */
+    static String nodeWhere(Predicate<JsonNode> test) {
+        List<JsonNode> found = new ArrayList<>();
+        TestCluster.await(
+                "such a node",
+                () -> found.addAll(freshet()
+                        .status()
+                        .get("nodes")
+                        .valueStream()
+                        .filter(test)
+                        .toList()));
+        return found.getFirst().get("name").asText();
     }
 
     static Stream<String> logs() {

@@ -155,17 +155,19 @@ class PostgresFaultsTest {
                 run(servers.createSource("crash"));
                 source.createView("crash_v", totals);
                 source.awaitStatus("snapshot_rows > 0", "t");
-                servers.cut();
+                servers.relay(servers.standby()).setDelay(Duration.ofSeconds(1));
                 Following.awaitStall("crash_v", "the first snapshot is");
                 String leader = source.leader();
                 Following.freshet().kill(leader);
-                servers.heal();
                 servers.relay(servers.standby()).setDelay(Duration.ZERO);
                 assertThat(source.read("SELECT * FROM crash_v").getFirst()).startsWith("500000|0|");
                 assertThat(source.snapshots()).isEqualTo(2);
                 Following.freshet().restart(leader);
 
-                for (String node : List.of(source.leader(), Following.freshet().leaderOf("controller"))) {
+                String controller =
+                        Following.nodeWhere(each -> each.get("leader").asBoolean()
+                                && each.get("role").asText().equals("controller"));
+                for (String node : List.of(source.leader(), controller)) {
                     Following.freshet().kill(node);
                     writer.await(50);
                     assertThat(source.read("SELECT * FROM crash_v").getFirst()).startsWith("500000|0|");
