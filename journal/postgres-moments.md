@@ -53,7 +53,9 @@ moment by when each commit was sent and ended. It also breaks four rules, one at
 sampling once, using the flush position in round two (the first experiment's rule), not waiting for the flush, and not asking for
 the timeline. All four are caught.
 
-MUTATION
+`PostgresMomentsTest` does the same on three real clusters, with a writer that steps through them in turn. With a merely sampled cut
+(`checker/mutations/real-moments.patch`, and one try for each moment) both of its reading-twice cases failed within the writer's first
+30 steps, on rows such as a = 11, b = 12, c = 11.
 
 ## Where the probe runs
 
@@ -73,6 +75,19 @@ The experiment's hold had no expiry. Options for one:
 
 The trigger's `WHEN` clause sets a transaction-local flag, so a million-row transaction queues one event and holds the shared lock only
 while it commits. [The manual](../docs/postgres.md#figures) has what it costs.
+
+A wrong guess: that a hold at every moment would be as cheap as in the first experiment, which cost 6%. On separate machines, at 20,000 commits
+a second, the holds ran back to back. A third of the busiest primary's sessions were waiting for the lock, and the backlog made each hold
+take longer to drain. The next hold now waits five times as long as the last took. The controller decides that, not each probe, or the sources
+would be held at different times and never all at once.
+
+| Lumen on separate machines, one run each | commits a second | commit p99 | freshness: median, p99 |
+| --- | --- | --- | --- |
+| a hold at every moment, 300 connections in all | 15,600 | 34 s | 150, 369 ms |
+| the same, 256 connections to each primary | 17,000 to 19,000 | 12 s and rising | 140, 200 to 330 ms |
+| with the rest | 20,040 | 38 ms | 205, 501 ms |
+
+Five was not tuned. A smaller number would trade the primaries' throughput for freshness.
 
 ## A slow source
 
