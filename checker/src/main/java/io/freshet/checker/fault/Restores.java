@@ -13,8 +13,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** The faults that go back to a backup. */
 final class Restores {
@@ -103,19 +105,19 @@ final class Restores {
         return backup;
     }
 
-    /** Waits until the stores have gone silent, and answer again. */
+    /** Waits until each store has gone silent, one shard after another, and all answer again. */
     private static void awaitRestore(Stage stage, List<Node> stores) throws IOException {
         Instant end = Instant.now().plusSeconds(BACKUP_SECONDS);
-        boolean wereSilent = false;
+        Set<Node> stopped = new HashSet<>();
         while (Instant.now().isBefore(end)) {
-            int silent = stage.silentAmong(stores).size();
-            if (wereSilent && silent == 0) {
+            List<Node> silent = stage.silentAmong(stores);
+            stopped.addAll(silent);
+            if (silent.isEmpty() && stopped.containsAll(stores)) {
                 return;
             }
-            wereSilent |= silent == stores.size();
         }
-        if (!wereSilent) {
-            stage.notDealt("the stores never stopped");
+        if (!stopped.containsAll(stores)) {
+            stage.notDealt("not every store was stopped");
         }
     }
 }
