@@ -70,6 +70,26 @@ final class Page {
         return fork;
     }
 
+    /** Sizes a page that has never held an entry. */
+    void reserveIfNew(int entries, int bytes) {
+        if (records.length == 0 && slots.length == MIN_SLOTS) {
+            slots = new long[slotsFor(entries)];
+            records = new byte[bytes];
+        }
+    }
+
+    private static int slotsFor(int entries) {
+        return Math.max(MIN_SLOTS, Integer.highestOneBit(entries * 4 / 3 + 1) * 2);
+    }
+
+    /** The depth at which so many entries fit their pages with room to spare. */
+    static int depthFor(long entries, long bytes) {
+        long pages = Math.max(
+                Math.ceilDiv(entries, MAX_ENTRIES * 4 / 5),
+                Math.min(bytes / (MAX_BYTES * 4 / 5), entries / MIN_ENTRIES_TO_SPLIT));
+        return Long.SIZE - Long.numberOfLeadingZeros(Math.max(1, pages) - 1);
+    }
+
     boolean isFull() {
         return count >= MAX_ENTRIES || (liveBytes >= MAX_BYTES && count >= MIN_ENTRIES_TO_SPLIT);
     }
@@ -146,8 +166,8 @@ final class Page {
                 kept.add(slot);
             }
         }
-        int slotCount = Math.max(MIN_SLOTS, Integer.highestOneBit(kept.size() * 4 / 3 + 1) * 2);
-        Page half = new Page(depth + 1, newEpoch, new long[slotCount], records);
+
+        Page half = new Page(depth + 1, newEpoch, new long[slotsFor(kept.size())], records);
         for (int i = 0; i < kept.size(); i++) {
             long slot = kept.getLong(i);
             half.addSlot(slot);

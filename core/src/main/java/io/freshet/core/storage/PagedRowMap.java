@@ -10,8 +10,19 @@ final class PagedRowMap extends PagedView implements RowMap {
     /** Keys whose hashes collide make one page big instead of the directory huge. */
     private static final int MAX_DEPTH = 24;
 
+    /** These bound what a wrong expectation costs. */
+    private static final int MAX_PLANNED_DEPTH = 16;
+
+    private static final int MAX_PLANNED_ENTRIES = 750;
+    private static final int MAX_PLANNED_BYTES = 128 << 10;
+
     /** Pages of an earlier epoch may be in an image. */
     private long epoch;
+
+    /** What each page is expected to hold, or 0 if nothing is known. */
+    private int plannedEntries;
+
+    private int plannedBytes;
 
     @SuppressWarnings("unused") // Written only so that the compiler keeps the loads of prefetch.
     private int touched;
@@ -20,10 +31,23 @@ final class PagedRowMap extends PagedView implements RowMap {
         super(new Page[] {new Page(0, 0)}, 0, 0);
     }
 
+    /** A map with the pages that it will need, each of which takes its memory when it is first written. */
+    PagedRowMap(long expectedEntries, long expectedBytes) {
+        this();
+        int depth = Math.min(MAX_PLANNED_DEPTH, Page.depthFor(expectedEntries, expectedBytes));
+        directory = new Page[1 << depth];
+        Arrays.setAll(directory, _ -> new Page(depth, 0));
+        plannedEntries = (int) Math.min(MAX_PLANNED_ENTRIES, expectedEntries >> depth);
+        plannedBytes = (int) Math.min(MAX_PLANNED_BYTES, (expectedBytes >> depth) * 9 / 8);
+    }
+
     @Override
     public void put(Slice key, Slice value) {
         long place = key.place();
         Page page = ownPage(place);
+        if (plannedEntries > 0) {
+            page.reserveIfNew(plannedEntries, plannedBytes);
+        }
         int replaced = page.put(place, key, value);
         if (replaced < 0) {
             size++;
@@ -79,6 +103,7 @@ final class PagedRowMap extends PagedView implements RowMap {
 
     @Override
     public long drainPage(long place, Visitor visitor) {
+        plannedEntries = 0;
         Page page = pageAt(place);
         install(new Page(page.depth, epoch), place);
         page.scan(0, END, (key, value) -> {

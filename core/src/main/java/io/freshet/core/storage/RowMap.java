@@ -7,6 +7,11 @@ public interface RowMap extends RowMapView {
         return new PagedRowMap();
     }
 
+    /** An empty map that is about to get so many entries, and so need not grow step by step. */
+    static RowMap inMemory(long expectedEntries, long expectedBytes) {
+        return new PagedRowMap(expectedEntries, expectedBytes);
+    }
+
     /** Adds or replaces an entry. Neither argument may be a slice that this map gave out. */
     void put(Slice key, Slice value);
 

@@ -21,7 +21,9 @@ class RowMapTest {
     @Property(tries = 40)
     void agreesWithAHashMapAndImagesNeverChange(@ForAll long seed, @ForAll @IntRange(min = 1, max = 6000) int keys) {
         Random random = new Random(seed);
-        RowMap map = RowMap.inMemory();
+        // An expectation may be wrong either way.
+        RowMap map =
+                seed % 2 == 0 ? RowMap.inMemory() : RowMap.inMemory(random.nextInt(20_000), random.nextInt(1 << 20));
         Map<Slice, Slice> model = new HashMap<>();
         List<Frozen> images = new ArrayList<>();
         for (int step = 0; step < 20_000; step++) {

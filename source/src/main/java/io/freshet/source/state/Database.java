@@ -151,11 +151,14 @@ public final class Database {
             firstPiece = sequence;
         }
         for (long tableId : piece.emptiedTables()) {
-            staged.put(tableId, new Overlay(true));
+            staged.put(tableId, Overlay.expecting(tableId, Changes.of(piece.changes()), true));
         }
-        Changes.of(piece.changes())
-                .forEach((tableId, key, oldRow, newRow) ->
-                        staged.computeIfAbsent(tableId, _ -> new Overlay(false)).write(key, oldRow != null, newRow));
+        Changes.of(piece.changes()).forEach((tableId, key, oldRow, newRow) -> {
+            if (!staged.containsKey(tableId)) {
+                staged.put(tableId, Overlay.expecting(tableId, Changes.of(piece.changes()), false));
+            }
+            staged.get(tableId).write(key, oldRow != null, newRow);
+        });
     }
 
     private void publishStaged(long first) {

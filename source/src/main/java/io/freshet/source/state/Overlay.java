@@ -3,12 +3,16 @@ package io.freshet.source.state;
 import io.freshet.core.storage.RowMap;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.Slice;
+import io.freshet.source.log.Changes;
 import org.jspecify.annotations.Nullable;
 
 /** One transaction's changes to one table, laid over the table without changing it. */
 public final class Overlay {
     /** Stands for a deleted row. No real row is empty, since it has a key. */
     static final Slice TOMBSTONE = Slice.EMPTY;
+
+    private static final int LEAST_SAMPLE = 100;
+    private static final int BYTES_PER_ENTRY = 2;
 
     final RowMap entries;
     private final boolean hidesTable;
@@ -32,6 +36,29 @@ public final class Overlay {
     /** A copy that shares its pages until either is written. */
     public Overlay fork() {
         return new Overlay(entries.fork(), hidesTable, addedRows);
+    }
+
+    /**
+     * An empty overlay for the changes of a big transaction to one table, sized from their first piece. They come in the
+     * order of their places, so how far that piece gets shows how many follow.
+     */
+    static Overlay expecting(long tableId, Changes first, boolean hidesTable) {
+        long entries = 0;
+        long bytes = 0;
+        long furthest = 0;
+        while (first.next()) {
+            Slice row = first.newRow();
+            if (first.tableId() == tableId && row != null) {
+                entries++;
+                bytes += first.key().length() + row.length() + BYTES_PER_ENTRY;
+                furthest = Math.max(furthest, first.key().place());
+            }
+        }
+        long pieces = RowMapView.END / (furthest + 1);
+        return new Overlay(
+                entries < LEAST_SAMPLE ? RowMap.inMemory() : RowMap.inMemory(entries * pieces, bytes * pieces),
+                hidesTable,
+                0);
     }
 
     public boolean hidesTable() {

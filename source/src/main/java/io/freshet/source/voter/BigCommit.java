@@ -18,6 +18,9 @@ final class BigCommit {
     /** Other commits queue behind pieces on the way to the disks, so only a few are sent ahead. */
     private static final int MAX_PIECES_IN_FLIGHT = 6;
 
+    /** When there are no other commits, nobody is held up. */
+    private static final int MAX_PIECES_WHEN_ALONE = 24;
+
     private final ExecutionContext context;
     private final Proposer proposer;
     private final KeptWorkspaces kept;
@@ -27,6 +30,7 @@ final class BigCommit {
     private final Runnable onEnded;
     private final NetChanges changes;
     private final RowBuilder piece = new RowBuilder();
+    private final long headAtStart;
     private int proposed;
     private int inFlight;
     private boolean sealing;
@@ -42,6 +46,7 @@ final class BigCommit {
         this.context = context;
         this.proposer = proposer;
         this.kept = kept;
+        this.headAtStart = proposer.head();
         this.submission = submission;
         this.job = job;
         this.onWorkToDo = onWorkToDo;
@@ -55,7 +60,7 @@ final class BigCommit {
 
     /** Whether {@link #advance} can do anything now. If not, it waits for the disks. */
     boolean hasWork() {
-        return !sealing && inFlight < (changes.hasMore() || piece.length() > 0 ? MAX_PIECES_IN_FLIGHT : 1);
+        return !sealing && inFlight < (changes.hasMore() || piece.length() > 0 ? window() : 1);
     }
 
     void advance(Turn turn) {
@@ -94,6 +99,10 @@ final class BigCommit {
             onWorkToDo.run();
         });
         piece.clear();
+    }
+
+    private int window() {
+        return proposer.head() == headAtStart ? MAX_PIECES_WHEN_ALONE : MAX_PIECES_IN_FLIGHT;
     }
 
     private void seal() {
