@@ -75,13 +75,14 @@ need_maven() {
     fail "Maven is missing: install it, or install micromamba so that it can be fetched"
 }
 
-# archive_classes LIB JAVA...: saves the classes that a rehearsal loads as LIB/classes.jsa, for every JVM to share.
+# archive_classes FILE JAVA...: saves the classes that a rehearsal loads, for every JVM to share.
 # Nodes work without it, so a failure leaves an empty file, and is not tried again.
 archive_classes() {
-  local archive=$1/classes.jsa scratch
+  local archive=$1 scratch
   [[ -e $archive ]] && return
   echo "Preparing for quick starts" >&2
   scratch=$(mktemp -d)
+  mkdir -p "$tools"
   {
     timeout 120 "${@:2}" -XX:TieredStopAtLevel=1 -XX:DumpLoadedClassList="$scratch/classes" \
       io.freshet.cli.node.Rehearsal "$scratch" &&

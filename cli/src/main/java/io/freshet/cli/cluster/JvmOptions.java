@@ -53,7 +53,7 @@ final class JvmOptions {
         if (crowded) {
             options.add("-XX:ActiveProcessorCount=1");
         }
-        if (crowded || whole.isSmall()) {
+        if (crowded || !whole.hasSpareCores()) {
             options.addAll(sharedClasses());
         }
         for (String setting :
