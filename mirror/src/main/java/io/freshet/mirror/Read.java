@@ -17,6 +17,7 @@ import io.freshet.plan.IndexScan;
 import io.freshet.plan.Top;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
+import io.freshet.store.rows.Batches;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +52,7 @@ record Read(
                 ? view.contents().lazyRows()
                 : null;
         if (all != null) {
-            answer.complete(new ViewRows(latest, all));
+            answer.complete(new ViewRows(latest, all, 0));
             return true;
         }
         switch (pinned == null ? new Past.Known(Changes.NONE) : view.since(atLeast)) {
@@ -104,7 +105,7 @@ record Read(
     private void run(Query query, Moment moment) {
         var _ = query.run(env).whenComplete((rows, failure) -> {
             if (failure == null) {
-                answer.complete(new ViewRows(moment, rows));
+                answer.complete(new ViewRows(moment, rows, Batches.byteSize(rows)));
             } else {
                 answer.completeExceptionally(failure);
             }

@@ -10,5 +10,6 @@ import java.util.List;
  * @param moment what the rows reflect, restricted to the view's sources
  * @param rows each distinct row once, with its number of copies, in batches of modest size. A batch may be computed each time
  *     that it is asked for, so go through them once.
+ * @param ownBytes the memory that is held for this answer alone
  */
-public record ViewRows(Moment moment, List<RowBatch> rows) {}
+public record ViewRows(Moment moment, List<RowBatch> rows, long ownBytes) {}

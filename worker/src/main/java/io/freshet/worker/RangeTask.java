@@ -154,12 +154,15 @@ final class RangeTask implements Refresh.Ending {
             closeRefresh();
             return;
         }
-        if (cause instanceof SqlException limit && limit.state() == SqlState.PROGRAM_LIMIT_EXCEEDED) {
+        // Any other message could quote a value, and every reader of the group's views is shown the reason.
+        boolean isLimit = cause instanceof SqlException limit
+                && (limit.state() == SqlState.PROGRAM_LIMIT_EXCEEDED || limit.state() == SqlState.OUT_OF_MEMORY);
+        if (isLimit) {
             LOG.warn(
                     "Range {} of run {} stops, because {}. freshet.views names the view.",
                     range.index(),
                     run.id(),
-                    limit.getMessage());
+                    cause.getMessage());
         } else {
             LOG.error(
                     "Range {} of run {} can't be computed. Please report this as a bug.",
@@ -170,7 +173,7 @@ final class RangeTask implements Refresh.Ending {
         end(
                 Phase.BROKEN,
                 "a change to the view or its data, because "
-                        + (cause instanceof SqlException ? cause.getMessage() : cause));
+                        + (isLimit ? cause.getMessage() : "of a bug, which its worker has logged"));
     }
 
     private void end(Phase phase, String waitingFor) {

@@ -45,7 +45,8 @@ class LimitsTest {
         bystander.run(
                 "CREATE TABLE a.t (id integer PRIMARY KEY, note text); CREATE TABLE a.count (id integer PRIMARY KEY, n integer)",
                 "INSERT INTO a.t SELECT n, repeat('x', 500) || n FROM generate_series(1, 20000) n; INSERT INTO a.count VALUES (1, 0)",
-                "CREATE MATERIALIZED VIEW counted AS SELECT n FROM a.count");
+                "CREATE MATERIALIZED VIEW counted AS SELECT n FROM a.count",
+                "CREATE MATERIALIZED VIEW copied AS TABLE a.t");
     }
 
     @AfterAll
@@ -104,6 +105,7 @@ class LimitsTest {
                 "UPDATE a.t SET note = repeat(note, 20000)",
                 "UPDATE a.t SET note = repeat(note, 3)",
                 "INSERT INTO a.t VALUES (0, repeat('x', 17000000))",
+                "SELECT id FROM copied WHERE repeat(note, 20000) = ''",
                 "SELECT * FROM a.t x, a.t y"
             })
     void aShortTextThatAsksForTooMuchIsRefused(String text) throws Exception {
@@ -127,6 +129,17 @@ class LimitsTest {
                     "the memory is free again",
                     () -> alone.error("ROLLBACK;" + cursors).equals("no error"));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT * FROM copied WHERE id > %d", "SUBSCRIBE copied WHERE id > %d"})
+    void unreadRowsOfAViewCountToo(String query) throws Exception {
+        assertThat(together(client -> IntStream.range(0, 4)
+                        .mapToObj(i -> "DECLARE c%d CURSOR FOR %s; FETCH 1 c%1$d"
+                                .formatted(i, query.formatted(4 * client + i)))
+                        .collect(Collectors.joining(";", "BEGIN;", ""))))
+                .isSubsetOf(ANSWERS)
+                .contains("53200");
     }
 
     @Test

@@ -37,13 +37,19 @@ interface Target {
 
     /** Like {@link #accepts}, and fails if the parser allocates without bound. */
     default boolean check(byte[] input) throws IOException {
-        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-        long before = threads.getCurrentThreadAllocatedBytes();
+        long before = allocatedBytes();
         boolean accepted = accepts(input);
-        assertThat(threads.getCurrentThreadAllocatedBytes() - before)
-                .as("bytes allocated")
-                .isLessThan(MAX_ALLOCATED_BYTES);
+        if (allocatedBytes() - before >= MAX_ALLOCATED_BYTES) {
+            // Loading and instrumenting classes allocates too, but only once.
+            before = allocatedBytes();
+            accepts(input);
+            assertThat(allocatedBytes() - before).as("bytes allocated").isLessThan(MAX_ALLOCATED_BYTES);
+        }
         return accepted;
+    }
+
+    private static long allocatedBytes() {
+        return ((ThreadMXBean) ManagementFactory.getThreadMXBean()).getCurrentThreadAllocatedBytes();
     }
 
     /** A sample for a target whose first byte chooses among its variants. */

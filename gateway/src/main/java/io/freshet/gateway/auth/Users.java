@@ -8,6 +8,7 @@ import io.freshet.plan.Catalog;
 import io.freshet.plan.access.RoleDef;
 import io.freshet.plan.access.Roles;
 import io.freshet.plan.access.ScramVerifier;
+import java.net.SocketAddress;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Base64;
@@ -15,15 +16,22 @@ import java.util.HexFormat;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Checks who is logging in. Any thread may call it. */
 public final class Users {
+    private static final Logger LOG = LoggerFactory.getLogger(Users.class);
     private static final int NONCE_BYTES = 18;
     private static final int MAX_REMEMBERED = 100_000;
     private static final long NO_ROLE = -1;
 
     private final SecureRandom random = new SecureRandom();
+    private final AtomicLong lastLoggedSecond = new AtomicLong(Long.MIN_VALUE);
+    private final AtomicLong unloggedFailures = new AtomicLong();
     private final byte[] secret;
     private final Account firstUser;
 
@@ -94,6 +102,19 @@ public final class Users {
             }
             return right;
         });
+    }
+
+    /** Logs a failed login, at most once a second. A name that is no role's may be a password, and is left out. */
+    public void logFailure(Account claimed, SocketAddress client) {
+        long second = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime());
+        unloggedFailures.incrementAndGet();
+        if (lastLoggedSecond.getAndSet(second) != second) {
+            LOG.warn(
+                    "Refused a login from {} as {}: a wrong password or user. Failures since the last such line: {}",
+                    client,
+                    claimed.user.role() == NO_ROLE ? "an unknown user" : claimed.user.name(),
+                    unloggedFailures.getAndSet(0));
+        }
     }
 
     /** Looks like a real user's account, and matches no password. */

@@ -28,6 +28,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.SocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.zip.GZIPOutputStream;
@@ -196,5 +197,9 @@ final class Exchange {
                 .add(moreHeaders)
                 .set("x-content-type-options", "nosniff");
         return response;
+    }
+
+    SocketAddress client() {
+        return channel.remoteAddress();
     }
 }

@@ -79,7 +79,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 })
                 .exceptionallyCompose(failure -> exchange.fail(HttpFailure.of(failure)))
                 .thenCompose(_ -> body.room(job));
-        Futures.onDone(answered, this::finish);
+        Futures.onDone(answered, () -> {
+            job.memory().close();
+            finish();
+        });
     }
 
     private void finish() {

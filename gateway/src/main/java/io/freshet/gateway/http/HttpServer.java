@@ -125,6 +125,7 @@ public final class HttpServer {
                 .thenCompose(account -> users.check(job, account, credentials.substring(colon + 1))
                         .thenApply(right -> {
                             if (!right) {
+                                users.logFailure(account, exchange.client());
                                 throw unauthorized("password authentication failed");
                             }
                             return account.user();

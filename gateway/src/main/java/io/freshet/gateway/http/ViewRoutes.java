@@ -43,6 +43,7 @@ final class ViewRoutes {
     }
 
     private static CompletableFuture<Done> send(Job job, Exchange exchange, Contents contents) {
+        job.memory().add(contents.rows.ownBytes());
         Output body = exchange.begin(Exchange.JSON);
         JsonRows format = new JsonRows(contents.view.columns());
         // Between rows this holds what goes before the next one: at first the opening, and then a comma.

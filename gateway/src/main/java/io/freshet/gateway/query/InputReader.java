@@ -135,7 +135,10 @@ final class InputReader {
             opened.add(
                     switch (input) {
                         case Input.View view ->
-                            readView(view, at).thenApply(read -> new Answer(RowSource.of(read.rows()), read.moment()));
+                            readView(view, at).thenApply(read -> {
+                                job.memory().add(read.ownBytes());
+                                return new Answer(RowSource.of(read.rows()), read.moment());
+                            });
                         case Input.Table table ->
                             plain(
                                     at == null || fromPrimary.containsKey(table)

@@ -141,9 +141,12 @@ final class Handshake extends SimpleChannelInboundHandler<Frontend.Greeting> {
             Backend.continueSasl(output.buffer(), exchange.challenge());
             return;
         }
-        String outcome = exchange.finish(new String(response, UTF_8))
-                .orElseThrow(() -> new SqlException(
-                        SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + user + "\""));
+        String outcome = exchange.finish(new String(response, UTF_8)).orElse(null);
+        if (outcome == null) {
+            server.users().logFailure(account, channel.remoteAddress());
+            throw new SqlException(
+                    SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + user + "\"");
+        }
         Backend.authenticated(output.buffer(), outcome);
         Connection connection = new Connection(server, channel, output, account.user(), settings(account.user()));
         deadline.cancel();

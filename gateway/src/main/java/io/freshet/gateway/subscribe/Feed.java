@@ -46,6 +46,7 @@ public final class Feed implements AutoCloseable {
     private boolean drained;
     private @Nullable Runnable reader;
     private @Nullable Update first;
+    private @Nullable HeldUpdate held;
     private @Nullable SqlException failure;
 
     Feed(
@@ -133,7 +134,13 @@ public final class Feed implements AutoCloseable {
     private @Nullable Update pull() {
         try {
             checkPrivilege();
+            letGo();
             Update update = failure == null ? subscription.poll() : null;
+            if (update != null
+                    && update.arrivedNanos() == Update.UNTIMED
+                    && !update.changes().isEmpty()) {
+                held = HeldUpdate.hold(update);
+            }
             if (update != null && update.arrivedNanos() != Update.UNTIMED && ++steps % STEPS_PER_TIMING == 0) {
                 deliveries.accept(cluster.env().nanoTime() - update.arrivedNanos());
             }
@@ -141,6 +148,13 @@ public final class Feed implements AutoCloseable {
         } catch (SqlException e) {
             failure = e;
             return null;
+        }
+    }
+
+    private void letGo() {
+        if (held != null) {
+            held.release();
+            held = null;
         }
     }
 
@@ -184,6 +198,7 @@ public final class Feed implements AutoCloseable {
 
     @Override
     public void close() {
+        letGo();
         subscription.close();
         onClose.accept(this);
     }

@@ -1,6 +1,7 @@
 package io.freshet.mirror.contents;
 
 import io.freshet.core.SqlException;
+import io.freshet.core.row.Allowance;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.Vector;
 import io.freshet.core.storage.Slice;
@@ -74,7 +75,7 @@ public final class Filter {
         if (evaluator == null) {
             return rows;
         }
-        Vector verdicts = evaluator.evaluate(rows.toColumns(width), rows.size());
+        Vector verdicts = Allowance.within(() -> evaluator.evaluate(rows.toColumns(width), rows.size()));
         RowBatch.Builder passed = RowBatch.builder();
         RowBatch.Cursor row = rows.cursor();
         for (int i = 0; row.next(); i++) {

@@ -9,11 +9,18 @@ import io.freshet.store.rows.RowSum;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 
 /** The rows of {@code added} less those of {@code removed}, under a filter. Every read and first update is one. */
 public record Query(Filter filter, Changes added, Changes removed) {
     /** More than this takes over a millisecond, so it is done off the loop. */
     private static final long MAX_INLINE_BYTES = 256 << 10;
+
+    /** Big queries take turns with an eighth of the heap. Each copies its rows by key, as a sum, and as what passes. */
+    private static final int WORKING_KIB = (int) (Runtime.getRuntime().maxMemory() / 8 / 1024);
+
+    private static final int COPIES = 3;
+    private static final Semaphore WORKING_MEMORY = new Semaphore(WORKING_KIB);
 
     /** Gives each row once. It completes on the loop, and fails with an error row that remains, or the filter's. */
     public CompletableFuture<List<RowBatch>> run(Env env) {
@@ -21,7 +28,7 @@ public record Query(Filter filter, Changes added, Changes removed) {
             return attempt();
         }
         CompletableFuture<List<RowBatch>> result = new CompletableFuture<>();
-        env.offload(this::attempt, done -> {
+        env.offload(this::attemptInTurn, done -> {
             if (done.isCompletedExceptionally()) {
                 result.completeExceptionally(done.exceptionNow());
             } else {
@@ -40,6 +47,16 @@ public record Query(Filter filter, Changes added, Changes removed) {
             }
         }
         return count >= wanted;
+    }
+
+    private CompletableFuture<List<RowBatch>> attemptInTurn() {
+        int needed = (int) Math.min(WORKING_KIB, (COPIES * (added.byteSize() + removed.byteSize())) >> 10);
+        WORKING_MEMORY.acquireUninterruptibly(needed);
+        try {
+            return attempt();
+        } finally {
+            WORKING_MEMORY.release(needed);
+        }
     }
 
     private CompletableFuture<List<RowBatch>> attempt() {

@@ -44,7 +44,7 @@ final class FolderFormat {
                     .findFirst()
                     .orElse(UNSTAMPED);
             throw new IOException(folder + " holds data of format " + found + ", and this build reads format " + VERSION
-                    + ": run the version of Freshet that wrote it, or give the node an empty folder");
+                    + ": run the version of Freshet that wrote it");
         }
     }
 }
