@@ -17,6 +17,9 @@ What the trials found after that:
   waiting to run. It now stops reading while those exceed a thirty-second of its heap, and open transactions share a quarter.
 - Eight concurrent transactions all seemed to pass a limit that fits seven. The eighth had been refused, but its
   statement was answered as done, and the error was kept for its next call. The refusal is now that statement's error.
+- Sixty clients that each read a 30 MB view under another filter killed a gateway: the mirror built each answer before
+  anything counted it. Such queries now take turns, and their answers are claimed.
+- One view of 500 MB killed two of a shard's three voters. The leader now refuses a fill that won't fit, before it is logged.
 - When several queries grow together, all of them can be refused where one would have fitted. We left that.
 
 ## Slowing writers down

@@ -213,6 +213,10 @@ final class Lead {
                 : publisher.status().rebuildReason();
     }
 
+    boolean isTooBig() {
+        return publisher.isTooBig();
+    }
+
     void close() {
         schedule.close();
         publisher.close();

@@ -132,7 +132,9 @@ final class RangeTask implements Refresh.Ending {
             computed = current.computed();
             setReport(current.report());
             String lost = current.rebuildReason();
-            if (lost != null) {
+            if (lost != null && current.isTooBig()) {
+                broken(new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, lost));
+            } else if (lost != null) {
                 failed(lost);
             }
         }

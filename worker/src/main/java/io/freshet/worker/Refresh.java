@@ -154,6 +154,10 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
         return lead == null ? null : lead.rebuildReason();
     }
 
+    boolean isTooBig() {
+        return lead != null && lead.isTooBig();
+    }
+
     void setStanding(Work.Standing standing) {
         if (lead != null) {
             lead.setStanding(standing);

@@ -40,6 +40,7 @@ class LimitsTest {
                 "--set=java_options.gateway=-Xmx400m",
                 "--set=java_options.source=-Xmx300m",
                 "--set=source.transaction_bytes=" + (20 << 20),
+                "--set=store.data_bytes=" + (30 << 20),
                 "--set=gateway.max_connections=" + MAX_CONNECTIONS);
         bystander = connect();
         bystander.run(
@@ -147,6 +148,18 @@ class LimitsTest {
         assertThat(together(i -> "BEGIN; INSERT INTO a.t SELECT -id - " + i + " * 100000, note FROM a.t"))
                 .isSubsetOf(ANSWERS)
                 .contains("53200");
+    }
+
+    @Test
+    void aViewThatTheStoreHasNoRoomForSaysSo() throws SQLException {
+        bystander.run("CREATE MATERIALIZED VIEW huge AS SELECT id, repeat(note, 3) FROM a.t");
+        while (!bystander
+                .value("SELECT waiting_for FROM freshet.views WHERE name = 'huge'")
+                .contains("store.data_bytes")) {
+            bystander.run("SELECT pg_sleep(0.1)");
+        }
+        anOrdinaryClientIsStillServed();
+        bystander.run("DROP MATERIALIZED VIEW huge");
     }
 
     @Test

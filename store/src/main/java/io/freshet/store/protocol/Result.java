@@ -22,6 +22,9 @@ public sealed interface Result {
     /** The step would leave the view with fewer than no copies of some row. None of it was applied. */
     record NegativeCount(String view) implements Result {}
 
+    /** A fill would take the shard past this limit. The leader says so without proposing it, so this answer may overtake others. */
+    record NoRoom(long limitBytes) implements Result {}
+
     /** The step would skip the view's version, or take its frontier back. None of it was applied. */
     record OffSchedule(String view) implements Result {}
 }

@@ -105,6 +105,11 @@ public final class Publisher {
                         .orElse(null));
     }
 
+    /** Whether the reason to rebuild is that a store has no room for the views, which another run would find too. */
+    public boolean isTooBig() {
+        return shards.stream().anyMatch(ShardPublisher::isTooBig);
+    }
+
     /** Gives up the leases and disconnects. */
     public void close() {
         closed = true;

@@ -34,6 +34,7 @@ final class ShardPublisher implements LeaderLink.Listener<Publishing.Reply> {
     private final LeaderLink<Publishing.Request, Publishing.Reply> link;
     private @Nullable Tenure tenure;
     private @Nullable String rebuildReason;
+    private boolean tooBig;
     private boolean reported;
     private boolean acquiring;
     private long nextId;
@@ -88,6 +89,10 @@ final class ShardPublisher implements LeaderLink.Listener<Publishing.Reply> {
             }
             advance();
         }
+    }
+
+    boolean isTooBig() {
+        return tooBig;
     }
 
     boolean hasRoom() {
@@ -181,6 +186,10 @@ final class ShardPublisher implements LeaderLink.Listener<Publishing.Reply> {
                 endTenure();
             }
             case Result.OutOfOrder _ -> endTenure();
+            case Result.NoRoom(long limit) -> {
+                tooBig = true;
+                giveUp("its rows would take the view store past its " + (limit >> 20) + " MB (store.data_bytes)");
+            }
             case Result.NegativeCount(String view) -> giveUp("its delta removes a row that view " + view + " lacks");
             case Result.OffSchedule(String view) -> giveUp("its steps don't lead on from the version of view " + view);
         }

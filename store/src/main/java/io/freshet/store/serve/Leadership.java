@@ -61,7 +61,12 @@ public final class Leadership implements ShardListener {
         if (isSealed()) {
             return holdUntilReopened(link);
         }
-        PublisherSession session = new PublisherSession(this, link, audit, publishers::remove);
+        PublisherSession session = new PublisherSession(
+                this,
+                link,
+                audit,
+                env.config().setting("store.data_bytes", Runtime.getRuntime().maxMemory() / 2),
+                publishers::remove);
         publishers.add(session);
         confirm(link, session::begin);
         return session;

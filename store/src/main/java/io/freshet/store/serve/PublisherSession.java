@@ -5,12 +5,16 @@ import io.freshet.store.protocol.Command;
 import io.freshet.store.protocol.Publishing;
 import io.freshet.store.protocol.Publishing.Standing;
 import io.freshet.store.protocol.Result;
+import io.freshet.store.protocol.ViewDelta;
 import io.freshet.store.shard.Lease;
 import io.freshet.store.shard.StoredView;
+import io.freshet.store.shard.ViewDirectory;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /** Proposes one publisher's commands, and keeps it told where its views stand. The publisher bounds what is in flight. */
@@ -19,6 +23,7 @@ final class PublisherSession implements Link.Listener<Publishing.Request> {
     private final Link<Publishing.Reply> link;
     private final Audit audit;
     private final Consumer<PublisherSession> onClosed;
+    private final long maxBytes;
     private long[] watched = {};
     private List<List<StoredView>> cohorts = List.of();
     private List<Standing> reported = List.of();
@@ -26,7 +31,12 @@ final class PublisherSession implements Link.Listener<Publishing.Request> {
     private boolean begun;
 
     PublisherSession(
-            Leadership leadership, Link<Publishing.Reply> link, Audit audit, Consumer<PublisherSession> onClosed) {
+            Leadership leadership,
+            Link<Publishing.Reply> link,
+            Audit audit,
+            long maxBytes,
+            Consumer<PublisherSession> onClosed) {
+        this.maxBytes = maxBytes;
         this.leadership = leadership;
         this.link = link;
         this.audit = audit;
@@ -50,8 +60,13 @@ final class PublisherSession implements Link.Listener<Publishing.Request> {
                 regrouped = true;
                 report();
             }
-            case Publishing.Submit(long id, Command command) ->
-                leadership.propose(command, result -> answer(id, command, result));
+            case Publishing.Submit(long id, Command command) -> {
+                if (command instanceof Command.Apply piece && !fits(piece)) {
+                    link.send(new Publishing.Answer(id, new Result.NoRoom(maxBytes)));
+                } else {
+                    leadership.propose(command, result -> answer(id, command, result));
+                }
+            }
         }
     }
 
@@ -83,6 +98,22 @@ final class PublisherSession implements Link.Listener<Publishing.Request> {
             reported = standings;
             link.send(new Publishing.Report(members, standings));
         }
+    }
+
+    /** A fill that exhausted the voters' memory would do so again each time that they replayed their logs. */
+    private boolean fits(Command.Apply piece) {
+        if (!piece.replace() || piece.index() > 0 || piece.count() == 1) {
+            return true;
+        }
+        ViewDirectory views = leadership.shard().directory();
+        long replaced = Arrays.stream(watched)
+                .mapToObj(views::find)
+                .filter(Objects::nonNull)
+                .mapToLong(StoredView::byteSize)
+                .sum();
+        long growth = piece.count() * ViewDelta.byteSize(piece.deltas()) - replaced;
+        return growth <= 0
+                || views.all().stream().mapToLong(StoredView::byteSize).sum() + growth <= maxBytes;
     }
 
     private void answer(long id, Command command, Result result) {
