@@ -23,6 +23,8 @@ public final class GuidedFuzzer {
 
     public static void fuzzerInitialize() throws IOException {
         target = Target.named(System.getProperty("fuzz.target"));
+        // Instrumenting the classes that a first input loads can take long enough to look like a hang.
+        target.accepts(target.samples().getFirst());
     }
 
     public static void fuzzerTestOneInput(byte[] input) throws IOException {
