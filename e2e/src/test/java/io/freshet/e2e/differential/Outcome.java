@@ -1,5 +1,6 @@
 package io.freshet.e2e.differential;
 
+import io.freshet.core.Check;
 import java.sql.SQLException;
 
 /** How a case went. */
@@ -10,6 +11,7 @@ sealed interface Outcome {
     /** One side refused the case. */
     record Skipped(String reason) implements Outcome {
         static Skipped byPostgres(SQLException refusal) {
+            Check.that(!String.valueOf(refusal.getSQLState()).startsWith("08"), "the oracle is gone: %s", refusal);
             return new Skipped(
                     "PostgreSQL: " + refusal.getMessage().lines().findFirst().orElse(""));
         }
