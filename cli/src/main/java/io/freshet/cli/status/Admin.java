@@ -27,7 +27,6 @@ public final class Admin implements AutoCloseable {
     static final Duration PATIENCE = Duration.ofSeconds(1);
 
     private static final int MOST_ASKED = 100;
-    private static final Duration OVERDUE = Duration.ofMillis(1500);
 
     private final NettyEnv env;
     private final AdminClient client;
@@ -78,7 +77,7 @@ public final class Admin implements AutoCloseable {
         Map<String, NodeStatus> statuses = new HashMap<>();
         long asked = System.nanoTime();
         roll(PATIENCE.dividedBy(2)).forEach((node, heard) -> {
-            if (asked - heard.atNanos() < OVERDUE.toNanos()) {
+            if (!heard.isOverdue(asked)) {
                 statuses.put(node, heard.vitals().status());
             }
         });

@@ -16,6 +16,12 @@ public record Heard(long atNanos, Vitals vitals) {
                 < LATE_AFTER.plusSeconds(2L * vitals.periodSeconds() - 1).toNanos();
     }
 
+    /** Whether the next heartbeat should have come. On a big cluster they are several seconds apart. */
+    public boolean isOverdue(long nowNanos) {
+        return nowNanos - atNanos
+                > Duration.ofSeconds(vitals.periodSeconds()).plusMillis(500).toNanos();
+    }
+
     Heard later(Heard other) {
         return other.atNanos - atNanos > 0 ? other : this;
     }
