@@ -111,6 +111,34 @@ public record Group(long id, List<Long> views, List<Long> evicted, List<Member> 
                 .toList();
     }
 
+    /** The runs whose successors are ready, once the leases are in other hands. */
+    List<Run> relieved() {
+        return members.stream()
+                .filter(member -> !member.health().hasStopped()
+                        && successorOf(member)
+                                .filter(next -> next.health().isReady())
+                                .isPresent()
+                        && staying().stream().anyMatch(other -> other.health().leased()))
+                .map(Member::run)
+                .toList();
+    }
+
+    /** The runs beyond so many copies. It keeps the speaker, and then ready ones that share no worker with it. */
+    List<Run> spares(int copies) {
+        if (members.size() <= copies) {
+            return List.of();
+        }
+        Run speaker = speaker().run();
+        Set<WorkerId> speakers = new HashSet<>(speaker.workers());
+        return members.stream()
+                .filter(member -> !member.health().hasStopped() && member.run().id() != speaker.id())
+                .sorted(Comparator.comparing((Member member) -> !member.health().isReady())
+                        .thenComparing(member -> member.run().workers().stream().anyMatch(speakers::contains)))
+                .skip(copies - 1L)
+                .map(Member::run)
+                .toList();
+    }
+
     boolean isMoving() {
         return members.stream().anyMatch(member -> successorOf(member).isPresent());
     }

@@ -315,24 +315,13 @@ public final class Planner {
                 return;
             }
             stop(failed);
-            group.members().stream()
-                    .filter(member -> isRelieved(group, member))
-                    .forEach(member -> stopped.add(member.run().id()));
+            stop(group.relieved());
             List<Run> staying = group.staying().stream().map(Member::run).toList();
             if (staying.size() < copies && hasWorkerBesides(staying)) {
                 shortages.add(new Shortage(group.id(), group.views(), latest, staying));
             } else if (!group.isMoving() && group.runs(RunHealth::isReady).size() >= copies) {
-                stopSpares(group);
+                stop(group.spares(copies));
             }
-        }
-
-        /** A run that is being replaced stays until its successor is ready, and the leases are in other hands. */
-        private static boolean isRelieved(Group group, Member member) {
-            return !member.health().hasStopped()
-                    && group.successorOf(member)
-                            .filter(next -> next.health().isReady())
-                            .isPresent()
-                    && group.staying().stream().anyMatch(other -> other.health().leased());
         }
 
         private boolean hasWorkerBesides(List<Run> runs) {
@@ -341,23 +330,6 @@ public final class Planner {
             return situation.workers().stream()
                     .anyMatch(worker ->
                             !taken.contains(worker) && situation.config().isActive(worker.name()));
-        }
-
-        /** Keeps the speaker and the oldest ready runs, but first those that share no worker with it. */
-        private void stopSpares(Group group) {
-            if (group.members().size() > copies) {
-                Run speaker = group.speaker().run();
-                Set<WorkerId> speakers = new HashSet<>(speaker.workers());
-                group.members().stream()
-                        .filter(member ->
-                                !member.health().hasStopped() && member.run().id() != speaker.id())
-                        .sorted(Comparator.comparing(
-                                        (Member member) -> !member.health().isReady())
-                                .thenComparing(member ->
-                                        member.run().workers().stream().anyMatch(speakers::contains)))
-                        .skip(copies - 1)
-                        .forEach(member -> stopped.add(member.run().id()));
-            }
         }
 
         /** Examines the next group in turn. Runs move one at a time, and only a drain goes ahead during other fills. */

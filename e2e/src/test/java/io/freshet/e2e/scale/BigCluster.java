@@ -1,9 +1,8 @@
 package io.freshet.e2e.scale;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.freshet.controller.ControllerNode;
 import io.freshet.controller.load.RunLoad;
+import io.freshet.core.Check;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.admin.Grapevine;
 import io.freshet.runtime.config.ClusterConfig;
@@ -58,7 +57,7 @@ final class BigCluster {
                 SourceWriter writer = SourceWriter.connect(loader, source.of(copy));
                 List<Operation> rows = List.of(lumen.load(source, copy));
                 TransactionResult result = sim.await(done -> writer.begin().commit(rows, done));
-                assertThat(result).isInstanceOf(TransactionResult.Done.class);
+                Check.that(result instanceof TransactionResult.Done, "the rows were not loaded: %s", result);
                 writer.close();
             }
         }
@@ -105,7 +104,7 @@ final class BigCluster {
     void runUntilSettled() {
         Duration deadline = sim.elapsed().plus(LIMIT);
         while (!isSettled(runs())) {
-            assertThat(sim.elapsed()).isLessThan(deadline);
+            Check.that(sim.elapsed().compareTo(deadline) < 0, "the runs did not settle");
             sim.runFor(Duration.ofMillis(250));
         }
     }
