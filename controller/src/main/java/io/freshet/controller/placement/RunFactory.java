@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 
 /** Sizes new runs and finds them workers, knowing what all the others weigh. It serves one round of planning. */
 final class RunFactory {
@@ -54,8 +55,12 @@ final class RunFactory {
                                 situation.rangeLimitBytes()));
             }
         }
+        // After an eviction two groups can overlap, so one that is being repaired may lose all its views to a new one.
+        Set<Long> repaired = shortages.stream().map(Shortage::group).collect(Collectors.toSet());
         List<Group> lasting = situation.groups().stream()
-                .filter(group -> !group.superseded() && (regrouped.isEmpty() || !regrouped.containsAll(group.views())))
+                .filter(group -> !group.superseded())
+                .filter(group ->
+                        regrouped.isEmpty() || !regrouped.containsAll(group.views()) || repaired.contains(group.id()))
                 .toList();
         lasting.forEach(group -> demands.put(group.id(), demandOf(group)));
         this.sizing = new Sizing(situation.config(), demands, seating.openWorkers(), seating.mostRanges());

@@ -31,7 +31,8 @@ class LiveChangesSimulationTest {
     @Test
     void viewsThatAreEvictedInTheMiddleOfAStepStayRightAndSoDoTheirNeighbours() {
         Set<Long> sawEviction = ConcurrentHashMap.newKeySet();
-        ClusterSimulationTest.runAll(seeds(), seed -> {
+        // This seed once stopped the controller.
+        ClusterSimulationTest.runAll(LongStream.concat(LongStream.of(1102), seeds()), seed -> {
             Scenario scenario = new Scenario(seed, 1, config -> config.withSetting("worker.join_rows", -1_000_000));
             scenario.addClients(gateway -> gateway.env.every(Duration.ofMillis(50), () -> {
                 if (scenario.subscribers.stream()
