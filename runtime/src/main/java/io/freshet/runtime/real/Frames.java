@@ -23,7 +23,11 @@ final class Frames extends ByteToMessageDecoder {
 
     /** The peer has proved the secret. */
     static void trust(Channel channel) {
-        channel.pipeline().get(Frames.class).limit = Link.MAX_MESSAGE_BYTES;
+        Frames frames = channel.pipeline().get(Frames.class);
+        // A peer that gave up during the handshake leaves a closed channel, which has no handlers.
+        if (frames != null) {
+            frames.limit = Link.MAX_MESSAGE_BYTES;
+        }
     }
 
     @Override
