@@ -13,7 +13,8 @@ other work (load 50 to 100 on 32 cores), so their memory and pause counts mean s
 | ZGC for gateways and source voters | 52.0 GB | No pauses or stalls. A gateway with 0.6 GB alive let its heap reach 4.5 GB before each cycle. |
 | ZGC for gateways and stores, with a young cycle every 4 s | 45.9 GB | The same timer took the driver from 10 GB to 2.8 GB. |
 
-We kept the last. Source voters stay on G1: they were paused 0.3% of the time, and ZGC cost them 3 GB. Workers and
+We kept the last, and [later](cost-of-a-step.md) halved the timer and moved source voters to ZGC too. At first they stayed on
+G1: they were paused 0.3% of the time, and ZGC cost them 3 GB. Workers and
 replicas do too, since a pause of 30 ms is small beside a freshness target of 200. Controllers have the serial
 collector and only the first compiler.
 

@@ -1,7 +1,7 @@
 # Comparing with Flink
 
 The question was how much CPU Flink SQL needs for Lumen's views, at its best, on the very changes that Freshet got.
-[The result](../docs/flink.md) is 6 times the workers', against a target of 10.
+[The result](../docs/flink.md) was at first 6 times the workers', against a target of 10.
 
 A shared generator would not give the same changes, because Lumen's commits depend on when earlier ones were
 acknowledged. So Flink replays the history that `bench` writes for its oracle, and the same oracle checks it.
@@ -34,8 +34,9 @@ wrong.
 
 On 32 cores with 4 subtasks, batches of 5,000 did not finish in the 175 s allowed, and batches of 50,000 with buffers
 held 500 ms gave the published 455 µs. We had assumed that mini-batches always help, and saw the last row only after
-that run. Running without them on 32 cores is the first thing to try next. If 348 µs holds with right rows, the ratio is
-under 5.
+that run. On 32 cores that setting ended with right rows, at 333 µs and 22,000 commits a second, so it is the one that we
+compare with. Meanwhile the workers went from 75 to 28 µs, with one key range for a small group, fewer moments and
+[standbys that leap](cost-of-a-step.md).
 
 ## A run that was thrown away
 

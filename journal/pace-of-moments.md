@@ -14,7 +14,8 @@ One run of the second design failed to start, on a port that was in use.
 
 We expected draining to win on freshness and lose on CPU. It lost on both: every moment holds commits and wakes every
 node, and the machine had no processors to spare for that. On an idle machine it may still be fresher, but freshness is
-already inside its goal there, and cores are the cost that counts. **The interval stays.**
+already inside its goal there, and cores are the cost that counts. **The interval stays.** At full load we later
+[stretched it to 40 ms](cost-of-a-step.md). Draining was never run at full load, or on a machine with cores to spare.
 
 ## A run that falls behind
 

@@ -33,5 +33,6 @@ Writing only changed pages would not help: changes land all over the hash tables
 
 ## The choice
 
-Standbys. In the simulator a standby takes over within 550 ms (`leases-and-takeover.md`). Checkpoints would be the better
+Standbys. The other design is a partial prototype, so this compares a whole with a part. At full load a standby took over
+from a stopped worker with a worst freshness of 0.8 s. Checkpoints would be the better
 way to restart a whole cluster with a billion rows, where minutes count rather than seconds.
