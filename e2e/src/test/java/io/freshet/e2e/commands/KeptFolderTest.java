@@ -95,7 +95,8 @@ class KeptFolderTest {
                 .isEqualTo("b|21042\né|21021");
         assertThat(psql(reader, "TABLE ranked_" + part).err()).contains("permission denied");
 
-        query.apply("INSERT INTO shipments.big_# VALUES (9000, 1)");
+        psql("freshet:kept", "INSERT INTO shipments.big_" + part + " VALUES (9000, 1)")
+                .succeeded();
         TestCluster.await(
                 "the views go on",
                 () -> query.apply("TABLE ranked_# ORDER BY 2").equals("é|1\nb|2"));
