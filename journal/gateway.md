@@ -52,7 +52,9 @@ The second pair's loads were uneven, but the pauses decided it: gateways use ZGC
 
 All 12,000 subscribers, dropped at once at full load, were current again in 1.1 s (`bench --scenario reconnect`). With TLS
 on every link it took 5.9 and 5.5 s, and commits waited for seconds: the JDK's handshakes run on the client loops. The
-second of those runs did not hold 40,000 commits a second. Native TLS, and handshakes off the loops, are the next things to try.
+second of those runs did not hold 40,000 commits a second. On BoringSSL it took 4.5 s, in one run on a machine at a load of
+50 to 60. That run was still working off a queue of commits from its warm-up, so it doesn't show whether commits notice.
+Moving handshakes off the loops has not been tried.
 
 ## A null that can't be
 
