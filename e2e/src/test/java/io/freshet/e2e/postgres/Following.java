@@ -2,7 +2,6 @@ package io.freshet.e2e.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.freshet.e2e.TestCluster;
 import io.freshet.testkit.PostgresCluster;
 import io.freshet.testkit.PostgresServer;
@@ -16,10 +15,10 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -157,21 +156,15 @@ final class Following implements AutoCloseable {
 
     /** The capture node that decodes this source. */
     String leader() {
-        return nodeWhere(node -> node.path("detail").asText().matches(".*decoding " + name + "\\b.*"));
+        return lastElected("capture-./" + name + "-voter");
     }
 
-    /** Waits until {@code status} shows such a node. */
-    static String nodeWhere(Predicate<JsonNode> test) {
-        List<JsonNode> found = new ArrayList<>();
-        TestCluster.await(
-                "such a node",
-                () -> found.addAll(freshet()
-                        .status()
-                        .get("nodes")
-                        .valueStream()
-                        .filter(test)
-                        .toList()));
-        return found.getFirst().get("name").asText();
+    /** The node on whose thread of this name an election was last won, by the logs. */
+    static String lastElected(String thread) {
+        String line = logs().filter(each -> each.matches(".* \\[" + thread + ".*Elected leader.*"))
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+        return line.substring(line.indexOf('[') + 1, line.indexOf('/'));
     }
 
     static Stream<String> logs() {

@@ -164,10 +164,7 @@ class PostgresFaultsTest {
                 assertThat(source.snapshots()).isEqualTo(2);
                 Following.freshet().restart(leader);
 
-                String controller =
-                        Following.nodeWhere(each -> each.get("leader").asBoolean()
-                                && each.get("role").asText().equals("controller"));
-                for (String node : List.of(source.leader(), controller)) {
+                for (String node : List.of(source.leader(), Following.lastElected("controller-./main"))) {
                     Following.freshet().kill(node);
                     writer.await(50);
                     assertThat(source.read("SELECT * FROM crash_v").getFirst()).startsWith("500000|0|");

@@ -1,0 +1,49 @@
+package io.freshet.postgres.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.freshet.core.SqlException;
+import io.freshet.plan.SourceDef;
+import io.freshet.runtime.config.ClusterConfig;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class UrlsTest {
+    private final ClusterConfig config = ClusterConfig.of(List.of());
+
+    @Test
+    void aPasswordIsDecodedAndOnlyTheClustersSecretOpensIt() throws SQLException {
+        SourceDef.Server server =
+                Urls.parse("primary", "postgresql://me:a%2Fb+c@d@db_1.example/?sslmode=require", config);
+        ClusterConfig other = ClusterConfig.of(List.of());
+        SourceDef moved = Urls.resealed(new SourceDef(1, "s", List.of(server), "p", 0, 0), config, other);
+
+        assertThat(server).hasToString("db_1.example:5432");
+        assertThat(server.database()).isEqualTo("me");
+        assertThat(server.parameters()).isEqualTo(Map.of("sslmode", "require"));
+        assertThat(Urls.passwordOf(server, config)).isEqualTo("a/b+c@d");
+        assertThatThrownBy(() -> Urls.passwordOf(server, other)).hasMessageContaining("another cluster secret");
+        assertThat(Urls.passwordOf(moved.servers().getFirst(), other)).isEqualTo("a/b+c@d");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "host=db password=hunter2",
+                "postgres://me:hunter2/x@db/d",
+                "postgres://me:hunter2%@db/d",
+                "postgres://me:hunter2@db:99999/d",
+                "postgres://me:hunter2@db/d?loggerFile=x",
+                "postgres://:hunter2@db/d"
+            })
+    void aBadUrlIsRefusedWithoutBeingQuoted(String url) {
+        assertThatThrownBy(() -> Urls.parse("primary", url, config))
+                .isInstanceOf(SqlException.class)
+                .hasMessageNotContaining("hunter2");
+    }
+}
