@@ -55,6 +55,7 @@ public final class PostgresCluster implements AutoCloseable {
                 name,
                 "CREATE PUBLICATION freshet FOR ALL TABLES",
                 "GRANT EXECUTE ON FUNCTION pg_log_standby_snapshot() TO freshet");
+        standby().await("EXISTS (SELECT FROM pg_database WHERE datname = '" + name + "')");
     }
 
     /** What {@link #url} leads through. Traffic between the servers, and the superuser's, goes directly. */

@@ -13,11 +13,14 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /**
@@ -30,6 +33,8 @@ public final class PostgresServer implements AutoCloseable {
     private static final String UNPRIVILEGED_USER = "nobody";
 
     private static final boolean IS_ROOT = "root".equals(System.getProperty("user.name"));
+    private static final Duration POLL = Duration.ofMillis(20);
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
     private static final List<String> SETTINGS = List.of(
             "listen_addresses = '127.0.0.1'",
             "unix_socket_directories = ''",
@@ -108,9 +113,27 @@ public final class PostgresServer implements AutoCloseable {
         run("pg_ctl", "promote", "--wait");
     }
 
-    /** Changes a setting that needs no restart. */
+    /** Changes a setting that needs no restart, and returns once new sessions have it. */
     public void set(String name, String value) {
+        String now = Instant.now().toString();
         execute("postgres", "ALTER SYSTEM SET " + name + " = '" + value + "'", "SELECT pg_reload_conf()");
+        await("pg_conf_load_time() >= '" + now + "'");
+    }
+
+    /** Waits until a condition is true in a new session. */
+    public void await(String condition) {
+        for (long polls = PATIENCE.dividedBy(POLL); polls > 0; polls--) {
+            try (Connection connection = connect();
+                    Statement statement = connection.createStatement()) {
+                if (statement.executeQuery("SELECT WHERE " + condition).next()) {
+                    return;
+                }
+            } catch (SQLException e) {
+                throw new IllegalStateException(e);
+            }
+            LockSupport.parkNanos(POLL.toNanos());
+        }
+        throw new IllegalStateException("never true: " + condition);
     }
 
     /** Runs each text as a transaction of its own, in one session of the superuser's. */
