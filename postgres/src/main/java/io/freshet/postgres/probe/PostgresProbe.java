@@ -102,7 +102,7 @@ public final class PostgresProbe implements SourceProbe {
     public @Nullable String trouble() {
         SourceStatus status = capture.status();
         if (status == null) {
-            return "whose capture nodes have no leader";
+            return "whose capture nodes have no leader (a new source needs all three of them up)";
         }
         if (status.trouble() != null) {
             return "where " + status.trouble();
