@@ -26,7 +26,7 @@ final class StatusCommand extends ClusterCommand {
     void run() throws IOException {
         CompletableFuture<ObjectWriter> writer = CompletableFuture.supplyAsync(StatusCommand::newWriter);
         LocalCluster cluster = cluster();
-        try (Admin admin = new Admin(cluster.config())) {
+        try (Admin admin = Admin.inAHurry(cluster.config())) {
             ClusterStatus status = ClusterStatus.of(
                     cluster,
                     admin,

@@ -31,8 +31,14 @@ public final class Admin implements AutoCloseable {
     private final NettyEnv env;
     private final AdminClient client;
     private final RollReader roll;
+    private final CompletableFuture<Boolean> askedForMembership = new CompletableFuture<>();
 
+    /** Returns once it has the latest membership, or has given up on it. */
     public Admin(ClusterConfig config) {
+        this(config, true);
+    }
+
+    private Admin(ClusterConfig config, boolean awaitsMembership) {
         env = NettyEnv.tool(config, "command", failure -> {
             System.err.println("freshet: " + failure);
             Runtime.getRuntime().halt(1);
@@ -40,11 +46,24 @@ public final class Admin implements AutoCloseable {
         client = new AdminClient(env);
         roll = new RollReader(env);
         if (!config.runsInOneFolder() && !config.nodes().isEmpty()) {
-            CompletableFuture<Boolean> asked = new CompletableFuture<>();
-            env.execute(() -> Grapevine.ask(env, () -> asked.complete(true)));
-            asked.completeOnTimeout(false, PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
-                    .join();
+            env.execute(() -> Grapevine.ask(env, () -> askedForMembership.complete(true)));
+            askedForMembership.completeOnTimeout(false, PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+        } else {
+            askedForMembership.complete(false);
         }
+        if (awaitsMembership) {
+            askedForMembership.join();
+        }
+    }
+
+    /** For a command with a deadline, which can't wait for silent nodes twice. It asks for the membership meanwhile. */
+    public static Admin inAHurry(ClusterConfig config) {
+        return new Admin(config, false);
+    }
+
+    /** {@link #config}, once the membership has been asked for. */
+    CompletableFuture<ClusterConfig> latestConfig() {
+        return askedForMembership.thenApply(_ -> config());
     }
 
     /** The cluster with the latest membership heard of, since this machine's file may be an old one. */
@@ -81,7 +100,7 @@ public final class Admin implements AutoCloseable {
                 statuses.put(node, heard.vitals().status());
             }
         });
-        List<String> overdue = config().nodes().stream()
+        List<String> overdue = latestConfig().join().nodes().stream()
                 .map(NodeSpec::name)
                 .filter(name -> !statuses.containsKey(name))
                 .limit(MOST_ASKED)
@@ -113,7 +132,18 @@ public final class Admin implements AutoCloseable {
 
     /** The same, waiting for silent nodes no longer than this if all the others have answered. */
     Map<String, NodeStatus> statuses(Duration timeLeft) {
-        return isBig() ? statusesByRoll(timeLeft) : statusesOf(client.status(PATIENCE, timeLeft));
+        if (isBig()) {
+            return statusesByRoll(timeLeft);
+        }
+        List<NodeSpec> asked = config().nodes();
+        Map<String, NodeStatus> statuses = statusesOf(client.status(PATIENCE, timeLeft));
+        List<String> newcomers = latestConfig().join().nodes().stream()
+                .filter(node -> !asked.contains(node) && !statuses.containsKey(node.name()))
+                .map(NodeSpec::name)
+                .toList();
+        statuses.putAll(
+                isBig() ? statusesByRoll(Duration.ZERO) : statusesOf(client.status(newcomers, PATIENCE.dividedBy(2))));
+        return statuses;
     }
 
     private boolean isBig() {

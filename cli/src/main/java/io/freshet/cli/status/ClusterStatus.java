@@ -63,11 +63,16 @@ public record ClusterStatus(List<Node> nodes, List<Source> sources, List<ViewSta
     public record Replica(String node, @Nullable Long replayed) {}
 
     public static ClusterStatus of(LocalCluster cluster, Admin admin, Duration timeLeft) {
-        ClusterConfig config = admin.config();
-        CompletableFuture<Optional<List<ViewStatus>>> asking = ViewStatus.ask(
-                Logins.gateways(config).values().stream().limit(GATEWAYS_ASKED).toList(),
-                timeLeft.plus(encrypts(config) ? TLS_ALLOWANCE : Duration.ZERO));
+        long deadline = System.nanoTime() + timeLeft.toNanos();
+        CompletableFuture<Optional<List<ViewStatus>>> asking = admin.latestConfig()
+                .thenComposeAsync(latest -> ViewStatus.ask(
+                        Logins.gateways(latest).values().stream()
+                                .limit(GATEWAYS_ASKED)
+                                .toList(),
+                        Duration.ofNanos(deadline - System.nanoTime())
+                                .plus(encrypts(latest) ? TLS_ALLOWANCE : Duration.ZERO)));
         Map<String, NodeStatus> answers = admin.statuses(timeLeft);
+        ClusterConfig config = admin.config();
         List<Node> nodes = config.nodes().stream()
                 .map(node -> node(cluster, node, answers.get(node.name())))
                 .toList();
