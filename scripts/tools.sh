@@ -91,3 +91,17 @@ archive_classes() {
   } >"$tools/rehearsal.log" 2>&1 || touch "$archive"
   rm -rf "$scratch"
 }
+
+need_postgres() {
+  local debian
+  if [[ -x ${FRESHET_PG_BIN:-}/initdb ]]; then
+    return
+  elif from_conda postgres postgresql=18; then
+    export FRESHET_PG_BIN=$tools/postgres/bin
+  elif compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null || from_debian postgresql; then
+    debian=$(printf '%s\n' /usr/lib/postgresql/*/bin/initdb | sort -V | tail -n 1)
+    export FRESHET_PG_BIN=${debian%/initdb}
+  else
+    fail "PostgreSQL is missing: set FRESHET_PG_BIN to its programs' folder, or install micromamba so that it can be fetched"
+  fi
+}

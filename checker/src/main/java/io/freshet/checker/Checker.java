@@ -221,7 +221,7 @@ public final class Checker implements Callable<Integer> {
                 gateways, load, history, verdict, spec.commandLine().getOut());
     }
 
-    private static int summarize(Verdict verdict, List<String> named) {
+    static int summarize(Verdict verdict, List<String> named) {
         Map<Promise, Long> violations = verdict.violations();
         verdict.checked()
                 .forEach((promise, count) -> verdict.announce("%-14s %,12d checks %,8d broken"

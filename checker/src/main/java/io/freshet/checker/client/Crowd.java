@@ -111,12 +111,12 @@ public final class Crowd {
         stop(followers);
     }
 
-    private static void stop(List<? extends Client> clients) {
+    static void stop(List<? extends Client> clients) {
         clients.forEach(Client::stop);
         clients.forEach(client -> client.await(Duration.ofSeconds(1)));
     }
 
-    private static <R> String insert(String table, Map<Long, R> rows, Function<R, String> values) {
+    static <R> String insert(String table, Map<Long, R> rows, Function<R, String> values) {
         return rows.entrySet().stream()
                 .map(row -> "(" + row.getKey() + ", " + values.apply(row.getValue()) + ")")
                 .collect(Collectors.joining(", ", "INSERT INTO " + table + " VALUES ", ""));

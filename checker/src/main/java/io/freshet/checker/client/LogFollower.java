@@ -122,7 +122,7 @@ public final class LogFollower extends Client {
                         () -> "%s found nothing between %d and %d".formatted(label(), position, next));
     }
 
-    private static @Nullable List<Long> row(Table table, String field) throws IOException {
+    static @Nullable List<Long> row(Table table, String field) throws IOException {
         if (field.equals("\\N")) {
             return null;
         }

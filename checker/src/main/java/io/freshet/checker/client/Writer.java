@@ -28,7 +28,7 @@ import java.util.stream.Collectors;
 /** Sends random transactions, one at a time, to its sources in turn. It never repeats one. */
 final class Writer extends Client implements Meter.Waiter {
     private static final AtomicLong TICKETS = new AtomicLong();
-    private static final String DUPLICATE_KEY = "23505";
+    static final String DUPLICATE_KEY = "23505";
 
     /** How a writer behaves. */
     enum Style {
@@ -169,7 +169,7 @@ final class Writer extends Client implements Meter.Waiter {
     }
 
     /** Sends all the steps before one Sync. */
-    private static void send(Connection connection, String source, List<Step> steps) throws SQLException {
+    static void send(Connection connection, String source, List<Step> steps) throws SQLException {
         String text = steps.stream().map(step -> step.sql(source)).collect(Collectors.joining("; "));
         try (PreparedStatement sql = connection.prepareStatement(text)) {
             int index = 1;

@@ -64,10 +64,15 @@ public final class Ledger {
     }
 
     public void answered(Attempt attempt, Outcome outcome) {
+        answered(attempt, outcome, System.nanoTime());
+    }
+
+    /** For an answer that came at an earlier monotonic time, before its position was known. */
+    public void answered(Attempt attempt, Outcome outcome, long answeredAt) {
         if (outcome instanceof Acknowledged(long position)) {
             verdict.check(
                     Promise.POSITIONS,
-                    acknowledgedAt.putIfAbsent(position, System.nanoTime()) == null,
+                    acknowledgedAt.putIfAbsent(position, answeredAt) == null,
                     () -> source + ":" + position + " was given to two commits");
         } else if (outcome instanceof Refused) {
             unlogged.remove(attempt.ticket());
