@@ -150,11 +150,10 @@ class MomentFinderTest {
     @Test
     void momentsThinOutAsFarAsTheStepsNeedAndThenComeBack() {
         start(5);
-        int usual = stepsInASecondAfterLoad(0);
-        assertThat(usual).isGreaterThan(20);
+        assertThat(stepsInASecondAfterLoad(0)).isBetween(38, 41);
         assertThat(stepsInASecondAfterLoad(1_000_000)).isBetween(3, 6);
         assertThat(stepsInASecondAfterLoad(80_000)).isBetween(7, 11);
-        assertThat(stepsInASecondAfterLoad(5_000)).isBetween(usual - 1, usual + 1);
+        assertThat(stepsInASecondAfterLoad(5_000)).isBetween(38, 41);
     }
 
     private int stepsInASecondAfterLoad(long stepMicros) {

@@ -114,7 +114,7 @@ class PlannerTest {
         cluster.createView(10, 0);
         cluster.run(20);
         cluster.tableRows.put(0L, 9_000_000L);
-        cluster.run(40);
+        cluster.run(30);
         assertOneSettledGroup();
         assertThat(cluster.placement.runs()).allMatch(run -> run.workers().size() == 3);
         cluster.catalog = cluster.catalog.apply(new CatalogChange.DropView(10));

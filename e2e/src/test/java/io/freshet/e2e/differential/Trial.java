@@ -20,8 +20,7 @@ import java.util.stream.Stream;
 
 /** Runs one case on both sides, and compares every view after every transaction. */
 final class Trial {
-    /** @param first whether it is its query's first variant, which is also computed in one go */
-    private record Watched(ViewDef view, List<Type> types, boolean first) {}
+    private record Watched(ViewDef view, List<Type> types) {}
 
     /** Time passes through the dates that rows have, and often lands exactly on one. */
     private static final Instant START = Instant.parse("2024-02-28T00:00:00Z");
@@ -75,10 +74,9 @@ final class Trial {
                 oracle.defineView(view.name(variant), view.query().render(variant));
                 database.define(view.definition(variant));
                 ViewDef defined = database.catalog().view(view.name(variant)).orElseThrow();
-                views.add(new Watched(
-                        defined, view.types(), variant == view.variants().getFirst()));
+                views.add(new Watched(defined, view.types()));
                 List<String> columns = Lists.map(defined.columns(), column -> column.name() + " " + column.type());
-                if (views.getLast().first && !columns.equals(oracle.columns(defined.name()))) {
+                if (!columns.equals(oracle.columns(defined.name()))) {
                     return new Outcome.Failed(
                             "columns", columns + " but PostgreSQL has " + oracle.columns(defined.name()));
                 }
@@ -127,7 +125,7 @@ final class Trial {
         // Which of the rows that tie are shown is not PostgreSQL's to say, but must not depend on the history.
         List<Type> untied =
                 watched.types.stream().takeWhile(type -> type != Type.TIED).toList();
-        if (!watched.first || (step < subject.transactions().size() - 1 && untied.equals(watched.types))) {
+        if (step < subject.transactions().size() - 1 && untied.equals(watched.types)) {
             return Optional.empty();
         }
         Answer kept = engine.read(watched.view, untied);

@@ -43,6 +43,14 @@ class LiveChangesSimulationTest {
             }));
             scenario.strike(Duration.ofSeconds(6));
             scenario.check();
+
+            scenario.await(scenario.clients().controller().load());
+            assertThat(scenario.subscribers.stream()
+                            .filter(subscriber -> subscriber.view.sources().size() > 1)
+                            .map(subscriber -> scenario.clients().controller().lastLoad(subscriber.view.id()))
+                            .map(load -> load.run().group()))
+                    .hasSize(2)
+                    .doesNotHaveDuplicates();
         });
         assertThat(sawEviction).hasSizeGreaterThan((int) seeds().count() / 2);
     }

@@ -152,4 +152,4 @@ SELECT x.id FROM s.t0 x JOIN (SELECT a, min(c) AS first FROM s.t1 GROUP BY a) y 
 SELECT a, string_agg(DISTINCT c, ', ' ORDER BY c) FROM (SELECT a, c::varchar(5) FROM s.t0) x GROUP BY a
 SELECT array_to_json(array_agg(x ORDER BY id))::text FROM (SELECT id, c FROM s.t1) x
 SELECT id, (SELECT j FROM (SELECT id, to_json(b) AS j FROM s.t1) y WHERE y.id = x.a)::text AS p, e::timestamptz AT LOCAL AS q FROM s.t0 x
-SELECT id, g FROM s.t0, generate_series((SELECT min(a) FROM s.t1)::int, b::int, (SELECT count(*) + 1 FROM s.t1 y WHERE y.a = t0.a)::int) g
+SELECT id, g FROM s.t0 x, generate_series((SELECT min(a) FROM s.t1)::int, b::int, (SELECT count(*) + 1 FROM s.t1 y WHERE y.a = x.a)::int) g
