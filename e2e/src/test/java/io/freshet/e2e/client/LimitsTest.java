@@ -152,7 +152,7 @@ class LimitsTest {
 
     @Test
     void aViewThatTheStoreHasNoRoomForSaysSo() throws SQLException {
-        bystander.run("CREATE MATERIALIZED VIEW huge AS SELECT id, repeat(note, 3) FROM a.t");
+        bystander.run("CREATE MATERIALIZED VIEW huge AS SELECT id, repeat(note, 4) FROM a.t");
         while (!bystander
                 .value("SELECT waiting_for FROM freshet.views WHERE name = 'huge'")
                 .contains("store.data_bytes")) {
