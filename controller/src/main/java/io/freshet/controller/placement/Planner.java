@@ -73,6 +73,7 @@ public final class Planner {
     private final Rebalancer rebalancer;
     private Duration examinedAt = Duration.ZERO;
     private int examinations;
+    private long firstOwnGroup = Long.MAX_VALUE;
     private Duration mergeAfter = Duration.ZERO;
     private Duration now = Duration.ZERO;
     private Duration catalogChangedAt = Duration.ZERO;
@@ -111,6 +112,7 @@ public final class Planner {
     }
 
     public Placement.Change plan(Situation situation) {
+        firstOwnGroup = Math.min(firstOwnGroup, situation.nextGroup());
         return new Round(situation).plan();
     }
 
@@ -234,7 +236,7 @@ public final class Planner {
             List<Long> all = new ArrayList<>(views);
             for (Group group : existing) {
                 Run run = group.speaker().run();
-                if (group.isUnfilled() && !group.isBroken() && Regrouping.mayRestart(waited(group.views()))) {
+                if (group.isUnfilled() && isMergeable(group) && Regrouping.mayRestart(waited(group.views()))) {
                     all.addAll(group.views());
                     start = later(start, run.start());
                     replaced.add(group);
@@ -253,10 +255,10 @@ public final class Planner {
             if (latest == null) {
                 return;
             }
-            List<Group> sound =
-                    groups.stream().filter(group -> !group.isBroken()).toList();
-            List<Group> merged =
-                    isCalm() && now.compareTo(mergeAfter) >= 0 ? Regrouping.toMerge(sound, quiet) : List.of();
+            List<Group> merged = isCalm() && now.compareTo(mergeAfter) >= 0
+                    ? Regrouping.toMerge(
+                            groups.stream().filter(this::isMergeable).toList(), quiet)
+                    : List.of();
             if (!merged.isEmpty()) {
                 startGroup(
                         merged.stream().flatMap(group -> group.views().stream()).toList(), latest);
@@ -273,6 +275,11 @@ public final class Planner {
                     repair(group, latest);
                 }
             }
+        }
+
+        /** An earlier leader may have been keeping its groups apart, so they stay so for as long as it would have. */
+        private boolean isMergeable(Group group) {
+            return !group.isBroken() && (group.id() >= firstOwnGroup || now.compareTo(MERGE_AFTER_BREAK) >= 0);
         }
 
         private boolean needsNewShards(Group group, Moment latest) {
