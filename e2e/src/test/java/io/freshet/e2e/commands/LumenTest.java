@@ -29,6 +29,6 @@ class LumenTest {
         }
         assertThat(report.get("cores").fieldNames())
                 .toIterable()
-                .containsExactly("controller", "driver", "gateway", "replica", "source", "store", "worker");
+                .containsExactly("capture", "controller", "driver", "gateway", "replica", "source", "store", "worker");
     }
 }
