@@ -27,8 +27,8 @@ megabyte chunks into JSON there. That may also have been the four stalls at `b93
 - *The unsettled commits are the engine's, since the last error was `57P03`.* That error was left over from the last time
   that every node was killed. Both gateways ran statements on that source while the driver's commits stayed unsettled.
 - *An attempt that lands late leaves a gap that the driver reads for ever, until the log drops it.* The old code would hang on
-  that, and only in a run of over 15 minutes. But a build that printed such gaps showed none in 48 minutes, so this is
-  unproved. The old code also had no time limit on its reads of the log, and the new one says what it is stuck on.
+  that, and only in a run of over 15 minutes. A build that printed such gaps showed none in 48 minutes, but a later run had
+  two, as a partition healed. So this is likely, and unproved. The old code also had no time limit on its reads of the log, and the new one says what it is stuck on.
 - *A timetable that fits the faults fits the cluster.* Work now moves back to a worker some 10 s after it returns, and the
   checker leaves out a fault that falls due meanwhile: 4 of 50. The hour is better run on one quiet machine, where each
   fault waits for the last.
