@@ -1,7 +1,6 @@
 package io.freshet.checker;
 
 import io.freshet.checker.client.Context;
-import io.freshet.checker.cluster.Pause;
 import io.freshet.checker.cluster.Status;
 import io.freshet.checker.fault.Fault;
 import io.freshet.checker.fault.Faults;
@@ -10,19 +9,13 @@ import io.freshet.checker.judge.Promise;
 import io.freshet.checker.judge.Verdict;
 import io.freshet.checker.measure.Footprint;
 import io.freshet.checker.measure.Meter;
-import io.freshet.checker.measure.Wait;
 import io.freshet.checker.measure.Waits;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 
 /** Plays one fault at a time on a whole cluster, and measures from the blow until the cluster is whole again. */
 final class Director implements Programme.Player {
-    /** Time for the clients of a gateway that has come back to return to it. */
-    private static final int SETTLING_SECONDS = 1;
-
     private final Inspector inspector;
     private final Audit audit;
     private final Context context;
@@ -46,36 +39,28 @@ final class Director implements Programme.Player {
         meter.takeReasons();
         Waits waits = meter.open();
         Fault.Aftermath aftermath = Faults.named(name).play(new Stage(setting, status, context, random));
-        long endedAt = System.nanoTime();
-        boolean isCurrent = verdict.check(Promise.RECOVERS, audit.awaitCurrent(), () -> "clients are still waiting");
-        Duration recovery = Duration.ofNanos(System.nanoTime() - endedAt);
-        boolean isWhole = inspector.awaitWhole();
-        Duration repair = Duration.ofNanos(System.nanoTime() - endedAt);
-        aftermath.cleanUp().run();
-        context.gateways().clearStrikes();
-        Pause.seconds(SETTLING_SECONDS);
-        meter.close(waits);
-        Map<Meter.Route, Set<String>> reasons = meter.takeReasons();
+        Recovery recovery = Recovery.await(
+                aftermath,
+                waits,
+                context,
+                inspector,
+                () -> verdict.check(Promise.RECOVERS, audit.awaitCurrent(), () -> "clients are still waiting"));
         if (isTimed) {
-            aftermath.limits().check(waits, recovery, reasons, verdict);
+            recovery.checkTimes(verdict);
         }
-        if (aftermath.limits().isStall()) {
-            reasons.forEach((route, given) -> verdict.announce(
-                    "  " + route + " said, for one: " + given.stream().findAny().orElse("")));
+        if (recovery.limits().isStall()) {
+            recovery.reasons()
+                    .forEach((route, given) -> verdict.announce("  " + route + " said, for one: "
+                            + given.stream().findAny().orElse("")));
         }
         Map<Promise, Long> broken = verdict.takeRecent();
-        verdict.announce(
-                "RESULT %s freshness_ms=%d unaffected_ms=%d resumed_ms=%d write_ms=%d recover_ms=%d whole_ms=%d %s"
-                        .formatted(
-                                name,
-                                waits.worst(Wait.Kind.FRESHNESS).toMillis(),
-                                aftermath.limits().worstFreshness(waits).toMillis(),
-                                waits.worst(Wait.Kind.RESUMED).toMillis(),
-                                waits.worst(Wait.Kind.WRITE).toMillis(),
-                                recovery.toMillis(),
-                                repair.toMillis(),
-                                outcome(verdict.tally().end(name), broken)));
-        return isCurrent && isWhole;
+        verdict.announce("RESULT %s %s whole_ms=%d %s"
+                .formatted(
+                        name,
+                        recovery.figures(),
+                        recovery.untilWhole().toMillis(),
+                        outcome(verdict.tally().end(name), broken)));
+        return recovery.succeeded();
     }
 
     private String outcome(boolean isDealt, Map<Promise, Long> broken) {

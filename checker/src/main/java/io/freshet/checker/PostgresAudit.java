@@ -19,10 +19,8 @@ import io.freshet.checker.model.Frontier;
 import io.freshet.checker.model.View;
 import java.io.IOException;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 
@@ -51,30 +49,19 @@ record PostgresAudit(Context context, PostgresCrowd crowd, Stage.Setting setting
         meter.takeReasons();
         Waits waits = meter.open();
         Fault.Aftermath aftermath = faults.play(name, new Stage(setting, status, context, random));
-        long endedAt = System.nanoTime();
-        boolean isCurrent = awaitCurrent();
-        Duration recovery = Duration.ofNanos(System.nanoTime() - endedAt);
-        boolean isWhole = new Inspector(setting.cluster(), verdict).awaitWhole();
-        aftermath.cleanUp().run();
-        context.gateways().clearStrikes();
-        Pause.seconds(1);
-        meter.close(waits);
-        Map<Meter.Route, Set<String>> reasons = meter.takeReasons();
-        aftermath.limits().check(waits, recovery, reasons, verdict);
-        reasons.forEach((route, given) -> verdict.note(route + " said " + given));
+        Recovery recovery = Recovery.await(
+                aftermath, waits, context, new Inspector(setting.cluster(), verdict), this::awaitCurrent);
+        recovery.checkTimes(verdict);
+        recovery.reasons().forEach((route, given) -> verdict.note(route + " said " + given));
         context.judge().catchUp();
         Map<Promise, Long> broken = verdict.takeRecent();
-        verdict.announce("RESULT %s freshness_ms=%d unaffected_ms=%d resumed_ms=%d write_ms=%d recover_ms=%d %s%s"
+        verdict.announce("RESULT %s %s %s%s"
                 .formatted(
                         name,
-                        waits.worst(Wait.Kind.FRESHNESS).toMillis(),
-                        aftermath.limits().worstFreshness(waits).toMillis(),
-                        waits.worst(Wait.Kind.RESUMED).toMillis(),
-                        waits.worst(Wait.Kind.WRITE).toMillis(),
-                        recovery.toMillis(),
+                        recovery.figures(),
                         verdict.tally().end(name) ? "dealt" : "NOT DEALT",
                         broken.isEmpty() ? "" : ", BROKEN " + broken));
-        return isCurrent && isWhole;
+        return recovery.succeeded();
     }
 
     /** Stops writing, and checks that every commit since these heads has reached every view and Freshet's log. */
