@@ -5,18 +5,14 @@ import static io.freshet.expr.value.Times.MICROS_PER_SECOND;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Time zones by IANA name, common abbreviation or POSIX offset. Their rules are the JDK's. */
+/** Time zones by IANA name, common abbreviation or POSIX offset. Their rules are in {@link ZoneDatabase}. */
 public final class TimeZones {
     private static final Pattern POSIX_OFFSET = Pattern.compile("(?:utc|gmt)?+([+-]?+)(\\d{1,2})(?::(\\d{1,2}))?");
-    private static final Map<String, String> REGIONS =
-            ZoneId.getAvailableZoneIds().stream().collect(Collectors.toUnmodifiableMap(Ascii::lower, id -> id));
 
     private TimeZones() {}
 
@@ -31,9 +27,9 @@ public final class TimeZones {
 
     static @Nullable ZoneId find(String lowerCaseName) {
         String abbreviated = abbreviation(lowerCaseName);
-        String id = abbreviated != null ? abbreviated : REGIONS.get(lowerCaseName);
-        if (id != null) {
-            return ZoneId.of(id);
+        ZoneId zone = abbreviated != null ? ZoneId.of(abbreviated) : ZoneDatabase.find(lowerCaseName);
+        if (zone != null) {
+            return zone;
         }
         Matcher posix = POSIX_OFFSET.matcher(lowerCaseName);
         if (!posix.matches()) {
