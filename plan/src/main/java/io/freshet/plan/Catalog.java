@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
@@ -21,6 +22,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The tables and views of a cluster at one version. A gateway checks DDL against its copy, and the controller checks it
@@ -35,8 +37,10 @@ public final class Catalog {
     // Only a CatalogEdit changes these, before anybody else has the catalog.
     final SortedSet<String> sources;
     final Map<String, SourceDef> followed = new TreeMap<>();
+    final Map<Long, Long> followedRevisions = new TreeMap<>();
     private final Map<Long, TableDef> tables = new LinkedHashMap<>();
     private final Map<TableName, TableDef> tablesByName = new HashMap<>();
+    private final Map<Long, TableDef> tablesByRelation = new HashMap<>();
     final ViewNames views;
     final Replacements replacements;
     final List<IndexDef> indexes;
@@ -53,13 +57,15 @@ public final class Catalog {
             List<ViewDef> views,
             List<RoleDef> roles,
             List<IndexDef> indexes,
-            Replacements.Saved replacements) {}
+            Replacements.Saved replacements,
+            @Nullable Map<Long, Long> followedRevisions) {}
 
     private Catalog(long version, Snapshot contents, Roles roles) {
         this.version = version;
         this.roles = roles;
         this.sources = new TreeSet<>(contents.sources);
         contents.followed.forEach(source -> followed.put(source.name(), source));
+        followedRevisions.putAll(Objects.requireNonNullElse(contents.followedRevisions, Map.of()));
         this.views = new ViewNames(contents.views);
         this.replacements = new Replacements(views, contents.replacements);
         this.indexes = new ArrayList<>(contents.indexes);
@@ -75,7 +81,8 @@ public final class Catalog {
                 List.of(),
                 List.copyOf(Roles.INITIAL.all()),
                 List.of(),
-                Replacements.Saved.NONE));
+                Replacements.Saved.NONE,
+                null));
     }
 
     public static Catalog of(Snapshot snapshot) {
@@ -91,7 +98,8 @@ public final class Catalog {
                 List.copyOf(views()),
                 List.copyOf(roles.all()),
                 List.copyOf(indexes),
-                replacements.save());
+                replacements.save(),
+                new TreeMap<>(followedRevisions));
     }
 
     public Roles roles() {
@@ -174,6 +182,23 @@ public final class Catalog {
         return Optional.ofNullable(tablesByName.get(new TableName(source, name)));
     }
 
+    /** The present copy of a table. */
+    public Optional<TableDef> tableOfRelation(long relation) {
+        return Optional.ofNullable(tablesByRelation.get(relation));
+    }
+
+    /** That of the last {@link CatalogChange.FollowTables} for the source, or 0. */
+    public long revisionOf(SourceDef source) {
+        return followedRevisions.getOrDefault(source.id(), 0L);
+    }
+
+    /** This catalog with other tables in a source, for planning its views again. They are left as they are. */
+    public Catalog withTables(String source, List<TableDef> others) {
+        Catalog ahead = new Catalog(version, snapshot(), roles);
+        ahead.setTables(source, others);
+        return ahead;
+    }
+
     /** Any of the {@link #runningViews}. */
     public Optional<ViewDef> view(long id) {
         ViewDef named = views.withId(id);
@@ -191,7 +216,9 @@ public final class Catalog {
 
     /** What grants on the table or view with this id are filed under. */
     public long relationOf(long id) {
-        return view(id).map(ViewDef::relation).orElse(id);
+        return view(id).map(ViewDef::relation)
+                .or(() -> table(id).map(TableDef::relation))
+                .orElse(id);
     }
 
     /** The definition that this one took over from, while it is still computed. */
@@ -293,7 +320,13 @@ public final class Catalog {
         return next;
     }
 
+    void setTables(String source, List<TableDef> others) {
+        tablesOf(source).forEach(this::remove);
+        others.forEach(this::add);
+    }
+
     void add(TableDef table) {
+        tablesByRelation.put(table.relation(), table);
         tables.put(table.id(), table);
         tablesByName.put(new TableName(table.source(), table.name()), table);
     }
@@ -304,6 +337,7 @@ public final class Catalog {
 
     void remove(TableDef table) {
         tables.remove(table.id());
+        tablesByRelation.remove(table.relation());
         tablesByName.remove(new TableName(table.source(), table.name()));
     }
 }

@@ -23,6 +23,18 @@ public sealed interface CatalogChange {
 
     record DropTable(long id) implements CatalogChange {}
 
+    /**
+     * Makes these a PostgreSQL source's tables. The views that they no longer suit take new definitions, without waiting
+     * for those to fill.
+     *
+     * @param revision rises with each change to the tables, so that a deposed capture leader can't bring old ones back
+     */
+    record FollowTables(long source, long revision, List<TableDef> tables, List<Replanned> views)
+            implements CatalogChange {}
+
+    /** A new definition, made from the one with the id {@code predecessor}. */
+    record Replanned(long predecessor, ViewDef view) {}
+
     record CreateView(ViewDef view) implements CatalogChange {}
 
     /** Drops the view with this {@link ViewDef#relation}. */

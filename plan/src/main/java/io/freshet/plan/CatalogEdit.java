@@ -6,8 +6,10 @@ import io.freshet.core.SqlState;
 import io.freshet.plan.access.RoleChange;
 import io.freshet.plan.access.Roles;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Makes a batch of changes to a fresh copy of a catalog, and refuses those that would leave it inconsistent. */
 final class CatalogEdit {
@@ -29,6 +31,8 @@ final class CatalogEdit {
                 case CatalogChange.CreateTable(TableDef table) -> create(table);
                 case CatalogChange.AlterTable(TableDef table) -> alter(table);
                 case CatalogChange.DropTable(long id) -> next.table(id).ifPresent(this::drop);
+                case CatalogChange.FollowTables follow ->
+                    followed(follow.source()).ifPresent(source -> follow(source, follow));
                 case CatalogChange.CreateView(ViewDef view) -> create(view);
                 case CatalogChange.DropView(long id) -> next.viewOfRelation(id).ifPresent(this::drop);
                 case CatalogChange.Replacing step -> replace(step);
@@ -39,7 +43,8 @@ final class CatalogEdit {
         }
         next.replacements.settle(next.version());
         next.indexes.removeIf(index -> !isIndexable(index));
-        return next.roles().apply(roleChanges, id -> next.table(id).isPresent() || next.views.ofRelation(id) != null);
+        return next.roles()
+                .apply(roleChanges, id -> next.tableOfRelation(id).isPresent() || next.views.ofRelation(id) != null);
     }
 
     private Optional<SourceDef> followed(long id) {
@@ -57,9 +62,53 @@ final class CatalogEdit {
     }
 
     private void drop(SourceDef source) {
+        refuseIfAny(
+                next.views().stream()
+                        .filter(view -> view.sources().contains(source.name()))
+                        .toList(),
+                "source " + source.name());
         next.tablesOf(source.name()).forEach(this::drop);
+        next.replacements.forget(view -> view.sources().contains(source.name()));
+        next.followedRevisions.remove(source.id());
         next.sources.remove(source.name());
         next.followed.remove(source.name());
+    }
+
+    private void follow(SourceDef source, CatalogChange.FollowTables change) {
+        if (change.revision() < next.revisionOf(source)) {
+            throw changedMeanwhile("source " + source.name());
+        }
+        next.followedRevisions.put(source.id(), change.revision());
+        next.setTables(source.name(), change.tables());
+        FollowedTables tables = new FollowedTables(next);
+        Set<Long> replanned = new HashSet<>();
+        for (CatalogChange.Replanned each : change.views()) {
+            if (next.views.withId(each.predecessor()) == null) {
+                throw changedMeanwhile("materialized view " + each.view().name());
+            }
+            requireTables(each.view());
+            replanned.add(each.predecessor());
+        }
+        for (ViewDef view : next.views()) {
+            if (view.sources().contains(source.name())
+                    && !replanned.contains(view.id())
+                    && tables.isStale(view.plan())) {
+                throw changedMeanwhile("materialized view " + view.name());
+            }
+        }
+        if (!replanned.isEmpty()
+                || next.replacements.requested().stream()
+                        .anyMatch(view -> view.sources().contains(source.name()) && tables.isStale(view.plan()))) {
+            next.replacements.force(
+                    source.name(),
+                    change.views().stream().map(CatalogChange.Replanned::view).toList(),
+                    next.version());
+        }
+    }
+
+    static SqlException changedMeanwhile(String what) {
+        return new SqlException(
+                SqlState.SERIALIZATION_FAILURE, "could not serialize access because " + what + " changed meanwhile");
     }
 
     private void create(TableDef table) {
@@ -164,6 +213,11 @@ final class CatalogEdit {
                     throw new SqlException(SqlState.UNDEFINED_COLUMN, describe(bound, place) + " has been dropped");
                 }
             }
+        }
+        if (new FollowedTables(next).isStale(view.plan())) {
+            throw new SqlException(
+                    SqlState.UNDEFINED_COLUMN,
+                    "a table of materialized view " + view.name() + " has been altered meanwhile");
         }
     }
 

@@ -46,7 +46,11 @@ public final class Provenance {
     private Plan trace(Plan node) {
         return switch (node) {
             case Plan.TableScan(TableDef table) ->
-                label(node, table.qualifiedName(), table.columns(), table.primaryKey());
+                label(
+                        node,
+                        table.qualifiedName(),
+                        table.columns(),
+                        table.primaryKey().isEmpty() ? table.visiblePlaces() : table.primaryKey());
             case Plan.ViewScan view ->
                 label(
                         node,

@@ -154,6 +154,32 @@ public final class Replacements {
         }
     }
 
+    /**
+     * Starts to close at once the views that these definitions replace, since they would be wrong from now on. Whatever
+     * else was being replaced over the source is given up.
+     */
+    void force(String source, List<ViewDef> views, long batch) {
+        for (List<ViewDef> members : switches()) {
+            if (members.stream()
+                    .anyMatch(draft -> draft.sources().contains(source)
+                            || named.require(draft.name()).sources().contains(source))) {
+                SqlException conflict = CatalogEdit.changedMeanwhile("source " + source);
+                if (members.stream().anyMatch(this::isClosing)) {
+                    throw conflict;
+                }
+                abandon(members.getFirst().id(), conflict.error());
+            }
+        }
+        views.forEach(view -> requests.add(new Request(view, batch)));
+        drafts = Drafts.derive(named, new ViewNames(requested()), drafts, batch);
+        switches().stream()
+                .filter(members -> members.stream()
+                        .anyMatch(draft -> requestFor(draft)
+                                .filter(own -> own.batch == batch)
+                                .isPresent()))
+                .forEach(members -> members.forEach(draft -> closing.add(draft.id())));
+    }
+
     void abandon(long id, SqlError reason) {
         for (List<ViewDef> members : switches()) {
             boolean meant = members.stream()

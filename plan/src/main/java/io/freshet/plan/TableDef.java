@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table of a source. A column keeps its place for life: new ones are appended, and a dropped one stays as a nameless
@@ -13,9 +14,11 @@ import java.util.stream.Stream;
  * row may have fewer values than a revision has columns (see {@link Padding}), or more.
  *
  * @param id a random 63-bit number that tells this table from any earlier one of the same name
- * @param primaryKey the places of the key's columns, which are all NOT NULL; never empty
+ * @param primaryKey the places of the key's columns, which are all NOT NULL; empty only for a table of PostgreSQL's
+ *     whose rows may be duplicates
  * @param backfill for each of the last columns, which were added later, its value in the rows that lack it
  * @param dropped the places of the dropped columns
+ * @param upstream null in a built-in source
  */
 public record TableDef(
         long id,
@@ -24,7 +27,8 @@ public record TableDef(
         List<ColumnDef> columns,
         List<Integer> primaryKey,
         List<Datum> backfill,
-        List<Integer> dropped) {
+        List<Integer> dropped,
+        @Nullable Upstream upstream) {
     public TableDef {
         columns = List.copyOf(columns);
         primaryKey = List.copyOf(primaryKey);
@@ -34,7 +38,7 @@ public record TableDef(
 
     /** A table that has never been altered. */
     public TableDef(long id, String source, String name, List<ColumnDef> columns, List<Integer> primaryKey) {
-        this(id, source, name, columns, primaryKey, List.of(), List.of());
+        this(id, source, name, columns, primaryKey, List.of(), List.of(), null);
     }
 
     public String qualifiedName() {
@@ -47,7 +51,25 @@ public record TableDef(
 
     /** How many times it has been altered. */
     public int revision() {
-        return backfill.size() + dropped.size();
+        return backfill.size() + dropped.size() + (upstream == null ? 0 : upstream.retypes());
+    }
+
+    /** What grants and views know it by, which outlasts a new copy. */
+    public long relation() {
+        return upstream == null ? id : upstream.relation();
+    }
+
+    /** What tells the column at this place from the table's others, whatever they are called. */
+    public long columnId(int place) {
+        return upstream == null ? place : upstream.columnIds().get(place);
+    }
+
+    public Upstream.Heirs heirs() {
+        return upstream == null ? Upstream.Heirs.NONE : upstream.heirs();
+    }
+
+    public TableDef with(Upstream other) {
+        return new TableDef(id, source, name, columns, primaryKey, backfill, dropped, other);
     }
 
     /** The places of the columns that have not been dropped. */
@@ -83,7 +105,14 @@ public record TableDef(
 
     public TableDef withColumn(ColumnDef column, Datum valueInOldRows) {
         return new TableDef(
-                id, source, name, append(columns, column), primaryKey, append(backfill, valueInOldRows), dropped);
+                id,
+                source,
+                name,
+                append(columns, column),
+                primaryKey,
+                append(backfill, valueInOldRows),
+                dropped,
+                upstream);
     }
 
     public TableDef withoutColumn(int place) {
@@ -94,7 +123,7 @@ public record TableDef(
                 ColumnDef.of(
                         "........pg.dropped." + (place + 1) + "........",
                         columns.get(place).type()));
-        return new TableDef(id, source, name, next, primaryKey, backfill, append(dropped, place));
+        return new TableDef(id, source, name, next, primaryKey, backfill, append(dropped, place), upstream);
     }
 
     /** Whether this is that revision, or was made from it. */

@@ -2,7 +2,12 @@ package io.freshet.plan;
 
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlState;
 import io.freshet.core.Tombstones;
+import io.freshet.expr.Datum;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  *     of constants
  * @param relation the id of the view's first definition. Grants and indexes belong to it, so they outlast a replacement.
  * @param since where it took over from an earlier definition, if it has
+ * @param references what the names in its query meant, once its plan no longer shows that
+ * @param failure why it can't be planned since PostgreSQL changed its tables. Its plan then only raises that.
  */
 public record ViewDef(
         long id,
@@ -25,7 +32,9 @@ public record ViewDef(
         Plan plan,
         List<String> sources,
         long relation,
-        @Nullable Switch since) {
+        @Nullable Switch since,
+        @Nullable List<Reference> references,
+        @Nullable String failure) {
     /**
      * The point in the log of moments that divides two definitions.
      *
@@ -39,6 +48,19 @@ public record ViewDef(
     public ViewDef {
         columns = List.copyOf(columns);
         sources = List.copyOf(sources);
+    }
+
+    /** A definition as a statement gives it. */
+    public ViewDef(
+            long id,
+            String name,
+            String sql,
+            List<ColumnDef> columns,
+            Plan plan,
+            List<String> sources,
+            long relation,
+            @Nullable Switch since) {
+        this(id, name, sql, columns, plan, sources, relation, since, null, null);
     }
 
     /** A view's first definition. */
@@ -69,14 +91,47 @@ public record ViewDef(
         return withPlan(id, plan, sources);
     }
 
+    /** What the names in its query mean. */
+    public List<Reference> meanings() {
+        return references != null ? references : Reference.of(plan);
+    }
+
+    /** This view, with the id, columns and plan that binding its query again has given. */
+    public ViewDef replanned(ViewDef bound, List<Reference> meanings) {
+        return new ViewDef(
+                bound.id, name, sql, bound.columns, bound.plan, bound.sources, relation, null, meanings, null);
+    }
+
+    /** A definition that fails. It keeps its sources, so that a read still waits for the frontier that it asks for. */
+    public ViewDef failed(long newId, String reason) {
+        SqlError error = new SqlError(
+                SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                reason,
+                "Mend it with CREATE OR REPLACE MATERIALIZED VIEW, or put back what it reads.");
+        Plan row = new Plan.Values(
+                types(), List.of(types().stream().<Expr>map(Exprs::nullOf).toList()));
+        Plan raising = new Plan.Filter(row, new Expr.Literal(new Datum.Failure(error), SqlType.BOOLEAN));
+        return new ViewDef(newId, name, sql, columns, raising, sources, relation, null, meanings(), reason);
+    }
+
     ViewDef withPlan(long newId, Plan newPlan, List<String> newSources) {
-        return new ViewDef(newId, name, sql, columns, newPlan, newSources, relation, null);
+        return new ViewDef(
+                newId,
+                name,
+                sql,
+                columns,
+                newPlan,
+                failure == null ? newSources : sources,
+                relation,
+                null,
+                newPlan.equals(plan) ? references : meanings(),
+                failure);
     }
 
     /** This definition, having taken over from {@code earlier} after a moment of the earlier one's sources. */
     ViewDef succeeding(ViewDef earlier, long seq, Frontier frontier) {
         Tombstones before = earlier.since == null ? Tombstones.NONE : earlier.since.tombstones;
         Switch point = new Switch(earlier.id, seq, frontier, before.with(frontier));
-        return new ViewDef(id, name, sql, columns, plan, sources, relation, point);
+        return new ViewDef(id, name, sql, columns, plan, sources, relation, point, references, failure);
     }
 }

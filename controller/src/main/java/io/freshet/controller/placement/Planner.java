@@ -5,6 +5,7 @@ import io.freshet.controller.placement.Group.Member;
 import io.freshet.controller.placement.RunFactory.Shortage;
 import io.freshet.core.Moment;
 import io.freshet.plan.Catalog;
+import io.freshet.plan.FollowedTables;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.ShardMap;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -118,6 +120,7 @@ public final class Planner {
 
     private final class Round {
         private final Situation situation;
+        private final FollowedTables followed;
         private final List<Shortage> shortages = new ArrayList<>();
         private final List<Run> started = new ArrayList<>();
         private final List<Long> stopped = new ArrayList<>();
@@ -126,6 +129,7 @@ public final class Planner {
 
         Round(Situation situation) {
             this.situation = situation;
+            this.followed = new FollowedTables(situation.catalog());
             this.nextGroup = situation.nextGroup();
         }
 
@@ -198,7 +202,9 @@ public final class Planner {
             int count = 0;
             Duration longest = Duration.ZERO;
             for (ViewDef view : situation.catalog().runningViews()) {
-                if (!placed.contains(view.id()) && !unborn.contains(view.id())) {
+                if (!placed.contains(view.id())
+                        && !unborn.contains(view.id())
+                        && isReadyAt(view, moments.latest(view.sources()))) {
                     bySources
                             .computeIfAbsent(view.sources(), _ -> new ArrayList<>())
                             .add(view.id());
@@ -208,6 +214,11 @@ public final class Planner {
                 }
             }
             return Regrouping.shouldPlace(count, quiet, longest) ? bySources : Map.of();
+        }
+
+        /** A table of PostgreSQL's that was copied late has no contents at the moments before that. */
+        private boolean isReadyAt(ViewDef view, @Nullable Moment moment) {
+            return moment == null || followed.unreadyAt(view, moment.frontier()).isEmpty();
         }
 
         private Duration waited(long view) {
@@ -247,7 +258,11 @@ public final class Planner {
 
         private Moment recentBirth(long view, Moment otherwise) {
             Birth birth = births.get(view);
-            return birth != null && waited(view).compareTo(BIRTH_KEPT) < 0 ? birth.moment() : otherwise;
+            return birth != null
+                            && waited(view).compareTo(BIRTH_KEPT) < 0
+                            && isReadyAt(situation.catalog().view(view).orElseThrow(), birth.moment())
+                    ? birth.moment()
+                    : otherwise;
         }
 
         private void maintain(List<String> sources, List<Group> groups) {

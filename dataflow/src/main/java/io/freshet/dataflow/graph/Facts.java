@@ -104,7 +104,9 @@ final class Facts {
     static List<Set<Integer>> uniqueKeys(Op op, List<Node> inputs) {
         return switch (op) {
             case Op.Source(Plan.TableScan scan) ->
-                List.of(Set.copyOf(scan.table().primaryKey()));
+                scan.table().primaryKey().isEmpty()
+                        ? List.of()
+                        : List.of(Set.copyOf(scan.table().primaryKey()));
             case Op.Constant constant when constant.rows().size() <= 1 -> List.of(Set.of());
             case Op.Clock _ -> List.of(Set.of());
             case Op.Source _, Op.Constant _, Op.Union _, Op.Lookup _, Op.Expand _, Op.Fixpoint _, Op.Feedback _ ->

@@ -116,9 +116,11 @@ public final class Lowering {
         };
     }
 
-    /** Every revision of a table is a prefix of the newest, so they all share its scan and indexes. */
+    /** Unless a column was retyped, a revision of a table is a prefix of the newest, and shares its scan and indexes. */
     private Node read(TableDef table) {
-        Node scan = graph.add(new Op.Source(new Plan.TableScan(newest.getOrDefault(table.id(), table))));
+        TableDef latest = newest.getOrDefault(table.id(), table);
+        boolean isPrefix = latest.types().subList(0, table.columns().size()).equals(table.types());
+        Node scan = graph.add(new Op.Source(new Plan.TableScan(isPrefix ? latest : table)));
         return graph.project(scan, scan.columns().subList(0, table.columns().size()));
     }
 

@@ -23,7 +23,7 @@ public record User(long role, String name) {
     /** Whether the user may read every table and view that this view's own query names. */
     public boolean mayReadInputs(Catalog catalog, ViewDef view) {
         return view.plan().find(Plan.TableScan.class).stream()
-                        .allMatch(scan -> mayRead(catalog, scan.table().id()))
+                        .allMatch(scan -> mayRead(catalog, scan.table().relation()))
                 && view.plan().find(Plan.ViewScan.class).stream().allMatch(scan -> mayRead(catalog, scan.relation()));
     }
 

@@ -13,6 +13,7 @@ import io.freshet.gateway.query.FailingRows;
 import io.freshet.gateway.settings.Settings;
 import io.freshet.mirror.Mirror;
 import io.freshet.plan.Catalog;
+import io.freshet.plan.FollowedTables;
 import io.freshet.plan.SourceDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.postgres.log.CaptureClient;
@@ -168,8 +169,16 @@ public final class Cluster {
      * @param published the view's latest moment, or null if it has none yet
      */
     public @Nullable String waitingFor(ViewDef view, @Nullable Moment published) {
+        FollowedTables followed = new FollowedTables(catalog());
+        Optional<String> failure = followed.failureOf(view);
+        if (failure.isPresent()) {
+            return "CREATE OR REPLACE, because " + failure.get();
+        }
         String known = controller.waitingFor(view.id());
         if (published == null) {
+            known = followed.unreadyAt(view, controller.heads())
+                    .map(table -> "table " + table.qualifiedName() + ", which is being copied")
+                    .orElse(known);
             return known != null ? known : "its contents, which the view store does not have yet";
         }
         long lag = controller.lagMillis(published);

@@ -2,6 +2,8 @@ package io.freshet.gateway.query;
 
 import io.freshet.core.KeyRange;
 import io.freshet.core.Moment;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
 import io.freshet.core.row.Allowance;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
@@ -17,6 +19,7 @@ import io.freshet.gateway.cluster.ReplicaRows;
 import io.freshet.gateway.rows.RowSource;
 import io.freshet.gateway.rows.Rows;
 import io.freshet.mirror.ViewRows;
+import io.freshet.plan.FollowedTables;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Top;
 import io.freshet.source.Operation;
@@ -29,6 +32,7 @@ import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Opens the inputs of one execution of a query, each from the cheapest place that keeps them at one moment. */
@@ -99,10 +103,34 @@ final class InputReader {
                 return openAll(fromPrimary, null);
             }
             Snapshot snapshot = shared != null ? shared : new Snapshot(cluster);
-            CompletableFuture<List<Answer>> opened =
-                    snapshot.read(job, sources, scope.minFrontier(), at -> openAll(fromPrimary, at));
+            CompletableFuture<List<Answer>> opened = snapshot.read(
+                    job,
+                    sources,
+                    scope.minFrontier(),
+                    at -> Futures.attempt(() -> {
+                        requireCopied(at.moment());
+                        return openAll(fromPrimary, at);
+                    }));
             return shared != null ? opened : Futures.andFinally(opened, snapshot::close);
         });
+    }
+
+    /** The catalog is no older than the moment, so it knows of each copy of a PostgreSQL table that had ended by then. */
+    private void requireCopied(Moment moment) {
+        FollowedTables followed = new FollowedTables(cluster.catalog());
+        for (Input.Table input : tables) {
+            TableDef table = input.scan().table();
+            if (followed.isStale(table, IntStream.of(input.columns()))) {
+                throw new SqlException(
+                        SqlState.UNDEFINED_TABLE,
+                        "table " + table.qualifiedName() + " was altered in PostgreSQL as it was read");
+            }
+            if (!followed.isReadyAt(table, moment.frontier())) {
+                throw new SqlException(
+                        SqlState.SERIALIZATION_FAILURE,
+                        "table " + table.qualifiedName() + " was being copied at this transaction's moment");
+            }
+        }
     }
 
     private CompletableFuture<Map<Input, List<RowBatch>>> readAtPrimary(long enough) {

@@ -87,7 +87,7 @@ record Relation(
         Set<Long> taken = new HashSet<>();
         List<Relation> all = new ArrayList<>();
         for (TableDef table : caller.user().tables(catalog)) {
-            long oid = oid(FIRST_TABLE_OID, table.id(), taken);
+            long oid = oid(FIRST_TABLE_OID, table.relation(), taken);
             List<SortKey> key = table.primaryKey().stream()
                     .map(place -> SortKey.ascending(table.visiblePlaces().indexOf(place)))
                     .toList();
@@ -98,8 +98,8 @@ record Relation(
                     table.name(),
                     table.visibleColumns(),
                     null,
-                    RoleCatalog.accessList(caller, table.id()),
-                    List.of(new Index(oid + 1, table.name() + "_pkey", true, key))));
+                    RoleCatalog.accessList(caller, table.relation()),
+                    key.isEmpty() ? List.of() : List.of(new Index(oid + 1, table.name() + "_pkey", true, key))));
         }
         for (ViewDef view : caller.user().views(catalog)) {
             List<ColumnDef> columns = view.columns().stream()

@@ -103,12 +103,16 @@ final class ReplicaStream implements SourceReader.RowStream {
         log.tables().forEach(table -> tables.put(table.id(), table));
         List<SourceReader.LoggedChange> changes = new ArrayList<>();
         for (ReadProtocol.Logged logged : log.transactions()) {
-            Changes.of(logged.changes())
-                    .forEach((tableId, _, oldRow, newRow) -> changes.add(new SourceReader.LoggedChange(
+            Changes.of(logged.changes()).forEach((tableId, _, oldRow, newRow) -> {
+                // A table that has been forgotten takes its changes with it.
+                if (tables.containsKey(tableId)) {
+                    changes.add(new SourceReader.LoggedChange(
                             logged.position(),
                             tables.get(tableId),
                             oldRow == null ? null : oldRow.toBytes(),
-                            newRow == null ? null : newRow.toBytes())));
+                            newRow == null ? null : newRow.toBytes()));
+                }
+            });
         }
         return changes.isEmpty() ? List.of() : List.of(changes);
     }

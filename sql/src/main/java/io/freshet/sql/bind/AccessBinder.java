@@ -113,7 +113,7 @@ final class AccessBinder {
         return relations
                 .findView(name)
                 .map(ViewDef::relation)
-                .orElseGet(() -> relations.table(name).id());
+                .orElseGet(() -> relations.table(name).relation());
     }
 
     private Stream<Long> relationsIn(String schema) {
@@ -125,7 +125,7 @@ final class AccessBinder {
         }
         return catalog.tables().stream()
                 .filter(table -> table.source().equals(schema))
-                .map(TableDef::id);
+                .map(TableDef::relation);
     }
 
     private long role(String name) {

@@ -36,6 +36,10 @@ final class Context {
     /** The tables of WITH RECURSIVE lists that are being bound, innermost first. */
     final Deque<CommonTable> openTables = new ArrayDeque<>();
 
+    /** What the names meant before, while a view is bound again. */
+    @Nullable
+    References references;
+
     private final int parameters;
     private final List<SessionCall> sessionCalls = new ArrayList<>();
     private @Nullable String storedIn;

@@ -46,7 +46,7 @@ final class FromBinder {
     /** Binds an item. If it is LATERAL, it sees the names of the items {@code before} it. */
     private Input bind(From item, Namespace before) {
         return switch (item) {
-            case From.Relation relation -> own(relation(relation.name()), relation.alias());
+            case From.Relation relation -> own(relation(relation.name(), relation.only()), relation.alias());
             case From.Derived derived ->
                 own(derived(derived, derived.lateral() ? scope.seeing(before) : scope), derived.alias());
             case From.TableFunction function ->
@@ -61,9 +61,9 @@ final class FromBinder {
         return new Input(input.rel(), input.names().as(alias));
     }
 
-    private Input relation(Name name) {
+    private Input relation(Name name, boolean only) {
         CommonTable table = name.schema() == null ? scope.table(name.name()) : null;
-        return table != null ? table.reference() : new Relations(context).scan(name);
+        return table != null ? table.reference() : new Relations(context).scan(name, only);
     }
 
     private Input derived(From.Derived derived, Scope visible) {

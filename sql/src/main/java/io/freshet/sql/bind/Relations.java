@@ -32,7 +32,11 @@ final class Relations {
         this.catalog = context.catalog();
     }
 
-    Input scan(Name name) {
+    Input scan(Name name, boolean only) {
+        Optional<Input> known = context.references == null ? Optional.empty() : context.references.scan(name, only);
+        if (known.isPresent()) {
+            return known.get();
+        }
         String schema = Objects.requireNonNullElse(name.schema(), SYSTEM_SCHEMA);
         Optional<List<ColumnDef>> system = context.environment.system().relation(schema, name.name());
         if (system.isPresent()) {
@@ -40,7 +44,7 @@ final class Relations {
             Plan scan = new Plan.SystemScan(schema, name.name(), List.of(), ColumnDef.types(system.get()));
             return input(schema, name.name(), scan, system.get());
         }
-        return findView(name).map(this::scan).orElseGet(() -> scan(table(name)));
+        return findView(name).map(this::scan).orElseGet(() -> scan(table(name), only));
     }
 
     Input scan(ViewDef view) {
@@ -48,15 +52,23 @@ final class Relations {
     }
 
     Input scan(TableDef table) {
+        return scan(table, true);
+    }
+
+    Input scan(TableDef table, boolean only) {
+        Plan rows = only ? new Plan.TableScan(table) : Inheritance.scan(table, catalog);
+        // A child's rows need not keep to its parent's key.
+        boolean alone = rows instanceof Plan.TableScan;
         List<ColumnDef> columns = IntStream.range(0, table.columns().size())
-                .mapToObj(place -> new ColumnDef("", table.columns().get(place).type(), table.neverNull(place), null))
+                .mapToObj(place ->
+                        new ColumnDef("", table.columns().get(place).type(), alone && table.neverNull(place), null))
                 .toList();
-        Rel rel = Rel.scan(new Plan.TableScan(table), columns, context.ids);
+        Rel rel = Rel.scan(rows, columns, context.ids);
         List<Field> fields = Lists.map(
                 table.visiblePlaces(),
                 place -> new Field(
                         table.columns().get(place).name(), rel.columns().get(place)));
-        List<Expr> key = Lists.map(table.primaryKey(), rel.columns()::get);
+        List<Expr> key = alone ? Lists.map(table.primaryKey(), rel.columns()::get) : List.of();
         return new Input(rel, Namespace.of(new Namespace.Range(table.source(), table.name(), fields, key)));
     }
 

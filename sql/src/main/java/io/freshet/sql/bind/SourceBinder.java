@@ -5,13 +5,11 @@ import io.freshet.core.SqlState;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.SourceDef;
-import io.freshet.plan.TableDef;
+import io.freshet.plan.ViewDef;
 import io.freshet.sql.ast.SourceStatement;
 import io.freshet.sql.bound.Bound;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
 
 /** Checks a statement about a source against the catalog. What it needs of the servers is the gateway's to ask. */
 final class SourceBinder {
@@ -43,8 +41,11 @@ final class SourceBinder {
         List<CatalogChange> changes = new ArrayList<>();
         List<String> notices = new ArrayList<>();
         if (statement.action() instanceof SourceStatement.Drop drop) {
-            Set<Long> tables = catalog.tablesOf(name).stream().map(TableDef::id).collect(Collectors.toSet());
-            changes.addAll(new DefinitionBinder(context).dropViews(tables, drop.cascade(), notices));
+            List<ViewDef> readers = catalog.views().stream()
+                    .filter(view -> drop.cascade() && view.sources().contains(name))
+                    .toList();
+            readers.forEach(view -> notices.add(DefinitionBinder.cascadesTo(view)));
+            readers.reversed().forEach(view -> changes.add(new CatalogChange.DropView(view.relation())));
             changes.add(new CatalogChange.DropSource(source.id()));
             catalog.apply(changes);
         }

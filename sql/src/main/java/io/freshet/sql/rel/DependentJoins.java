@@ -142,7 +142,8 @@ final class DependentJoins {
     }
 
     private static boolean fixesKey(Expr predicate, Rel input) {
-        if (!(input.step() instanceof Step.Leaf(Plan.TableScan(TableDef table)))) {
+        if (!(input.step() instanceof Step.Leaf(Plan.TableScan(TableDef table)))
+                || table.primaryKey().isEmpty()) {
             return false;
         }
         BitSet own = input.columnSet();

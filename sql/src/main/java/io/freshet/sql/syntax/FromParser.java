@@ -106,13 +106,16 @@ final class FromParser {
                     : new From.Joined(join.keeps(), join.left(), join.right(), join.condition(), alias);
         }
         in.refuse("rows", "from");
-        in.accept("only");
-        Name name = in.qualifiedName();
+        boolean only = in.accept("only");
+        Name name = only && in.sees("(") ? in.parenthesized(in::qualifiedName) : in.qualifiedName();
         if (lateral || in.sees("(")) {
             List<Expression> arguments = in.parenthesized(() -> in.sees(")") ? List.of() : expressions.list());
             return new From.TableFunction(name, arguments, in.accept("with", "ordinality"), functionAlias());
         }
-        From relation = new From.Relation(name, alias());
+        if (!only) {
+            in.accept("*");
+        }
+        From relation = new From.Relation(name, alias(), only);
         in.refuse("tablesample");
         return relation;
     }

@@ -1,0 +1,45 @@
+package io.freshet.plan;
+
+import io.freshet.expr.SqlType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * What a name in a view's query meant when the query was written. With these the query can be bound again after its
+ * tables and columns have been renamed, retyped or added to, and still mean the same.
+ *
+ * @param columns those that the query could see, in the order of {@code *}
+ */
+public record Reference(String schema, String name, long relation, List<Column> columns) {
+    /**
+     * One column under the name that the query knows.
+     *
+     * @param id its {@link TableDef#columnId}; a view's columns go by their names
+     * @param needed whether the query's answer depends on it
+     */
+    public record Column(String name, long id, SqlType type, boolean needed) {}
+
+    /** Those of a plan that is as the binder made it. */
+    static List<Reference> of(Plan plan) {
+        List<Reference> references = new ArrayList<>();
+        ColumnUse.ofScans(plan).forEach((leaf, needed) -> {
+            if (leaf instanceof Plan.TableScan(TableDef table)) {
+                List<Column> columns = table.visiblePlaces().stream()
+                        .map(place -> column(table.columns().get(place), table.columnId(place), needed.get(place)))
+                        .toList();
+                references.add(new Reference(table.source(), table.name(), table.relation(), columns));
+            } else if (leaf instanceof Plan.ViewScan view) {
+                List<Column> columns = IntStream.range(0, view.columns().size())
+                        .mapToObj(place -> column(view.columns().get(place), 0, needed.get(place)))
+                        .toList();
+                references.add(new Reference(Catalog.VIEW_SCHEMA, view.name(), view.relation(), columns));
+            }
+        });
+        return references;
+    }
+
+    private static Column column(ColumnDef column, long id, boolean needed) {
+        return new Column(column.name(), id, column.type(), needed);
+    }
+}

@@ -1,0 +1,44 @@
+package io.freshet.plan;
+
+import java.util.List;
+
+/**
+ * What ties a table to its original in PostgreSQL. When the copy can no longer be trusted, another table with another id
+ * takes its place, and these identities say which is which.
+ *
+ * @param relation the id of the first copy. Grants and views belong to it, so they outlast a copy.
+ * @param columnIds the identity of the column at each place
+ * @param retypes how often a column has changed its type and kept its values
+ * @param copiedAt the position from which the copy is whole, or {@link #COPYING}; 0 if its rows came as logged changes
+ */
+public record Upstream(long relation, List<Long> columnIds, int retypes, long copiedAt, Heirs heirs) {
+    public static final long COPYING = Long.MAX_VALUE;
+
+    /**
+     * The tables that inherit directly from one.
+     *
+     * @param relations those that are followed
+     * @param unfollowed the names of the others
+     * @param since the position from which this is known to hold
+     */
+    public record Heirs(List<Long> relations, List<String> unfollowed, long since) {
+        public static final Heirs NONE = new Heirs(List.of(), List.of(), 0);
+    }
+
+    public Upstream {
+        columnIds = List.copyOf(columnIds);
+    }
+
+    /** The first position at which the table may be read. */
+    public long readyAt() {
+        return Math.max(copiedAt, heirs.since());
+    }
+
+    public Upstream copied(long position) {
+        return new Upstream(relation, columnIds, retypes, position, heirs);
+    }
+
+    public Upstream with(Heirs others) {
+        return new Upstream(relation, columnIds, retypes, copiedAt, others);
+    }
+}

@@ -1,0 +1,113 @@
+package io.freshet.sql.bind;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.expr.Exprs;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.ColumnDef;
+import io.freshet.plan.Reference;
+import io.freshet.plan.TableDef;
+import io.freshet.plan.ViewDef;
+import io.freshet.sql.ast.Name;
+import io.freshet.sql.rel.Lists;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/**
+ * The names of a view's query while it is bound again. Each stands for the same table or column as before, whatever that
+ * is called now; or, if that is gone, for whatever now has the name.
+ */
+final class References {
+    private final Context context;
+    private final List<Reference> references;
+    private final UnaryOperator<ViewDef> replanned;
+
+    /** @param replanned gives the definition that a view is about to have */
+    References(Context context, List<Reference> references, UnaryOperator<ViewDef> replanned) {
+        this.context = context;
+        this.references = new ArrayList<>(references);
+        this.replanned = replanned;
+    }
+
+    /** With the identities that the names were last found to have. */
+    List<Reference> current() {
+        return List.copyOf(references);
+    }
+
+    Optional<Input> scan(Name name, boolean only) {
+        String schema = Objects.requireNonNullElse(name.schema(), Catalog.VIEW_SCHEMA);
+        return IntStream.range(0, references.size())
+                .filter(i -> references.get(i).schema().equals(schema)
+                        && references.get(i).name().equals(name.name()))
+                .boxed()
+                .findFirst()
+                .map(i -> schema.equals(Catalog.VIEW_SCHEMA) ? view(references.get(i)) : table(i, only));
+    }
+
+    private Input view(Reference written) {
+        Catalog catalog = context.catalog();
+        ViewDef view = replanned.apply(catalog.viewOfRelation(written.relation())
+                .or(() -> catalog.view(written.name()))
+                .orElseThrow(() -> gone(SqlState.UNDEFINED_TABLE, "materialized view " + written.name())));
+        Input now = new Relations(context).scan(view);
+        return under(
+                written, now, Lists.map(written.columns(), column -> ColumnDef.indexOf(view.columns(), column.name())));
+    }
+
+    private Input table(int index, boolean only) {
+        Reference written = references.get(index);
+        Catalog catalog = context.catalog();
+        TableDef table = catalog.tableOfRelation(written.relation())
+                .or(() -> catalog.table(written.schema(), written.name()))
+                .orElseThrow(() -> gone(SqlState.UNDEFINED_TABLE, "table " + written.schema() + "." + written.name()));
+        List<Long> ids = Lists.map(table.visiblePlaces(), table::columnId);
+        List<Long> taken = Lists.map(written.columns(), Reference.Column::id);
+        List<Integer> fields = new ArrayList<>();
+        List<Reference.Column> found = new ArrayList<>();
+        for (Reference.Column column : written.columns()) {
+            int field = table.relation() == written.relation() ? ids.indexOf(column.id()) : -1;
+            int namesake = ColumnDef.indexOf(table.visibleColumns(), column.name());
+            if (field < 0
+                    && namesake >= 0
+                    && (table.relation() != written.relation() || !taken.contains(ids.get(namesake)))) {
+                field = namesake;
+            }
+            fields.add(field);
+            found.add(
+                    field < 0
+                            ? column
+                            : new Reference.Column(column.name(), ids.get(field), column.type(), column.needed()));
+        }
+        references.set(index, new Reference(written.schema(), written.name(), table.relation(), found));
+        return under(written, new Relations(context).scan(table, only), fields);
+    }
+
+    /** @param fields for each column that the query knows, which of the input's it is, or -1 */
+    private static Input under(Reference written, Input now, List<Integer> fields) {
+        Namespace.Range range = now.names().ranges().getFirst();
+        List<Field> known = new ArrayList<>();
+        for (Reference.Column column : written.columns()) {
+            int field = fields.get(known.size());
+            if (field < 0 && column.needed()) {
+                throw gone(
+                        SqlState.UNDEFINED_COLUMN,
+                        "column " + column.name() + " of " + written.schema() + "." + written.name());
+            }
+            known.add(new Field(
+                    column.name(),
+                    field < 0
+                            ? Exprs.nullOf(column.type())
+                            : range.fields().get(field).value()));
+        }
+        return new Input(
+                now.rel(), Namespace.of(new Namespace.Range(written.schema(), written.name(), known, range.key())));
+    }
+
+    private static SqlException gone(SqlState state, String what) {
+        return new SqlException(state, what + " has been dropped, or is no longer followed");
+    }
+}
