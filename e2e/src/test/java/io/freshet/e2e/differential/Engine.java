@@ -43,9 +43,13 @@ final class Engine {
     private Bindings bindings = Bindings.NONE;
 
     Engine(List<ViewDef> views, Catalog catalog, int rangeCount, Map<Long, Long> tableRows) {
+        this(views, catalog, rangeCount, tableRows, Limits.NONE);
+    }
+
+    Engine(List<ViewDef> views, Catalog catalog, int rangeCount, Map<Long, Long> tableRows, Limits limits) {
         dataflow = Dataflow.compile(views, catalog.views(), rangeCount, tableRows);
         ranges = IntStream.range(0, rangeCount)
-                .mapToObj(i -> dataflow.open(i, Limits.NONE))
+                .mapToObj(i -> dataflow.open(i, limits))
                 .toList();
         for (ViewDef view : views) {
             rows.put(view.id(), new Bag());
@@ -103,6 +107,15 @@ final class Engine {
                 }
             }
         }
+    }
+
+    /** Throws one of the view's errors, if it has any. */
+    List<List<Datum>> rows(ViewDef view) {
+        List<List<Datum>> failures = errors.get(view.id()).rows();
+        if (!failures.isEmpty()) {
+            throw ((Datum.Failure) failures.getFirst().getFirst()).error().toException();
+        }
+        return rows.get(view.id()).rows();
     }
 
     Answer read(ViewDef view, List<Type> types) {
