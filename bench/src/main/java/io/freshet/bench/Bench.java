@@ -132,7 +132,7 @@ public final class Bench {
                         run.supervisor(),
                         options.load().scale(),
                         options.replayLag(),
-                        timeline::note));
+                        timeline));
         run.supervisor()
                 .sleep(options.length()
                         .minusNanos(Clock.now() - run.meters().window().start()));
@@ -166,6 +166,7 @@ public final class Bench {
         lumen.dispatchers().sampleWholeViews(reading);
         reading.finish();
         lumen.writers().finish();
+        lumen.writers().takeStrays().forEach(stray -> run.findings().wrong(stray.toString()));
         for (String source : heads.sources()) {
             long gaps = meters.acks(source).gaps();
             if (gaps > 0) {

@@ -57,9 +57,6 @@ public final class Demo implements AutoCloseable {
 
     /** Plays a scenario to its end, on any thread. Each bulk load is half the last, so that memory stays bounded. */
     public void play(Scenario scenario, Consumer<String> notes) throws SQLException, IOException {
-        if (scenario == Scenario.ZOMBIE) {
-            cluster.takeInsides();
-        }
         int earlierLoads = scenario == Scenario.BULK_LOAD ? bulkLoads.getAndIncrement() : 0;
         scenario.play(new Stage(
                 cluster,
@@ -70,11 +67,7 @@ public final class Demo implements AutoCloseable {
                 lumen.run().supervisor(),
                 Math.scalb(load.scale(), -earlierLoads),
                 Duration.ZERO,
-                notes));
-        if (scenario == Scenario.ZOMBIE) {
-            notes.accept("the stores refused "
-                    + cluster.takeInsides().refusedDeltas().getOrDefault("stale_token", 0L) + " stale deltas");
-        }
+                notes::accept));
     }
 
     @Override

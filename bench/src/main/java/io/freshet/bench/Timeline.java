@@ -7,6 +7,7 @@ import io.freshet.bench.measure.Cost;
 import io.freshet.bench.measure.Insides;
 import io.freshet.bench.measure.Tick;
 import io.freshet.bench.scenario.Cluster;
+import io.freshet.bench.scenario.Stage;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -15,7 +16,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
 /** A benchmark's work of every second: it prints and keeps the latest figures, samples cost, and saves the history. */
-final class Timeline implements AutoCloseable {
+final class Timeline implements AutoCloseable, Stage.Notes {
     /** The figures of the second that ended this long after the window opened. */
     record Second(long second, @JsonUnwrapped Tick tick) {}
 
@@ -36,6 +37,7 @@ final class Timeline implements AutoCloseable {
     private final long started = Clock.now();
     private Insides insides = new Insides();
     private double warmUpSeconds;
+    private volatile double lastEventSecond;
     private volatile boolean hasBacklog;
 
     @SuppressWarnings("FutureReturnValueIgnored") // Failures go to the supervisor.
@@ -65,7 +67,14 @@ final class Timeline implements AutoCloseable {
         insides = cluster.takeInsides();
     }
 
-    void note(String event) {
+    @Override
+    public void note(String event) {
+        remark(event);
+        lastEventSecond = events.getLast().second();
+    }
+
+    @Override
+    public void remark(String event) {
         Event noted = new Event(Clock.secondsSince(run.meters().window().start()), event);
         events.add(noted);
         out.printf("%5.0f s  ** %s%n", noted.second(), event);
@@ -90,7 +99,7 @@ final class Timeline implements AutoCloseable {
                 .mapToLong(Second::second)
                 .max()
                 .orElse(0);
-        return Math.max(0, Math.round(10 * (lastStall - events.getLast().second())) / 10.0);
+        return Math.max(0, Math.round(10 * (lastStall - lastEventSecond)) / 10.0);
     }
 
     List<Second> seconds() {

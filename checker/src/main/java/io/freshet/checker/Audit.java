@@ -9,7 +9,6 @@ import io.freshet.checker.fault.Limits;
 import io.freshet.checker.fault.Stage;
 import io.freshet.checker.judge.Judge;
 import io.freshet.checker.judge.Promise;
-import io.freshet.checker.judge.Sighting;
 import io.freshet.checker.judge.Verdict;
 import io.freshet.checker.measure.Meter;
 import io.freshet.checker.measure.Wait;
@@ -92,14 +91,20 @@ final class Audit implements AutoCloseable {
         crowd.stopWriting();
         Frontier last = judge.acknowledged();
         verdict.check(Promise.SAVED_ONCE, await(() -> crowd.hasReached(last)), () -> "a view never reached " + last);
+        verdict.check(
+                Promise.XACT_STATUS,
+                await(() -> judge.inquiries().undecided().isEmpty()),
+                () -> "still in progress: "
+                        + judge.inquiries().undecided().stream().findFirst());
         crowd.stopWatching();
-        Frontier end = last.join(judge.published());
+        // A commit that nobody was acknowledged may be the last of its source.
+        Frontier end = last.join(judge.published())
+                .join(Crowd.heads(context.gateways().all().getFirst()));
         verdict.check(
                 Promise.SAVED_ONCE,
                 await(() -> View.SOURCES.stream().allMatch(s -> judge.ledger(s).readUpTo() >= end.at(s))),
                 () -> "the sources' logs never reached " + end);
-        List<Sighting> unjudged = judge.catchUp();
-        verdict.check(Promise.EXACT, unjudged.isEmpty(), () -> unjudged.getFirst() + ", which no log has reached");
+        judge.conclude();
     }
 
     @Override

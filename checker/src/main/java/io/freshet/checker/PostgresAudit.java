@@ -10,7 +10,6 @@ import io.freshet.checker.fault.PostgresFaults;
 import io.freshet.checker.fault.Stage;
 import io.freshet.checker.judge.Judge;
 import io.freshet.checker.judge.Promise;
-import io.freshet.checker.judge.Sighting;
 import io.freshet.checker.judge.Verdict;
 import io.freshet.checker.measure.Meter;
 import io.freshet.checker.measure.Wait;
@@ -19,7 +18,6 @@ import io.freshet.checker.model.Frontier;
 import io.freshet.checker.model.View;
 import java.io.IOException;
 import java.sql.SQLException;
-import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -78,8 +76,7 @@ record PostgresAudit(Context context, PostgresCrowd crowd, Stage.Setting setting
                 Promise.POSITIONS,
                 await(() -> View.SOURCES.stream().allMatch(s -> judge.ledger(s).readUpTo() >= end.at(s))),
                 () -> "PostgreSQL's logs never reached " + end);
-        List<Sighting> unjudged = judge.catchUp();
-        verdict.check(Promise.EXACT, unjudged.isEmpty(), () -> unjudged.getFirst() + ", which no log has reached");
+        judge.conclude();
         crowd.compareLogs(heads, last);
     }
 

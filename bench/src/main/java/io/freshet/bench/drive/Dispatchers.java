@@ -1,6 +1,7 @@
 package io.freshet.bench.drive;
 
 import io.freshet.bench.data.Workload;
+import io.freshet.bench.measure.Meters;
 import io.freshet.bench.verify.Bag;
 import io.freshet.bench.verify.Sample;
 import io.freshet.bench.wire.Loops;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.postgresql.PGConnection;
 
@@ -25,6 +27,7 @@ public final class Dispatchers implements AutoCloseable {
     private static final int MAX_STARTING = 400;
 
     private static final Duration START_LIMIT = Duration.ofMinutes(2);
+    private static final Duration RESTART_LIMIT = Duration.ofMinutes(10);
     private static final int SAMPLED_READS = 300;
 
     private final Run run;
@@ -107,6 +110,25 @@ public final class Dispatchers implements AutoCloseable {
         AtomicInteger away = new AtomicInteger(count);
         audiences.forEach(audience -> audience.reconnect(heads, away::decrementAndGet));
         run.supervisor().await(() -> away.get() == 0, START_LIMIT, () -> away + " subscribers are not back");
+    }
+
+    /** Returns when every view has shown a commit that each of its sources took from now on. Till then all are stalled. */
+    public void awaitNewCommits() {
+        Meters meters = run.meters();
+        meters.setOutage(true);
+        // Acknowledgements that were on their way are no sign of life.
+        run.supervisor().sleep(Duration.ofMillis(500));
+        Frontier before = meters.heads();
+        Frontier next = Frontier.of(before.sources().stream()
+                .collect(Collectors.toMap(source -> source, source -> before.position(source) + 1)));
+        run.supervisor()
+                .await(
+                        () -> meters.heads().covers(next)
+                                && meters.viewsBehind(next).isEmpty(),
+                        RESTART_LIMIT,
+                        () -> "the heads are " + meters.heads() + ", and "
+                                + meters.viewsBehind(next).size() + " views are behind " + next);
+        meters.setOutage(false);
     }
 
     /** How often a subscriber had to connect again. */

@@ -15,8 +15,8 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
- * The positions of one source that nobody was acknowledged, and what the log has there. A gap can stay for good: an
- * attempt that a cut held up may land after its repeat. Only {@link #ignore} may be called from other threads.
+ * The positions of one source that nobody was acknowledged, and what the log has there. Only {@link #ignore} may be
+ * called from other threads.
  */
 final class Gaps {
     /** Stands for any change to a table that is not the workload's. */
@@ -24,13 +24,18 @@ final class Gaps {
 
     private record Gap(long since, Set<String> changes) {}
 
+    private final String source;
     private final SortedMap<Long, Gap> gaps = new TreeMap<>();
     private final Queue<Long> foreign = new ConcurrentLinkedQueue<>();
-    /** For each change, how many attempts were taken as not saved, and have not been seen to land after all. */
-    private final Map<String, Integer> givenUp = new HashMap<>();
+    /** The changes of attempts that were taken as not saved, each with the grounds for that. */
+    private final Map<String, String> givenUp = new HashMap<>();
 
     private long scanned;
     private long judged;
+
+    Gaps(String source) {
+        this.source = source;
+    }
 
     /** Says that a position is another client's. */
     void ignore(long position) {
@@ -74,17 +79,14 @@ final class Gaps {
         }
     }
 
-    /** Notes that an attempt with this change was taken as not saved. */
-    void giveUp(String change) {
-        givenUp.merge(change, 1, Integer::sum);
+    /** Notes that an attempt with this change was taken as not saved, and on what grounds. */
+    void giveUp(String change, String grounds) {
+        givenUp.put(change, grounds);
     }
 
-    /**
-     * The known gaps, found before this time, that no attempt that was given up accounts for. The source has then saved
-     * a commit twice, or one that it refused. Each gap is judged once.
-     */
-    List<Long> unexplained(long foundBefore) {
-        List<Long> unexplained = new ArrayList<>();
+    /** The commits at the known gaps that were found before this time, but for other clients'. Each is given once. */
+    List<Stray> strays(long foundBefore) {
+        List<Stray> strays = new ArrayList<>();
         for (Map.Entry<Long, Gap> entry : gaps.tailMap(judged + 1).entrySet()) {
             Gap gap = entry.getValue();
             if (gap.since() >= foundBefore || gap.changes().isEmpty()) {
@@ -93,12 +95,20 @@ final class Gaps {
             judged = entry.getKey();
             Optional<String> late =
                     gap.changes().stream().filter(givenUp::containsKey).findAny();
-            late.ifPresent(change -> givenUp.computeIfPresent(change, (_, count) -> count > 1 ? count - 1 : null));
-            if (late.isEmpty() && !gap.changes().contains(FOREIGN)) {
-                unexplained.add(judged);
+            String place = source + ":" + judged;
+            if (late.isPresent()) {
+                strays.add(new Stray(
+                        true,
+                        "%s holds a late commit, %s: %s"
+                                .formatted(
+                                        place,
+                                        givenUp.get(late.get()),
+                                        late.get().strip())));
+            } else if (!gap.changes().contains(FOREIGN)) {
+                strays.add(new Stray(false, place + " holds a commit that was refused or repeated: " + gap.changes()));
             }
         }
-        return unexplained;
+        return strays;
     }
 
     /** Each known change, with the latest gap that has it. */

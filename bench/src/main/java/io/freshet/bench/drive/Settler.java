@@ -18,18 +18,21 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.StringJoiner;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out whether commits with an unknown outcome were saved, and at which position.
  *
  * <p>Positions have no gaps, so a saved commit is at a position that nobody was acknowledged, and the source's log shows
- * its row there. A commit that isn't there once the source has acknowledged others for a while is taken as not saved.
- * If that is ever mistaken, the run ends with a position that nobody was acknowledged, and is refused.
+ * its row there. It is promised to come before every commit that is sent after its error, so if it isn't there once
+ * one of those has been acknowledged, it was not saved. Should it land all the same, that is a {@link Stray}.
  */
 final class Settler implements AutoCloseable {
     /** A commit in doubt. One of its two outcomes is called, on the settler's thread. */
@@ -42,7 +45,10 @@ final class Settler implements AutoCloseable {
     }
 
     private static final Duration POLL = Duration.ofMillis(100);
-    private static final long PATIENCE = Clock.SECOND;
+
+    /** How long after a connection breaks its commit may still come after a later one. */
+    private static final long BROKEN_GRACE = 2 * Clock.SECOND;
+
     private static final long LASTING = 60 * Clock.SECOND;
     private static final int READ_TIMEOUT_MILLIS = 45_000;
     /** Nearby gaps are read with one query, as long as it stays this small. */
@@ -50,7 +56,7 @@ final class Settler implements AutoCloseable {
 
     private static final ObjectMapper JSON = new ObjectMapper();
 
-    private record Case(Doubt doubt, long since) {}
+    private record Case(Doubt doubt, String answer, long precedesFrom) {}
 
     private final Run run;
     private final Gateways gateways;
@@ -58,7 +64,8 @@ final class Settler implements AutoCloseable {
     private final Queue<Case> cases = new ConcurrentLinkedQueue<>();
     private final AtomicLong count = new AtomicLong();
     private final Map<Source, Gaps> gaps = new ConcurrentHashMap<>();
-    private final Queue<String> unexplained = new ConcurrentLinkedQueue<>();
+    private final Map<Source, Long> lastSentOfSaved = new ConcurrentHashMap<>();
+    private final Queue<Stray> strays = new ConcurrentLinkedQueue<>();
     private final Thread thread;
     private volatile String trouble = "the log was readable";
     private int gateway;
@@ -73,9 +80,35 @@ final class Settler implements AutoCloseable {
                 .start(run.supervisor().watched(this::work));
     }
 
-    void settle(Doubt doubt) {
+    /** Takes a commit that has just had this answer, or none since its connection broke. */
+    void settle(Doubt doubt, @Nullable String answer) {
         count.incrementAndGet();
-        cases.add(new Case(doubt, Clock.now()));
+        cases.add(
+                answer == null
+                        ? new Case(doubt, "a broken connection", Clock.now() + BROKEN_GRACE)
+                        : new Case(doubt, answer, Clock.now()));
+    }
+
+    /** Says that a commit that was sent at this time has been acknowledged, and its position recorded. */
+    void saved(Source source, long sentAt) {
+        if (!cases.isEmpty()) {
+            lastSentOfSaved.merge(source, sentAt, Math::max);
+        }
+    }
+
+    void report(Stray stray) {
+        strays.add(stray);
+    }
+
+    /** Judges every gap, once no commit is unfinished. */
+    void conclude() {
+        try {
+            for (Source source : sources) {
+                settle(source, Long.MAX_VALUE);
+            }
+        } catch (SQLException e) {
+            throw BenchException.of(e);
+        }
     }
 
     /** Says that a position is another client's, so that it needn't be looked up. */
@@ -88,9 +121,9 @@ final class Settler implements AutoCloseable {
         return cases.size() + " are in doubt, and " + trouble;
     }
 
-    /** The positions that have held, for a minute, a change that was neither acknowledged nor ever in doubt. */
-    List<String> unexplained() {
-        return List.copyOf(unexplained);
+    /** Those found since the last call. Until the end, a gap is judged only once it has lasted a minute. */
+    List<Stray> takeStrays() {
+        return Stream.generate(strays::poll).takeWhile(Objects::nonNull).toList();
     }
 
     long count() {
@@ -111,7 +144,7 @@ final class Settler implements AutoCloseable {
             }
             for (Source source : sources) {
                 try {
-                    settle(source);
+                    settle(source, Clock.now() - LASTING);
                 } catch (SQLException e) {
                     trouble = "reading the log of " + source.sqlName() + " failed: " + e.getMessage();
                     gateway++; // The fault that raised the doubt may not be over.
@@ -120,8 +153,10 @@ final class Settler implements AutoCloseable {
         }
     }
 
-    private void settle(Source source) throws SQLException {
+    private synchronized void settle(Source source, long judgedBefore) throws SQLException {
         Acks acks = run.acks(source);
+        // In this order, that commit's position is at most the highest.
+        long lastSent = lastSentOfSaved.getOrDefault(source, Long.MIN_VALUE);
         long highest = acks.highest();
         Gaps known = gapsOf(source);
         known.update(acks, highest);
@@ -129,9 +164,9 @@ final class Settler implements AutoCloseable {
                 .filter(each -> each.doubt().commit().source() == source)
                 .toList();
         // A gap that lasts is read even if nobody asks, because the log won't keep it until somebody does.
-        readLog(source, known.unread(open.isEmpty() ? Clock.now() - LASTING : Long.MAX_VALUE), known);
+        readLog(source, known.unread(open.isEmpty() ? judgedBefore : Long.MAX_VALUE), known);
         if (open.isEmpty()) {
-            known.unexplained(Clock.now() - LASTING).forEach(gap -> unexplained.add(source.sqlName() + ":" + gap));
+            strays.addAll(known.strays(judgedBefore));
         }
         if (open.isEmpty() || !known.unread(Long.MAX_VALUE).isEmpty()) {
             return;
@@ -146,16 +181,19 @@ final class Settler implements AutoCloseable {
             if (position != null && acks.timeOf(position) == Clock.NEVER) {
                 cases.remove(each);
                 each.doubt().foundAt(position);
-            } else if (acks.timeOf(highest) > each.since() + PATIENCE) {
+            } else if (lastSent > each.precedesFrom()) {
                 cases.remove(each);
-                known.giveUp(sent);
+                known.giveUp(
+                        sent,
+                        "which had %s, and was not in the log up to %d, when a later one was"
+                                .formatted(each.answer(), highest));
                 each.doubt().notSaved();
             }
         }
     }
 
     private Gaps gapsOf(Source source) {
-        return gaps.computeIfAbsent(source, _ -> new Gaps());
+        return gaps.computeIfAbsent(source, _ -> new Gaps(run.copy().source(source)));
     }
 
     /** Tells the gaps the changes at these positions, each as {@link #describe} writes it, as far as the log goes. */

@@ -27,6 +27,7 @@ import java.util.EnumMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -120,11 +121,14 @@ public final class Writers implements AutoCloseable {
                         () -> unfinished.get() == 0,
                         Duration.ofSeconds(60),
                         () -> unfinished + " commits have no outcome (" + lastTrouble + "): " + settler.trouble());
+        if (!toPostgres) {
+            settler.conclude();
+        }
     }
 
-    /** The positions at which a source has saved a commit twice, or one that it refused, unless somebody else writes. */
-    public List<String> unexplained() {
-        return settler.unexplained();
+    /** The commits that a source has saved late, twice, or after refusing them, as found since the last call. */
+    public List<Stray> takeStrays() {
+        return settler.takeStrays();
     }
 
     /** Says that another client has committed at a position. Without this, doubts take longer to settle. */
@@ -243,7 +247,8 @@ public final class Writers implements AutoCloseable {
         private final long due;
         private int rowsChanged;
         private long xid;
-        private boolean wasInDoubt;
+        private long sentAt;
+        private @Nullable String doubted;
         private String commitBefore = "";
 
         Write(Lane lane, Commit commit, long due) {
@@ -263,7 +268,8 @@ public final class Writers implements AutoCloseable {
                 unfinished.decrementAndGet();
                 return false;
             }
-            run.meters().sendDelay().finished(due, Clock.now());
+            sentAt = Clock.now();
+            run.meters().sendDelay().finished(due, sentAt);
             rowsChanged = 0;
             commitBefore = connection.parameter(LAST_COMMIT);
             for (Change change : commit.changes()) {
@@ -289,10 +295,14 @@ public final class Writers implements AutoCloseable {
 
         @Override
         public void answered(PgConnection connection, @Nullable ServerError error) {
-            if (wasInDoubt && hasLandedMeanwhile(connection, error)) {
-                settler.settle(this);
+            if (doubted != null && hasLandedMeanwhile(connection, error)) {
+                String sql = commit.changes().getLast().statement().sql();
+                settler.report(
+                        new Stray(true, "a commit that had %s landed after later ones: %s".formatted(doubted, sql)));
+                settler.settle(this, "no change when it was repeated");
             } else if (error == null && rowsChanged == commit.changes().size()) {
                 saved(toPostgres ? xid : positionOfLastCommit.applyAsLong(connection, commit.source()));
+                settler.saved(commit.source(), sentAt);
             } else if (error == null || !error.isTransient()) {
                 String problem = error == null ? "a row that was saved is missing" : error.toString();
                 run.supervisor().fail(commit.changes().getLast().statement().sql() + " failed: " + problem);
@@ -306,7 +316,7 @@ public final class Writers implements AutoCloseable {
 
         @Override
         public void lost() {
-            doubt("a connection broke");
+            doubt(null);
         }
 
         @Override
@@ -325,17 +335,19 @@ public final class Writers implements AutoCloseable {
             Loops.later(lane.loop, RETRY_NANOS, run.supervisor().watched(this::enqueue));
         }
 
-        private void doubt(String trouble) {
+        /** There is no answer if the connection broke. */
+        private void doubt(@Nullable String answer) {
+            String trouble = Objects.requireNonNullElse(answer, "a broken connection");
             if (toPostgres) {
                 run.supervisor().fail("a commit to PostgreSQL has no known outcome: " + trouble);
                 return;
             }
             lastTrouble = trouble;
-            wasInDoubt = true;
-            settler.settle(this);
+            doubted = trouble;
+            settler.settle(this, answer);
         }
 
-        /** An attempt that a cut held up can land after it was given up, and then its repeat fails or changes nothing. */
+        /** If an attempt lands after it was given up, its repeat fails or changes nothing. */
         private boolean hasLandedMeanwhile(PgConnection connection, @Nullable ServerError error) {
             return error == null
                     ? connection.parameter(LAST_COMMIT).equals(commitBefore)

@@ -32,6 +32,8 @@ public final class Meters {
     private final AtomicLong worstResumed = new AtomicLong();
     private final int stride;
     private long lastTick = Clock.now();
+    private boolean isOut;
+    private boolean wasOut;
 
     /** Times the commits that come after {@code loaded}, at about {@code rate} a second. */
     public Meters(Frontier loaded, int rate) {
@@ -94,6 +96,12 @@ public final class Meters {
         worstResumed.accumulateAndGet(longestWait(previous, frontier, now), Math::max);
     }
 
+    /** With no new commit a view can't fall behind, so during an outage every view counts as stalled. */
+    public synchronized void setOutage(boolean isOut) {
+        this.isOut = isOut;
+        wasOut = true;
+    }
+
     /** What happened since the last call. */
     public synchronized Tick tick() {
         long now = Clock.now();
@@ -103,7 +111,7 @@ public final class Meters {
         for (ViewFreshness view : views) {
             long worst = view.takeRecentWorst(now);
             worstBySources.merge(String.join("+", view.sources()), Clock.millis(worst), Math::max);
-            if (worst > STALLED_NANOS) {
+            if (worst > STALLED_NANOS || wasOut) {
                 stalled++;
                 reason = view.notice().isEmpty() ? reason : view.notice();
             }
@@ -111,6 +119,7 @@ public final class Meters {
         Histogram recentCommits = commits.takeRecent();
         long rate = recentCommits.getTotalCount() * Clock.SECOND / (now - lastTick);
         lastTick = now;
+        wasOut = isOut;
         Percentiles freshness = Percentiles.of(recentFreshness.getIntervalHistogram());
         return new Tick(
                 rate,

@@ -41,6 +41,9 @@ public interface Cluster {
     /** Kills a node, and returns when it has been started again, that many seconds later, and has caught up. */
     void kill(String node, int secondsDown) throws IOException;
 
+    /** Kills every node at once, runs {@code whenDead}, and has them all started again. It doesn't wait for them. */
+    void killAll(Runnable whenDead) throws IOException;
+
     /** The nodes fall silent, as on a machine that has lost power. Returns when they have restarted and caught up. */
     void lose(List<String> nodes, int secondsSilent) throws IOException;
 

@@ -25,6 +25,8 @@ public enum Scenario {
     THREE_FAILURES,
     HOT_ROW,
     NODE_LOSS,
+    /** Every node is killed at once, and started again at once. */
+    KILL_ALL,
 
     /** A view that joins the two biggest tables is created. */
     NEW_JOIN,
@@ -115,6 +117,7 @@ public enum Scenario {
             case EXPLODING_JOIN -> DefinitionScripts.play(stage, DefinitionScripts::explodingJoin);
             case LIVE_CHANGES -> DefinitionScripts.play(stage, DefinitionScripts::liveChanges);
             case NODE_LOSS -> Scripts.nodeLoss(stage);
+            case KILL_ALL -> Scripts.killAll(stage);
             case MACHINE_LOSS -> Scripts.machineLoss(stage);
             case ROLLING_RESTART -> Scripts.rollingRestart(stage);
             case RESIZE -> Scripts.resize(stage);

@@ -10,6 +10,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /** The steps of each scenario. */
@@ -59,9 +60,13 @@ final class Scripts {
 
     /** It took a second to be sure that the worker had stopped. */
     private static void awaitWaking(Stage stage, String worker) {
-        stage.waitSeconds(39);
+        int lead = (int) Fencing.LEAD.toSeconds();
+        stage.waitSeconds(38 - lead);
+        CompletableFuture<Fencing> fencing = Fencing.watch(stage.gateways().pick(0));
+        stage.waitSeconds(1 + lead);
         stage.note(worker + " wakes");
         stage.waitSeconds(CALM_AFTER);
+        stage.timeline().remark(Fencing.describe(fencing));
     }
 
     static void partition(Stage stage) throws IOException {
@@ -117,6 +122,14 @@ final class Scripts {
             }
         }
         lose(stage, find(stage, "gateway", _ -> true));
+    }
+
+    static void killAll(Stage stage) throws IOException {
+        stage.waitSeconds(CALM_BEFORE);
+        stage.note("every node is killed");
+        stage.cluster().killAll(() -> stage.note("every node is started again"));
+        stage.dispatchers().awaitNewCommits();
+        stage.waitSeconds(CALM_AFTER);
     }
 
     /** Two machines in turn: that of the busiest source's primary, and that of a busy view's publisher. */

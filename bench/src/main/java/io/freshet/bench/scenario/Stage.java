@@ -8,14 +8,12 @@ import io.freshet.bench.traffic.Commits;
 import io.freshet.bench.traffic.Traffic;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
  * What a scenario plays with.
  *
  * @param replayLag the lag that every replica has when there is no fault
- * @param timeline takes a few words about each event
  */
 public record Stage(
         Cluster cluster,
@@ -26,7 +24,16 @@ public record Stage(
         Supervisor supervisor,
         double scale,
         Duration replayLag,
-        Consumer<String> timeline) {
+        Notes timeline) {
+    /** Takes a few words about each event. */
+    public interface Notes {
+        void note(String event);
+
+        /** Says what was seen. Unlike an event, that is nothing to recover from. */
+        default void remark(String seen) {
+            note(seen);
+        }
+    }
 
     /** Only for the scenarios that {@link Scenario#needsLumen}. */
     Traffic traffic() {
@@ -34,7 +41,7 @@ public record Stage(
     }
 
     void note(String event) {
-        timeline.accept(event);
+        timeline.note(event);
     }
 
     void waitSeconds(int seconds) {

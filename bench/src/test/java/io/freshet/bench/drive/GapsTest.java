@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 /** Positions 1 and 4 were acknowledged, and 2 and 3 were not. */
 class GapsTest {
-    private final Gaps gaps = new Gaps();
+    private final Gaps gaps = new Gaps("orders");
 
     @BeforeEach
     void acknowledge() {
@@ -26,17 +26,21 @@ class GapsTest {
     }
 
     @Test
-    void anAttemptThatWasGivenUpMayLandOnce() {
-        gaps.giveUp("row");
+    void anAttemptThatWasGivenUpIsLateIfItLands() {
+        gaps.giveUp("row", "which had 40003");
         gaps.add(2, "row");
-        gaps.add(3, "row");
-        assertThat(gaps.unexplained(Long.MAX_VALUE)).containsExactly(3L);
+        gaps.add(3, "another row");
+        assertThat(gaps.strays(Long.MAX_VALUE))
+                .containsExactly(
+                        new Stray(true, "orders:2 holds a late commit, which had 40003: row"),
+                        new Stray(false, "orders:3 holds a commit that was refused or repeated: [another row]"));
+        assertThat(gaps.strays(Long.MAX_VALUE)).isEmpty();
     }
 
     @Test
     void onlyAnotherClientsCommitNeedsNoAttempt() {
         gaps.add(2, Gaps.FOREIGN);
         gaps.add(3, "row");
-        assertThat(gaps.unexplained(Long.MAX_VALUE)).containsExactly(3L);
+        assertThat(gaps.strays(Long.MAX_VALUE)).singleElement().asString().startsWith("orders:3 ");
     }
 }

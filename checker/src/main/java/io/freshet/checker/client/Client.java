@@ -3,7 +3,9 @@ package io.freshet.checker.client;
 import io.freshet.checker.cluster.Gateway;
 import io.freshet.checker.cluster.Pause;
 import io.freshet.checker.judge.Promise;
+import io.freshet.checker.judge.ReportedLag;
 import io.freshet.checker.model.Frontier;
+import io.freshet.checker.model.View;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -140,6 +142,12 @@ public abstract class Client {
         }
     }
 
+    /** Hands the judge a lag that has just arrived, and was measured no earlier than a monotonic time. */
+    final void told(ReportedLag.Route route, View view, Frontier frontier, long millis, long notBefore) {
+        context.judge()
+                .told(new ReportedLag(label(), route, view.name(), frontier, millis, notBefore, System.nanoTime()));
+    }
+
     /** A setting that arrives as a ParameterStatus message. */
     static Frontier reported(Connection connection, String setting) throws SQLException {
         return Frontier.parse(
@@ -156,6 +164,11 @@ public abstract class Client {
 
     static boolean isOutcomeUnknown(SQLException error) {
         return isConnectionLost(error) || stateOf(error).equals("40003");
+    }
+
+    /** For how long after this error its statement may still come after one that is sent later. */
+    static Duration graceAfter(SQLException error) {
+        return Duration.ofSeconds(isConnectionLost(error) ? 2 : 0);
     }
 
     private void run() {

@@ -1,5 +1,10 @@
 package io.freshet.checker.client;
 
+import static io.freshet.checker.client.Writer.Style.CURIOUS;
+import static io.freshet.checker.client.Writer.Style.HASTY;
+import static io.freshet.checker.client.Writer.Style.IMPATIENT;
+import static io.freshet.checker.client.Writer.Style.PATIENT;
+
 import io.freshet.checker.cluster.Gateway;
 import io.freshet.checker.model.Books;
 import io.freshet.checker.model.Frontier;
@@ -20,19 +25,24 @@ import org.jspecify.annotations.Nullable;
 
 /** The clients that run from the start of a check to its end. */
 public final class Crowd {
-    private static final int PATIENT_WRITERS = 4;
+    /** The writers of each source. An even id is at home on the first gateway, and an odd one on the second. */
+    private static final List<Writer.Style> STYLES =
+            List.of(PATIENT, PATIENT, PATIENT, PATIENT, IMPATIENT, HASTY, HASTY, CURIOUS, CURIOUS);
 
     private final List<Writer> writers = new ArrayList<>();
     private final List<Subscriber> subscribers = new ArrayList<>();
     private final List<Client> readers = new ArrayList<>();
     private final List<Client> followers = new ArrayList<>();
 
-    public Crowd(Context context, @Nullable LumenLoad lumen, Duration retention, SplittableRandom random) {
+    public Crowd(Context context, @Nullable LumenLoad lumen, Duration retention, SplittableRandom random)
+            throws SQLException {
+        boolean hasIds = hasTransactionIds(context);
         writers.add(new Writer(context, 0, Writer.Style.RELAY, View.SOURCES, random.split()));
         for (String source : View.SOURCES) {
-            for (int id = 1; id <= PATIENT_WRITERS + 1; id++) {
-                Writer.Style style = id <= PATIENT_WRITERS ? Writer.Style.PATIENT : Writer.Style.IMPATIENT;
-                writers.add(new Writer(context, id, style, List.of(source), random.split()));
+            for (int id = 1; id <= STYLES.size(); id++) {
+                if (hasIds || STYLES.get(id - 1) != CURIOUS) {
+                    writers.add(new Writer(context, id, STYLES.get(id - 1), List.of(source), random.split()));
+                }
             }
             followers.add(new LogFollower(context, source, followers.size(), lumen));
         }
@@ -52,8 +62,24 @@ public final class Crowd {
         for (String source : View.SOURCES) {
             readers.add(new Archivist(context, source, readers.size(), retention, random.split()));
         }
+        for (int home = 0; home < context.gateways().all().size(); home++) {
+            readers.add(new Inquirer(context, home));
+        }
         writers.forEach(context.meter()::watch);
         subscribers.forEach(context.meter()::watch);
+    }
+
+    private static boolean hasTransactionIds(Context context) throws SQLException {
+        try (Connection connection = context.gateways().pick(0).connect(Duration.ofSeconds(60))) {
+            Reader.query(connection, "SELECT pg_current_xact_id() IS NULL");
+            return true;
+        } catch (SQLException e) {
+            if (!List.of("42883", "0A000").contains(Client.stateOf(e))) {
+                throw e;
+            }
+            context.verdict().announce("this build has no pg_current_xact_id()");
+            return false;
+        }
     }
 
     /** Creates the checker's tables and views, and returns the positions at which the opening books are in. */

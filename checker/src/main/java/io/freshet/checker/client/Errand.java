@@ -29,11 +29,24 @@ public abstract class Errand extends Client {
         midway.completeOnTimeout(false, 1, TimeUnit.MINUTES).join();
     }
 
+    /** Judges what the job has left behind, once it has ended and the cluster is whole again. */
+    public void review() {}
+
+    /** A change of its own brings the gateway's catalog up to date. */
+    final void catchUpWithCatalog() {
+        String role = persist(() -> {
+            String name = uniqueName("audit_barrier");
+            execute("CREATE ROLE " + name);
+            return name;
+        });
+        persistIn("DROP ROLE IF EXISTS " + role);
+    }
+
     final void reachedMidway() {
         midway.complete(true);
     }
 
-    /** A name that is never used again, so that a request that lands late can't disturb the next job. */
+    /** A name that is never used again, so that a request that lands late shows. */
     static String uniqueName(String prefix) {
         return prefix + "_" + SERIALS.incrementAndGet();
     }

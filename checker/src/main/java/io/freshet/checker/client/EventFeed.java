@@ -13,7 +13,9 @@ import java.io.InputStreamReader;
 import java.net.HttpURLConnection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** A subscription's server-sent events. */
@@ -38,17 +40,21 @@ final class EventFeed implements Feed {
 
     @Override
     public Update next() throws SQLException, IOException {
+        List<Lag> lags = new ArrayList<>();
         while (true) {
+            long listeningSince = System.nanoTime();
             Map<String, String> event = readEvent();
             JsonNode data = Http.JSON.readTree(event.getOrDefault("data", ""));
             switch (event.getOrDefault("event", "")) {
-                case "lag" ->
+                case "lag" -> {
                     meter.toldWhy(
                             Meter.Route.HTTP_EVENT, data.path("waiting_for").asText());
+                    lags.add(new Lag(data.path("lag_ms").asLong(), listeningSince, System.nanoTime()));
+                }
                 case "error" -> throw Http.error(data);
                 default -> {
                     if (event.containsKey("data")) {
-                        return update(event.getOrDefault("id", ""), data);
+                        return update(event.getOrDefault("id", ""), data, lags);
                     }
                 }
             }
@@ -60,7 +66,7 @@ final class EventFeed implements Feed {
         http.disconnect();
     }
 
-    private static Update update(String id, JsonNode data) {
+    private static Update update(String id, JsonNode data, List<Lag> lags) {
         if (!id.equals(data.path("frontier").asText())) {
             throw new IllegalStateException("an event's id is " + id + ", but its data is " + data);
         }
@@ -68,7 +74,7 @@ final class EventFeed implements Feed {
         for (JsonNode change : data.path("changes")) {
             changes.add(Http.rowText(change.path("row")), change.path("diff").asLong());
         }
-        return new Update(Frontier.parse(id), changes.build());
+        return new Update(Frontier.parse(id), changes.build(), lags);
     }
 
     private Map<String, String> readEvent() throws IOException {

@@ -5,12 +5,16 @@ import io.freshet.checker.model.Rows;
 import io.freshet.checker.model.View;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An open subscription. */
 interface Feed extends AutoCloseable {
-    /** A closed frontier, and the changes that led to it. */
-    record Update(Frontier frontier, Rows changes) {}
+    /** A closed frontier, the changes that led to it, and the lags that were reported since the last. */
+    record Update(Frontier frontier, Rows changes, List<Lag> lags) {}
+
+    /** A notice of lag, and the monotonic times between which it was sent. */
+    record Lag(long millis, long notBefore, long notAfter) {}
 
     /** What to subscribe to. */
     record Request(

@@ -47,9 +47,8 @@ public final class LumenLoad implements AutoCloseable {
         this.out = out;
         this.history = history;
         this.random = new SplittableRandom(load.seed());
-        List<Endpoint> endpoints = gateways.all().stream()
-                .map(each -> new Endpoint(each.host(), each.sqlPort(), Gateway.USER, Gateway.USER, each.password()))
-                .toList();
+        List<Endpoint> endpoints =
+                gateways.all().stream().map(Gateway::endpoint).toList();
         this.lumen = Lumen.prepare(
                 new io.freshet.bench.drive.Gateways(endpoints, Map.of(), Subscriber.SILENCE), load, history, out);
     }
@@ -95,9 +94,8 @@ public final class LumenLoad implements AutoCloseable {
             verdict.broken(Promise.RECOVERS, "Lumen's clients could not finish: " + e.getMessage());
             hasFailed = true;
         }
-        List<String> unexplained = lumen.writers().unexplained();
-        verdict.check(
-                Promise.SAVED_ONCE, unexplained.isEmpty(), () -> "no attempt of Lumen's accounts for " + unexplained);
+        verdict.announce(
+                "Lumen's commits with an unknown outcome: " + lumen.writers().unknownOutcomes());
         checkFindings();
     }
 
@@ -119,6 +117,10 @@ public final class LumenLoad implements AutoCloseable {
     }
 
     private synchronized void checkFindings() {
+        lumen.writers()
+                .takeStrays()
+                .forEach(stray ->
+                        verdict.broken(stray.isLate() ? Promise.NEVER_LATE : Promise.SAVED_ONCE, "Lumen: " + stray));
         Findings findings = lumen.run().findings();
         if (findings.wrongCount() > wrongSoFar) {
             wrongSoFar = findings.wrongCount();

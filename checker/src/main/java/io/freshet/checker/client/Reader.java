@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.freshet.checker.cluster.Pause;
 import io.freshet.checker.judge.Judge;
 import io.freshet.checker.judge.Promise;
+import io.freshet.checker.judge.ReportedLag;
 import io.freshet.checker.judge.Sighting;
 import io.freshet.checker.measure.Meter;
 import io.freshet.checker.model.Books;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
 
 /** Reads random views in one way. It stays with its gateway through any failure, to see what a cut-off one says. */
 final class Reader extends Client {
@@ -73,26 +75,44 @@ final class Reader extends Client {
 
     private void select(View view) throws SQLException {
         Frontier published = judge.published(view);
-        judge.saw(read(this, view, anyBranch()), Promise.FORWARD, published);
+        judge.saw(readWithLag(view), Promise.FORWARD, published);
+    }
+
+    private Sighting readWithLag(View view) throws SQLException {
+        PGConnection settings = connection().unwrap(PGConnection.class);
+        long askedAt = System.nanoTime();
+        Sighting sighting = read(this, view, anyBranch());
+        long lag = Long.parseLong(String.valueOf(settings.getParameterStatus("freshet.lag_ms")));
+        told(ReportedLag.Route.SETTING, view, sighting.frontier(), lag, askedAt);
+        return sighting;
     }
 
     private void get(View view) throws SQLException, IOException {
         Frontier published = judge.published(view);
         Integer branch = anyBranch();
         String path = "/views/" + view.name() + (branch == null ? "" : "?branch=" + branch);
+        long askedAt = System.nanoTime();
         try (InputStream body = Http.body(gateway().request(path, SILENCE))) {
             JsonNode answer = Http.JSON.readTree(body);
             Rows.Builder rows = new Rows.Builder();
             answer.path("rows").forEach(row -> rows.add(Http.rowText(row), 1));
             Frontier frontier = Frontier.parse(answer.path("frontier").asText());
             judge.saw(new Sighting(label(), view, branch, frontier, rows.build()), Promise.FORWARD, published);
+            if (answer.has("lag_ms")) {
+                told(
+                        ReportedLag.Route.HTTP_READ,
+                        view,
+                        frontier,
+                        answer.path("lag_ms").asLong(),
+                        askedAt);
+            }
         }
     }
 
     private void readAcknowledged(View view) throws SQLException {
         Frontier acknowledged = judge.acknowledged();
         execute("SET freshet.min_frontier = '" + acknowledged + "'");
-        judge.saw(read(this, view, anyBranch()), Promise.MIN_FRONTIER, acknowledged);
+        judge.saw(readWithLag(view), Promise.MIN_FRONTIER, acknowledged);
     }
 
     /** Reads three views and a table. The first view's frontier is part of the moment, and the others must agree. */
@@ -102,7 +122,7 @@ final class Reader extends Client {
         List<View> views = List.of(anyView(), anyView(), anyView());
         Frontier moment = Frontier.EMPTY;
         for (View view : views) {
-            Sighting sighting = read(this, view, anyBranch());
+            Sighting sighting = readWithLag(view);
             Frontier earlier = moment;
             context.verdict()
                     .check(
@@ -122,6 +142,7 @@ final class Reader extends Client {
 
     /** The catalog must answer during a stall, so its frontiers may be old. But they must be real, and published. */
     private void readCatalog() throws SQLException {
+        long askedAt = System.nanoTime();
         try (Statement sql = connection().createStatement();
                 ResultSet row = sql.executeQuery("SELECT name, frontier, lag_ms, waiting_for FROM freshet.views")) {
             int listed = 0;
@@ -129,7 +150,7 @@ final class Reader extends Client {
                 for (View view : View.STANDING) {
                     if (view.name().equals(row.getString(1))) {
                         listed++;
-                        noteEntry(view, row.getString(2), row.getLong(3), row.getString(4));
+                        noteEntry(view, row.getString(2), row.getLong(3), row.getString(4), askedAt);
                     }
                 }
             }
@@ -142,10 +163,12 @@ final class Reader extends Client {
         }
     }
 
-    private void noteEntry(View view, @Nullable String frontier, long lagMillis, @Nullable String waitingFor) {
+    private void noteEntry(
+            View view, @Nullable String frontier, long lagMillis, @Nullable String waitingFor, long askedAt) {
         if (frontier != null && !frontier.isEmpty()) {
             judge.saw(
                     new Sighting(label(), view, null, Frontier.parse(frontier), null), Promise.CATALOG, Frontier.EMPTY);
+            told(ReportedLag.Route.CATALOG, view, Frontier.parse(frontier), lagMillis, askedAt);
         }
         if (lagMillis > STALLED_MILLIS && waitingFor != null) {
             context.meter().toldWhy(Meter.Route.CATALOG, waitingFor);

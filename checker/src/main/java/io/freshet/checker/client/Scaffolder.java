@@ -1,11 +1,15 @@
 package io.freshet.checker.client;
 
+import io.freshet.checker.cluster.Pause;
 import io.freshet.checker.judge.Promise;
 import io.freshet.checker.judge.Sighting;
 import io.freshet.checker.model.Frontier;
+import io.freshet.checker.model.Rows;
 import io.freshet.checker.model.View;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 
 /** Creates a view, reads it and drops it, each through another gateway, again and again until it is stopped. */
@@ -17,6 +21,7 @@ public final class Scaffolder extends Errand {
             FROM shipments.shipments s LEFT JOIN orders.orders o ON o.id = s.order_id WHERE o.id IS NULL""";
 
     private final boolean isHeavy;
+    private final List<String> dropped = new ArrayList<>();
 
     /** A heavy view needs Lumen's tables. */
     public Scaffolder(Context context, boolean isHeavy) {
@@ -35,10 +40,25 @@ public final class Scaffolder extends Errand {
         first.ifPresent(sighting -> context.judge().saw(sighting, Promise.CATALOG, acknowledged));
         created.ifPresent(exists -> checkExists(view, exists, first, "CREATE"));
         persistIn("DROP MATERIALIZED VIEW IF EXISTS " + view.name());
+        dropped.add(view.name());
         moveOn();
         if (first.isPresent()) {
             checkExists(view, false, persist(() -> read(view)), "DROP");
         }
+    }
+
+    @Override
+    public void review() {
+        catchUpWithCatalog();
+        Rows listed = persist(() -> Reader.query(connection(), "SELECT name FROM freshet.views"));
+        for (String view : dropped) {
+            context.verdict()
+                    .check(
+                            Promise.NEVER_LATE,
+                            !listed.counts().containsKey(view),
+                            () -> view + " is back after its DROP");
+        }
+        disconnect();
     }
 
     /** Whether the view was created, if that is known. */
@@ -48,6 +68,7 @@ public final class Scaffolder extends Errand {
             return Optional.of(true);
         } catch (SQLException e) {
             failed(e);
+            Pause.millis(graceAfter(e).toMillis());
             return isOutcomeUnknown(e) ? Optional.empty() : Optional.of(false);
         }
     }

@@ -2,6 +2,7 @@ package io.freshet.checker.client;
 
 import io.freshet.checker.cluster.Pause;
 import io.freshet.checker.judge.Promise;
+import io.freshet.checker.judge.ReportedLag;
 import io.freshet.checker.judge.Sighting;
 import io.freshet.checker.measure.Meter;
 import io.freshet.checker.measure.Wait;
@@ -95,7 +96,11 @@ public final class Subscriber extends Client implements Meter.Waiter {
         boolean isServed = false;
         try (Feed feed = open()) {
             do {
-                received(feed.next(), least);
+                Feed.Update update = feed.next();
+                if (isServed && style == Style.PROBE) {
+                    passOn(update.lags());
+                }
+                received(update, least);
                 isServed = true;
                 least = frontier;
                 while (isAsleep && !isStopping()) {
@@ -125,6 +130,16 @@ public final class Subscriber extends Client implements Meter.Waiter {
             case CURSOR -> SqlFeed.cursor(this, request);
             case HTTP -> new EventFeed(this, request, SILENCE);
         };
+    }
+
+    /** A notice names no frontier. All but the last before a line must be about the last frontier that was closed. */
+    private void passOn(List<Feed.Lag> lags) {
+        ReportedLag.Route by = route == Route.HTTP ? ReportedLag.Route.HTTP_EVENT : ReportedLag.Route.SQL_NOTICE;
+        for (Feed.Lag lag : lags.subList(0, Math.max(0, lags.size() - 1))) {
+            context.judge()
+                    .told(new ReportedLag(
+                            label(), by, view.name(), frontier, lag.millis(), lag.notBefore(), lag.notAfter()));
+        }
     }
 
     private void received(Feed.Update update, Frontier least) {

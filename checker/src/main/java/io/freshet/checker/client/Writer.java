@@ -2,6 +2,7 @@ package io.freshet.checker.client;
 
 import io.freshet.checker.cluster.Pause;
 import io.freshet.checker.judge.Attempt;
+import io.freshet.checker.judge.Inquiries;
 import io.freshet.checker.judge.Ledger;
 import io.freshet.checker.judge.Promise;
 import io.freshet.checker.measure.Meter;
@@ -14,6 +15,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,6 +26,7 @@ import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Sends random transactions, one at a time, to its sources in turn. It never repeats one. */
 final class Writer extends Client implements Meter.Waiter {
@@ -36,6 +39,10 @@ final class Writer extends Client implements Meter.Waiter {
         PATIENT,
         /** Sets a timeout so short that some commits run into it. */
         IMPATIENT,
+        /** Hangs up on a gateway that is slow to answer. */
+        HASTY,
+        /** Asks for each transaction's id before it commits, sometimes with a short timeout. */
+        CURIOUS,
         /** Sends each commit the moment that the last is acknowledged, which is what exposes an unreal frontier. */
         RELAY
     }
@@ -49,7 +56,11 @@ final class Writer extends Client implements Meter.Waiter {
     private volatile long lastAcknowledgedAt = System.nanoTime();
 
     Writer(Context context, int id, Style style, List<String> sources, SplittableRandom random) {
-        super(context, "writer-" + String.join("+", sources) + "-" + id, id, Duration.ofSeconds(5));
+        super(
+                context,
+                "writer-" + String.join("+", sources) + "-" + id,
+                id,
+                Duration.ofMillis(style == Style.HASTY ? 300 : 5000));
         this.id = id;
         this.style = style;
         this.sources = sources;
@@ -70,6 +81,10 @@ final class Writer extends Client implements Meter.Waiter {
         if (style == Style.IMPATIENT) {
             execute("SET statement_timeout = " + random.nextInt(1, 100));
         }
+        if (style == Style.CURIOUS) {
+            writeWithId(source);
+            return;
+        }
         int kind = style == Style.RELAY ? 0 : random.nextInt(20);
         switch (kind) {
             case 1, 2 -> readThenWrite(source);
@@ -77,7 +92,7 @@ final class Writer extends Client implements Meter.Waiter {
             default -> {
                 List<Step> steps = stamped(draw(kind));
                 Connection connection = connection();
-                commit(source, steps, () -> send(connection, source, steps));
+                commit(source, steps, null, () -> send(connection, source, steps));
             }
         }
     }
@@ -106,7 +121,7 @@ final class Writer extends Client implements Meter.Waiter {
             send(connection, source, steps);
             Pause.millis(random.nextInt(10));
             if (random.nextInt(5) > 0) {
-                commit(source, steps, connection::commit);
+                commit(source, steps, null, connection::commit);
             }
         } catch (SQLException e) {
             if (isConnectionLost(e)) {
@@ -116,6 +131,25 @@ final class Writer extends Client implements Meter.Waiter {
         }
         connection.rollback();
         connection.setAutoCommit(true);
+    }
+
+    /** The id is asked for before the writes or after them. Any error gives the connection up, and its transaction. */
+    private void writeWithId(String source) throws SQLException {
+        List<Step> steps = stamped(draw(0));
+        execute("SET statement_timeout = " + (random.nextBoolean() ? 0 : random.nextInt(1, 100)));
+        execute("BEGIN");
+        String early = random.nextBoolean() ? transactionId() : null;
+        send(connection(), source, steps);
+        commit(source, steps, early == null ? transactionId() : early, () -> execute("COMMIT"));
+        execute("ROLLBACK");
+    }
+
+    private String transactionId() throws SQLException {
+        try (Statement sql = connection().createStatement();
+                ResultSet row = sql.executeQuery("SELECT pg_current_xact_id()")) {
+            row.next();
+            return row.getString(1);
+        }
     }
 
     /** A deposed primary would answer with too few. */
@@ -134,7 +168,7 @@ final class Writer extends Client implements Meter.Waiter {
         void send() throws SQLException;
     }
 
-    private void commit(String source, List<Step> steps, Request request) throws SQLException {
+    private void commit(String source, List<Step> steps, @Nullable String xid, Request request) throws SQLException {
         Ledger ledger = context.judge().ledger(source);
         long before = ledger.lastAcknowledged();
         Attempt attempt = ledger.sending(((Step.Stamp) steps.getFirst()).ticket(), steps);
@@ -150,7 +184,12 @@ final class Writer extends Client implements Meter.Waiter {
             acknowledged(source);
         } catch (SQLException e) {
             String why = stateOf(e) + " " + Objects.requireNonNullElse(e.getMessage(), "");
-            ledger.answered(attempt, isOutcomeUnknown(e) ? new Attempt.Unknown(why) : new Attempt.Refused(why));
+            if (isConnectionLost(e)) {
+                disconnect();
+            }
+            long precedesFrom = System.nanoTime() + graceAfter(e).toNanos();
+            ledger.answered(
+                    attempt, isOutcomeUnknown(e) ? new Attempt.Unknown(why, precedesFrom) : new Attempt.Refused(why));
             if (isConnectionLost(e)) {
                 throw e;
             } else if (!stateOf(e).equals(DUPLICATE_KEY)) {
@@ -158,6 +197,10 @@ final class Writer extends Client implements Meter.Waiter {
             }
         } finally {
             attempt.outcome().complete(new Attempt.Unknown("the answer made no sense"));
+            if (xid != null
+                    && (!(attempt.outcome().join() instanceof Attempt.Acknowledged) || random.nextInt(10) == 0)) {
+                context.judge().inquiries().open(new Inquiries.Inquiry(xid, ledger, attempt));
+            }
         }
     }
 

@@ -2,6 +2,7 @@ package io.freshet.checker.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.freshet.bench.wire.Endpoint;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
@@ -28,6 +29,11 @@ public record Gateway(String name, String host, int sqlPort, int httpPort, Strin
                 DriverManager.getConnection("jdbc:postgresql://%s:%d/%s".formatted(host, sqlPort, USER), properties);
         connection.setNetworkTimeout(Runnable::run, (int) silence.toMillis());
         return connection;
+    }
+
+    /** As the benchmark's clients name it. */
+    public Endpoint endpoint() {
+        return new Endpoint(host, sqlPort, USER, USER, password);
     }
 
     public HttpURLConnection request(String path, Duration silence) throws IOException {

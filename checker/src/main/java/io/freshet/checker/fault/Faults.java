@@ -79,6 +79,7 @@ public final class Faults {
         all.put("source-amnesia", new Entry(stage -> Scripts.amnesia(stage, Target.SOURCE_LEADER), 35));
         all.put("controller-amnesia", new Entry(stage -> Scripts.amnesia(stage, Target.CONTROLLER_LEADER), 35));
         all.put("store-amnesia", new Entry(stage -> Scripts.amnesia(stage, Target.STORE_LEADER), 35));
+        all.put("controller-outage", new Entry(Scripts::controllerOutage, 70));
         all.put("pause-workers", new Entry(Scripts::pauseWorkers, 60));
         all.put("behind-log", new Entry(Scripts::behindLog, 120));
         for (Target example : List.of(Target.SOURCE_LEADER, Target.CONTROLLER_LEADER, Target.WORKER)) {

@@ -4,6 +4,7 @@ import io.freshet.checker.client.Alterer;
 import io.freshet.checker.client.BulkLoader;
 import io.freshet.checker.client.Context;
 import io.freshet.checker.client.Errand;
+import io.freshet.checker.client.Registrar;
 import io.freshet.checker.client.Replacer;
 import io.freshet.checker.client.Scaffolder;
 import io.freshet.checker.cluster.Node;
@@ -24,6 +25,7 @@ record NodeFault(Blow blow, Target target, During during) implements Fault {
         BIG_TRANSACTION,
         FILL,
         DDL,
+        GRANTS,
         REPLACE,
         ALTER,
         CHECKPOINT,
@@ -55,6 +57,7 @@ record NodeFault(Blow blow, Target target, During during) implements Fault {
                 boolean isHeavy = during == During.FILL && stage.setting().hasLumen();
                 yield interrupt(stage, node, clients -> new Scaffolder(clients, isHeavy), usual);
             }
+            case GRANTS -> interrupt(stage, node, Registrar::new, usual);
             case REPLACE -> interrupt(stage, node, Replacer::new, usual);
             case ALTER -> {
                 String source = sourceOf(stage, node);

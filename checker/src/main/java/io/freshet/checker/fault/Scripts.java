@@ -1,5 +1,6 @@
 package io.freshet.checker.fault;
 
+import io.freshet.bench.scenario.Fencing;
 import io.freshet.checker.client.BulkLoader;
 import io.freshet.checker.client.Context;
 import io.freshet.checker.client.Errand;
@@ -13,8 +14,10 @@ import io.freshet.checker.fault.Fault.Aftermath;
 import io.freshet.checker.judge.Promise;
 import io.freshet.checker.model.View;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** The faults that are more than one blow to one node. */
@@ -24,6 +27,7 @@ final class Scripts {
     /** Longer than a lease. */
     private static final int ZOMBIE_SECONDS = 40;
 
+    private static final int LEAD_SECONDS = (int) Fencing.LEAD.toSeconds();
     private static final int BEHIND_LOG_SECONDS = 75;
     private static final int MACHINE_SECONDS = 10;
     private static final int HUGE_ROWS = 5_000_000;
@@ -72,21 +76,43 @@ final class Scripts {
         List<Node> worker = List.of(Target.WORKER.pick(stage));
         stage.strike("freeze", worker);
         stage.cluster().freeze(worker.getFirst());
-        stage.stayDown(worker, ZOMBIE_SECONDS);
+        stage.stayDown(worker, ZOMBIE_SECONDS - LEAD_SECONDS);
+        Runnable proof = watchWaking(stage);
         stage.cluster().resume(worker);
-        return Aftermath.of(stage.withoutWorker().and(Limits.CATCH_UP));
+        return new Aftermath(stage.withoutWorker().and(Limits.CATCH_UP), proof);
+    }
+
+    /** Waits until a zombie is due to wake, and returns what checks afterwards that its delta was refused. */
+    private static Runnable watchWaking(Stage stage) {
+        // No partition cuts the first gateway off.
+        Optional<CompletableFuture<Fencing>> watch = Optional.ofNullable(stage.clients())
+                .map(clients ->
+                        Fencing.watch(clients.gateways().all().getFirst().endpoint()));
+        Pause.seconds(LEAD_SECONDS);
+        return () -> watch.map(CompletableFuture::join).ifPresent(fencing -> {
+            if (fencing.isProved()) {
+                stage.say(fencing.toString());
+            } else {
+                stage.notDealt(fencing.toString());
+            }
+        });
     }
 
     /** Carriers is cut off with a gateway, through which it goes on committing. */
     static Aftermath partition(Stage stage) throws IOException {
+        Limits limits = cutOffCarriers(stage);
+        Pause.seconds(PARTITION_SECONDS);
+        stage.cluster().heal();
+        return Aftermath.of(limits);
+    }
+
+    private static Limits cutOffCarriers(Stage stage) throws IOException {
         String gateway = stage.cluster().gateways().getLast().name();
         List<Node> side = stage.status()
                 .nodes(node -> node.source().equals("carriers") || node.name().equals(gateway));
         stage.strike("isolate", side);
         stage.cluster().isolate(side);
-        Pause.seconds(PARTITION_SECONDS);
-        stage.cluster().heal();
-        return Aftermath.of(new Limits(List.of("carriers"), List.of("carriers"), List.of("carriers")));
+        return new Limits(List.of("carriers"), List.of("carriers"), List.of("carriers"));
     }
 
     /** Lumen's three failures at once. */
@@ -96,12 +122,17 @@ final class Scripts {
         stage.cluster().freeze(worker.getFirst());
         lag(stage, replicasOf(stage, "shipments"), LAG_SECONDS);
         stage.stayDown(worker, ZOMBIE_SECONDS - PARTITION_SECONDS);
-        Limits partition = partition(stage).limits();
+        Limits partition = cutOffCarriers(stage);
+        Pause.seconds(PARTITION_SECONDS - LEAD_SECONDS);
+        Runnable proof = watchWaking(stage);
+        stage.cluster().heal();
         stage.cluster().resume(worker);
         lag(stage, replicasOf(stage, "shipments"), 0);
-        return Aftermath.of(partition
-                .and(stage.withoutWorker())
-                .and(new Limits(List.of("shipments"), List.of(), List.of("shipments-r"))));
+        return new Aftermath(
+                partition
+                        .and(stage.withoutWorker())
+                        .and(new Limits(List.of("shipments"), List.of(), List.of("shipments-r"))),
+                proof);
     }
 
     /**
@@ -130,6 +161,21 @@ final class Scripts {
         stage.stayDown(List.of(leader), 8);
         cluster.resume(List.of(leader));
         return Aftermath.of(Limits.NONE);
+    }
+
+    /** The views of a lagging source stay at a moment from before the outage, whose age the new leader must know. */
+    static Aftermath controllerOutage(Stage stage) throws IOException {
+        List<Node> replicas = replicasOf(stage, stage.anyOf(View.SOURCES));
+        List<Node> controllers = stage.status().nodes(node -> node.role().equals("controller"));
+        Instant end = Instant.now().plusSeconds(LAG_SECONDS);
+        lag(stage, replicas, 2 * LAG_SECONDS);
+        stage.strike("kill", controllers);
+        stage.cluster().kill(controllers);
+        stage.stayDown(controllers, 12);
+        stage.cluster().start(controllers);
+        Pause.until(end);
+        lag(stage, replicas, 0);
+        return Aftermath.of(Limits.VIEWS_STALL.and(Limits.CATCH_UP));
     }
 
     static Aftermath pauseWorkers(Stage stage) throws IOException {

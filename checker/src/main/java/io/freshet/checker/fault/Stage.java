@@ -104,10 +104,12 @@ public record Stage(
 
     void finish(Errand errand) {
         errand.stop();
-        setting.verdict()
+        if (setting.verdict()
                 .check(
                         Promise.RECOVERS,
                         errand.await(ERRAND_LIMIT),
-                        () -> errand.getClass().getSimpleName() + " has not finished in " + ERRAND_LIMIT);
+                        () -> errand.getClass().getSimpleName() + " has not finished in " + ERRAND_LIMIT)) {
+            errand.review();
+        }
     }
 }

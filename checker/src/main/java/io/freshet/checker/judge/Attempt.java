@@ -19,8 +19,13 @@ public record Attempt(long ticket, List<Step> steps, long sentAt, CompletableFut
     /** Nothing was committed. */
     public record Refused(String why) implements Outcome {}
 
-    /** It may be committed, now or later, but only once. */
-    public record Unknown(String why) implements Outcome {}
+    /** It may be committed, but only once, and before any commit that is sent after the monotonic time given. */
+    public record Unknown(String why, long precedesFrom) implements Outcome {
+        /** With no promise about its order. */
+        public Unknown(String why) {
+            this(why, Long.MAX_VALUE);
+        }
+    }
 
     @Override
     public String toString() {

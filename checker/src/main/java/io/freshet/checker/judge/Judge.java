@@ -20,6 +20,8 @@ public final class Judge implements AutoCloseable {
     private final Verdict verdict;
     private final Map<String, Ledger> ledgers = new TreeMap<>();
     private final Oracle oracle;
+    private final Lags lags;
+    private final Inquiries inquiries;
     private final FrontierOrder order = new FrontierOrder();
     private final Map<String, Frontier> published = new ConcurrentHashMap<>();
     private final Queue<Sighting> arrived = new ConcurrentLinkedQueue<>();
@@ -31,6 +33,8 @@ public final class Judge implements AutoCloseable {
         this.verdict = verdict;
         start.positions().forEach((source, position) -> ledgers.put(source, new Ledger(source, position, verdict)));
         this.oracle = new Oracle(source -> ledger(source).versions());
+        this.lags = new Lags(this::ledger, verdict);
+        this.inquiries = new Inquiries(verdict);
     }
 
     public Ledger ledger(String source) {
@@ -76,8 +80,28 @@ public final class Judge implements AutoCloseable {
         }
     }
 
+    public void told(ReportedLag lag) {
+        lags.add(lag);
+    }
+
+    public Inquiries inquiries() {
+        return inquiries;
+    }
+
+    /** Judges what is left, once the logs have been read to their ends. */
+    public synchronized void conclude() throws SQLException {
+        List<Sighting> unjudged = catchUp();
+        verdict.check(Promise.EXACT, unjudged.isEmpty(), () -> unjudged.getFirst() + ", which no log has reached");
+        inquiries.catchUp(true);
+        verdict.announce(lags.toString());
+        verdict.announce("commits with an unknown outcome that never landed: "
+                + ledgers.values().stream().mapToLong(Ledger::neverLanded).sum());
+    }
+
     /** Judges the sightings that the ledgers have reached, and returns the others. */
     public synchronized List<Sighting> catchUp() throws SQLException {
+        lags.catchUp();
+        inquiries.catchUp(false);
         for (Sighting next = arrived.poll(); next != null; next = arrived.poll()) {
             waiting.add(next);
         }
@@ -150,16 +174,11 @@ public final class Judge implements AutoCloseable {
 
     /** A frontier is unreal if a commit that it lacks was acknowledged before one that it holds was sent. */
     private void checkReal(View view, Frontier frontier) {
-        long lastSent = Long.MIN_VALUE;
-        long firstMissed = Long.MAX_VALUE;
-        for (String source : view.sources()) {
-            lastSent = Math.max(lastSent, ledger(source).lastSentUpTo(frontier.at(source)));
-            firstMissed = Math.min(firstMissed, ledger(source).firstAcknowledgedAfter(frontier.at(source)));
-        }
-        long overlap = lastSent - firstMissed;
+        Window window = Window.of(frontier, this::ledger);
+        long overlap = window.after() - window.before();
         verdict.check(
                 Promise.REAL_MOMENT,
-                lastSent <= firstMissed,
+                window.after() <= window.before(),
                 () -> "%s at %s lacks a commit that was acknowledged %,d µs before one that it holds was sent"
                         .formatted(view.name(), frontier, overlap / 1000));
     }

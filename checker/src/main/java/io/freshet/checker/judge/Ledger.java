@@ -148,6 +148,16 @@ public final class Ledger {
         return entry == null ? Long.MIN_VALUE : entry.getValue();
     }
 
+    /** Whether the log has shown an attempt that was not refused. */
+    boolean hasLogged(Attempt attempt) {
+        return !unlogged.containsKey(attempt.ticket());
+    }
+
+    /** How many attempts with an unknown outcome the log has not shown. */
+    long neverLanded() {
+        return unlogged.size();
+    }
+
     Versions versions() {
         return versions;
     }
@@ -162,6 +172,14 @@ public final class Ledger {
                     case Refused _ -> false;
                 },
                 () -> source + ":" + position + " holds " + attempt);
+        if (outcome instanceof Attempt.Unknown unknown) {
+            long lastSent = lastSentUpTo(position);
+            verdict.check(
+                    Promise.NEVER_LATE,
+                    lastSent <= unknown.precedesFrom(),
+                    () -> "%s:%d follows a commit that was sent %,d ms too late for that: %s"
+                            .formatted(source, position, (lastSent - unknown.precedesFrom()) / 1_000_000, attempt));
+        }
         Books replayed = books.copy();
         boolean possible = attempt.steps().stream().allMatch(step -> step.replay(replayed));
         verdict.check(

@@ -3,6 +3,8 @@ package io.freshet.checker.judge;
 /** What can be broken. The README gives each one's wording, and the check that covers it. */
 public enum Promise {
     SAVED_ONCE,
+    NEVER_LATE,
+    XACT_STATUS,
     POSITIONS,
     KEPT_LOG,
     SERIALIZABLE,
@@ -25,6 +27,7 @@ public enum Promise {
     FRESH,
     WRITES_RESUME,
     SAYS_WHY,
+    TRUE_LAG,
     STATUS_ANSWERS,
     RECOVERS,
     STAYS_UP

@@ -9,7 +9,7 @@ public record Books(Map<Long, Account> accounts, Map<Long, Receipt> writers) {
     /** Accounts are opened and closed among this many numbers, so the tables stay small and writers collide. */
     public static final int ACCOUNT_NUMBERS = 80;
 
-    public static final int WRITERS = 8;
+    public static final int WRITERS = 10;
 
     /** A row of {@link Table#ACCOUNTS}, without its key. */
     public record Account(long branch, long balance) {}

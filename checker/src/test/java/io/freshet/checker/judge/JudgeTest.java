@@ -19,6 +19,7 @@ import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,6 +27,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scripted histories, each with one flaw or none. In each, account 0 of branch 0 starts with 1000. */
 class JudgeTest {
@@ -119,6 +123,51 @@ class JudgeTest {
         assertThat(broken()).isEmpty();
         judge.ledger("orders").logged(3, logRows(1010));
         assertThat(broken()).containsExactly(Promise.SAVED_ONCE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void catchesADoubtfulCommitOnlyAfterOneSentSinceItsError(boolean isSentAfterError) throws SQLException {
+        Ledger ledger = judge.ledger("orders");
+        Attempt doubtful = ledger.sending(TICKET, DEPOSIT);
+        Attempt other = ledger.sending(8, List.of(new Step.Stamp(1, 8)));
+        ledger.answered(doubtful, new Unknown("40003", other.sentAt() + (isSentAfterError ? -1 : 1)));
+        ledger.answered(other, new Acknowledged(2));
+        ledger.logged(2, List.of(new Change(Table.WRITERS, List.of(1L, 0L, 0L), List.of(1L, 8L, 1L))));
+        ledger.logged(3, logRows(1005));
+        assertThat(broken()).isEqualTo(isSentAfterError ? Set.of(Promise.NEVER_LATE) : Set.of());
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "committed,true,true",
+        "committed,false,false",
+        "aborted,true,false",
+        "aborted,false,true",
+        ",true,false"
+    })
+    void comparesAStatusWithTheLog(String status, boolean lands, boolean isRight) throws SQLException {
+        Ledger ledger = judge.ledger("orders");
+        Attempt attempt = ledger.sending(TICKET, DEPOSIT);
+        ledger.answered(attempt, new Unknown("40003"));
+        judge.inquiries().told("test", new Inquiries.Inquiry("1", ledger, attempt), status);
+        judge.catchUp();
+        if (lands) {
+            ledger.logged(2, logRows(1005));
+        }
+        judge.conclude();
+        assertThat(broken()).isEqualTo(isRight ? Set.of() : Set.of(Promise.XACT_STATUS));
+    }
+
+    /** Half a minute after the only commit, the frontier without it is at least that old, and that with it at most. */
+    @ParameterizedTest
+    @CsvSource({"orders:1,5900,false", "orders:1,30000,true", "orders:2,5900,true", "orders:2,60000,false"})
+    void boundsALagByTheCommitsAroundItsFrontier(String frontier, long millis, boolean isRight) throws SQLException {
+        commit("orders");
+        long later = System.nanoTime() + Duration.ofSeconds(30).toNanos();
+        judge.told(new ReportedLag(
+                "test", ReportedLag.Route.CATALOG, "v", Frontier.parse(frontier), millis, later, later));
+        assertThat(broken()).isEqualTo(isRight ? Set.of() : Set.of(Promise.TRUE_LAG));
     }
 
     @Test

@@ -119,6 +119,19 @@ public final class BenchCluster implements Cluster, AutoCloseable {
     }
 
     @Override
+    public void killAll(Runnable whenDead) throws IOException {
+        List<String> all = admin.config().nodes().stream().map(NodeSpec::name).toList();
+        if (isHere()) {
+            cluster.down();
+            whenDead.run();
+            cluster.startStopped(all);
+        } else {
+            admin.client().crash(all, 0);
+            whenDead.run();
+        }
+    }
+
+    @Override
     public void lose(List<String> nodes, int secondsSilent) throws IOException {
         Map<String, AdminClient.Report> earlier = admin.reports(nodes);
         admin.client().pause(nodes, secondsSilent, true);

@@ -1,0 +1,141 @@
+package io.freshet.checker.client;
+
+import io.freshet.checker.cluster.Gateway;
+import io.freshet.checker.cluster.Pause;
+import io.freshet.checker.judge.Promise;
+import io.freshet.checker.model.Rows;
+import io.freshet.checker.model.View;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Makes a role, a grant or a table through one gateway. As soon as it shows, or its statement has failed, it is removed
+ * through the other. Nothing is made twice, so whatever is there afterwards came late or was applied again.
+ */
+public final class Registrar extends Errand {
+    private static final List<String> EXISTS_ALREADY = List.of("42710", "42P07");
+    private static final List<String> DOES_NOT_EXIST = List.of("42704", "42P01");
+    private static final Duration IMPATIENCE = Duration.ofMillis(500);
+
+    /** The statements about one thing. That which removes it has {@code %s} where IF EXISTS goes. */
+    private record Entry(String make, String remove, String find) {}
+
+    private final List<Entry> entries = new ArrayList<>();
+    private final List<String> grantees = new ArrayList<>();
+
+    public Registrar(Context context) {
+        super(context, "registrar", Duration.ofSeconds(1));
+    }
+
+    @Override
+    void takeTurn() {
+        Entry entry = nextEntry();
+        entries.add(entry);
+        Gateway first = gateway();
+        // Half of the statements run into a timeout if they are held up, and half lose their connections.
+        boolean hangsUp = entries.size() % 4 < 2;
+        moveOn();
+        CompletableFuture<Boolean> made =
+                CompletableFuture.supplyAsync(() -> make(entry, first, hangsUp), Thread::startVirtualThread);
+        reachedMidway();
+        boolean isSeen = false;
+        while (!made.isDone() && !isSeen) {
+            isSeen = persist(() -> exists(connection(), entry));
+        }
+        remove(entry, isSeen || made.join());
+        made.join();
+        Pause.millis(50);
+    }
+
+    @Override
+    public void review() {
+        catchUpWithCatalog();
+        for (Entry entry : entries) {
+            context.verdict()
+                    .check(
+                            Promise.NEVER_LATE,
+                            !persist(() -> exists(connection(), entry)),
+                            () -> entry.make + " has taken effect after a later statement undid it");
+        }
+        grantees.forEach(role -> persistIn("DROP ROLE IF EXISTS " + role));
+        disconnect();
+    }
+
+    private Entry nextEntry() {
+        String name = uniqueName("audit_entry");
+        return switch (entries.size() % 3) {
+            case 0 ->
+                new Entry(
+                        "CREATE ROLE " + name,
+                        "DROP ROLE %s " + name,
+                        "SELECT 1 FROM pg_roles WHERE rolname = '" + name + "'");
+            case 1 -> {
+                String role = persist(this::newGrantee);
+                String view = View.PAIRS.name();
+                yield new Entry(
+                        "GRANT SELECT ON " + view + " TO " + role,
+                        "REVOKE SELECT ON " + view + " FROM " + role,
+                        "SELECT 1 FROM pg_class WHERE relname = '%s' AND array_to_string(relacl, ',') LIKE '%%%s=%%'"
+                                .formatted(view, role));
+            }
+            default ->
+                new Entry(
+                        "CREATE TABLE orders." + name + " (id bigint PRIMARY KEY)",
+                        "DROP TABLE %s orders." + name,
+                        "SELECT 1 FROM information_schema.tables WHERE table_name = '" + name + "'");
+        };
+    }
+
+    private String newGrantee() throws SQLException {
+        grantees.add(uniqueName("audit_grantee"));
+        execute("CREATE ROLE " + grantees.getLast());
+        return grantees.getLast();
+    }
+
+    /** Says whether it was acknowledged. If not, it returns once the statement may no longer follow a later one. */
+    private boolean make(Entry entry, Gateway gateway, boolean hangsUp) {
+        try (Connection connection = gateway.connect(hangsUp ? IMPATIENCE : Duration.ofSeconds(10));
+                Statement sql = connection.createStatement()) {
+            sql.execute("SET statement_timeout = " + (hangsUp ? 0 : IMPATIENCE.toMillis()));
+            sql.execute(entry.make);
+            return true;
+        } catch (SQLException e) {
+            judge(entry.make, e, EXISTS_ALREADY);
+            Pause.millis(graceAfter(e).toMillis());
+            return false;
+        }
+    }
+
+    private void remove(Entry entry, boolean isThere) {
+        if (isThere) {
+            String statement = entry.remove.formatted("");
+            try {
+                execute(statement);
+                return;
+            } catch (SQLException e) {
+                judge(statement, e, DOES_NOT_EXIST);
+                moveOn();
+            }
+        }
+        persistIn(entry.remove.formatted("IF EXISTS"));
+    }
+
+    private void judge(String statement, SQLException error, List<String> signsOfARepeat) {
+        if (context.verdict()
+                .check(
+                        Promise.NEVER_LATE,
+                        !signsOfARepeat.contains(stateOf(error)),
+                        () -> statement + " was sent once, and got " + stateOf(error) + " " + error.getMessage())) {
+            failed(new SQLException(statement + ": " + error.getMessage(), stateOf(error), error));
+        }
+    }
+
+    private static boolean exists(Connection connection, Entry entry) throws SQLException {
+        return !Reader.query(connection, entry.find).equals(Rows.NONE);
+    }
+}
