@@ -6,31 +6,31 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /** A one-to-many relation between the slots of two tables, such as orders and their shipments. */
 public final class Links {
-    private final IntArrayList parents = new IntArrayList();
-    private final IntArrayList firstChildren = new IntArrayList();
-    private final IntArrayList nextSiblings = new IntArrayList();
+    private final PackedInts parents = new PackedInts(1);
+    private final PackedInts firstChildren = new PackedInts(1);
+    private final PackedInts nextSiblings = new PackedInts(1);
 
     public void link(int parent, int child) {
-        put(parents, child, parent);
-        put(nextSiblings, child, firstChild(parent));
-        put(firstChildren, parent, child);
+        parents.set(child, 0, parent);
+        nextSiblings.set(child, 0, firstChild(parent));
+        firstChildren.set(parent, 0, child);
     }
 
     public void unlink(int child) {
         int parent = parent(child);
         int previous = firstChild(parent);
         if (previous == child) {
-            firstChildren.set(parent, nextSibling(child));
+            firstChildren.set(parent, 0, nextSibling(child));
             return;
         }
         while (nextSibling(previous) != child) {
             previous = nextSibling(previous);
         }
-        nextSiblings.set(previous, nextSibling(child));
+        nextSiblings.set(previous, 0, nextSibling(child));
     }
 
     public int parent(int child) {
-        return parents.getInt(child);
+        return parents.get(child, 0);
     }
 
     public boolean hasChildren(int parent) {
@@ -46,17 +46,10 @@ public final class Links {
     }
 
     private int firstChild(int parent) {
-        return parent < firstChildren.size() ? firstChildren.getInt(parent) : NO_SLOT;
+        return firstChildren.get(parent, 0);
     }
 
     private int nextSibling(int child) {
-        return nextSiblings.getInt(child);
-    }
-
-    private static void put(IntArrayList list, int index, int value) {
-        while (list.size() <= index) {
-            list.add(NO_SLOT);
-        }
-        list.set(index, value);
+        return nextSiblings.get(child, 0);
     }
 }

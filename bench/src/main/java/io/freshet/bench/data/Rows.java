@@ -9,11 +9,10 @@ import java.util.List;
 public final class Rows {
     public static final int NO_SLOT = -1;
 
-    private static final int PAGE_ROWS = 1 << 14;
 
     private final Table table;
     private final int width;
-    private final List<int[]> pages = new ArrayList<>();
+    private final PackedInts values;
     private final IntArrayList freeSlots = new IntArrayList();
     private int slots;
     private int lastId;
@@ -21,6 +20,7 @@ public final class Rows {
     Rows(Table table) {
         this.table = table;
         this.width = table.columns().size();
+        this.values = new PackedInts(width);
     }
 
     public Table table() {
@@ -40,10 +40,9 @@ public final class Rows {
     /** Adds a row and returns its slot. */
     public int add(int... row) {
         int slot = freeSlots.isEmpty() ? slots++ : freeSlots.popInt();
-        if (slot == pages.size() * PAGE_ROWS) {
-            pages.add(new int[PAGE_ROWS * width]);
+        for (int column = 0; column < width; column++) {
+            values.set(slot, column, mirror(row[column]));
         }
-        System.arraycopy(row, 0, page(slot), offset(slot), width);
         return slot;
     }
 
@@ -52,16 +51,20 @@ public final class Rows {
     }
 
     public int get(int slot, Column column) {
-        return page(slot)[offset(slot) + column.index()];
+        return mirror(values.get(slot, column.index()));
     }
 
     public void set(int slot, Column column, int value) {
-        page(slot)[offset(slot) + column.index()] = value;
+        values.set(slot, column.index(), mirror(value));
     }
 
     /** A copy of the row in a slot. */
     public int[] row(int slot) {
-        return Arrays.copyOfRange(page(slot), offset(slot), offset(slot) + width);
+        int[] row = new int[width];
+        for (int column = 0; column < width; column++) {
+            row[column] = mirror(values.get(slot, column));
+        }
+        return row;
     }
 
     /** The rows in slots {@code from} (inclusive) to {@code to}, in COPY's text format. */
@@ -73,11 +76,8 @@ public final class Rows {
         return text.toString();
     }
 
-    private int[] page(int slot) {
-        return pages.get(slot / PAGE_ROWS);
-    }
-
-    private int offset(int slot) {
-        return slot % PAGE_ROWS * width;
+    /** Reverses the order of the negative numbers, so that {@link Format#NULL} is kept as -1, which takes no bits. */
+    private static int mirror(int value) {
+        return value < 0 ? value ^ Integer.MAX_VALUE : value;
     }
 }

@@ -1,5 +1,6 @@
 package io.freshet.bench.scenario;
 
+import java.util.stream.IntStream;
 import io.freshet.bench.data.Source;
 import io.freshet.bench.drive.BenchException;
 import io.freshet.bench.drive.Gateways;
@@ -46,6 +47,9 @@ public enum Scenario {
 
     private static final int SHARED_GATEWAYS = 2;
 
+    /** A few of the other sources' writers use the gateway that a partition takes, so some commits are left in doubt. */
+    private static final int CONNECTIONS_FOR_ONE_CUT_OFF = 51;
+
     /** After this, a subscriber leaves a gateway whose machine is gone. */
     private static final Duration SILENCE = Duration.ofMillis(1500);
 
@@ -91,7 +95,13 @@ public enum Scenario {
             EnumSet.allOf(Source.class).forEach(source -> dedicated.put(source, writers));
         }
         if (gatewayCount() > SHARED_GATEWAYS) {
-            dedicated.put(Source.CARRIERS, List.of(others.pollLastEntry().getValue()));
+            Endpoint cutOff = others.pollLastEntry().getValue();
+            List<Endpoint> usual = writers.isEmpty() ? List.copyOf(others.values()) : writers;
+            List<Endpoint> mixed = IntStream.range(0, CONNECTIONS_FOR_ONE_CUT_OFF)
+                    .mapToObj(turn -> turn == 0 ? cutOff : usual.get(turn % usual.size()))
+                    .toList();
+            EnumSet.allOf(Source.class).forEach(source -> dedicated.put(source, mixed));
+            dedicated.put(Source.CARRIERS, List.of(cutOff));
         }
         return new Gateways(List.copyOf(others.values()), dedicated, this == MACHINE_LOSS ? SILENCE : null);
     }

@@ -1,5 +1,11 @@
 package io.freshet.bench.verify;
 
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.Lock;
+import java.io.UncheckedIOException;
+import java.io.IOException;
+import java.util.UUID;
 import io.freshet.bench.data.Column;
 import io.freshet.bench.data.Copy;
 import io.freshet.bench.data.Source;
@@ -21,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * DuckDB with every version of every row. Each table is a view of the versions that were current at a position
- * held in a session variable, so the workload's views run unchanged at any frontier.
+ * held in a session variable, so the workload's views run unchanged at any frontier. It keeps them in a file beside the
+ * history, so its memory doesn't grow with the rows.
  */
 public final class Oracle implements AutoCloseable {
     /** DuckDB's own average is a float. This one is cut after 10 places, so rounding it to fewer is exact. */
@@ -29,7 +36,11 @@ public final class Oracle implements AutoCloseable {
             CREATE MACRO avg(x) AS
               CAST(CAST(sum(x) * 100 AS HUGEINT) * 100000000 // count(x) AS DECIMAL(27, 0)) * 0.0000000001""";
 
+    private final Path file;
     private final DuckDBConnection database;
+
+    /** Queries share the memory. One that runs out of it is tried again alone. */
+    private final ReadWriteLock memory = new ReentrantReadWriteLock(true);
 
     public Oracle(Workload workload, History history) throws SQLException {
         this(workload, Copy.ALONE, history);
@@ -37,9 +48,12 @@ public final class Oracle implements AutoCloseable {
 
     public Oracle(Workload workload, Copy copy, History history) throws SQLException {
         history.flush();
-        database = (DuckDBConnection) DriverManager.getConnection("jdbc:duckdb:");
+        file = history.directory().resolve("oracle-" + UUID.randomUUID() + ".db");
+        database = (DuckDBConnection) DriverManager.getConnection("jdbc:duckdb:" + file);
         try (Statement sql = database.createStatement()) {
-            sql.execute("SET temp_directory = " + literal(history.directory().resolve("spill")));
+            sql.execute("SET memory_limit = '3GB'");
+            // Each thread needs some memory that can't be spilled.
+            sql.execute("SET threads = " + Math.min(12, Runtime.getRuntime().availableProcessors()));
             sql.execute("SET GLOBAL integer_division = true");
             sql.execute(EXACT_AVERAGE);
             createTables(sql, workload, copy);
@@ -69,10 +83,27 @@ public final class Oracle implements AutoCloseable {
     @Override
     public void close() throws SQLException {
         database.close();
+        try {
+            Files.delete(file);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** A source that the frontier lacks has no position, so its tables are empty. */
     public Bag recompute(String from, Frontier frontier) throws SQLException {
+        try {
+            return query(from, frontier, memory.readLock());
+        } catch (SQLException e) {
+            if (!String.valueOf(e.getMessage()).contains("Out of Memory")) {
+                throw e;
+            }
+            return query(from, frontier, memory.writeLock());
+        }
+    }
+
+    private Bag query(String from, Frontier frontier, Lock share) throws SQLException {
+        share.lock();
         try (Connection session = database.duplicate();
                 Statement sql = session.createStatement()) {
             for (String source : frontier.sources()) {
@@ -81,6 +112,8 @@ public final class Oracle implements AutoCloseable {
             try (ResultSet rows = sql.executeQuery("SELECT CAST(COLUMNS(*) AS VARCHAR) FROM " + from)) {
                 return Bag.of(rows);
             }
+        } finally {
+            share.unlock();
         }
     }
 
@@ -98,17 +131,23 @@ public final class Oracle implements AutoCloseable {
         String name = copy.table(table);
         String versions = name.replace('.', '_');
         String columns = names(table.columns());
+        sql.execute("CREATE TABLE loaded AS FROM " + name);
         sql.execute("CREATE TABLE writes AS SELECT 0::BIGINT AS since, false AS deleted, * FROM " + name);
-        sql.execute("ALTER TABLE writes ALTER since SET DEFAULT 0");
-        sql.execute("ALTER TABLE writes ALTER deleted SET DEFAULT false");
         if (loaded != null) {
-            copy(sql, "writes (" + columns + ")", loaded);
+            copy(sql, "loaded", loaded);
         }
         copy(sql, "writes", changed);
+        // Most views read one region, and can skip the others' blocks.
+        boolean hasRegion = table.columns().stream().anyMatch(column -> column.sqlName().equals("region"));
         sql.execute("""
-                CREATE TABLE versions_of_%s AS
-                SELECT *, lead(since, 1, %d) OVER (PARTITION BY %s ORDER BY since) AS until FROM writes
-                QUALIFY NOT deleted""".formatted(versions, Long.MAX_VALUE, names(table.key())));
+                CREATE TABLE versions_of_%1$s AS FROM (
+                  SELECT %2$s, 0::BIGINT AS since, coalesce(first, %4$d) AS until
+                  FROM loaded LEFT JOIN (SELECT %3$s, min(since) AS first FROM writes GROUP BY ALL) USING (%3$s)
+                  UNION ALL
+                  SELECT %2$s, since, lead(since, 1, %4$d) OVER (PARTITION BY %3$s ORDER BY since) AS until FROM writes
+                  QUALIFY NOT deleted)
+                %5$s""".formatted(versions, columns, names(table.key()), Long.MAX_VALUE, hasRegion ? "ORDER BY region" : ""));
+        sql.execute("DROP TABLE loaded");
         sql.execute("DROP TABLE writes");
         sql.execute("DROP TABLE " + name);
         sql.execute("""
