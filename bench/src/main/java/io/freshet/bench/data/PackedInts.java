@@ -28,7 +28,8 @@ final class PackedInts {
             pages.add(new Page(pages.isEmpty() ? new int[columns + 1] : pages.getLast().starts));
         }
         long code = Integer.toUnsignedLong(value + 1);
-        int lacking = Long.SIZE - Long.numberOfLeadingZeros(code) - pages.get(number).bits(column);
+        int lacking =
+                Long.SIZE - Long.numberOfLeadingZeros(code) - pages.get(number).bits(column);
         if (lacking > 0) {
             pages.set(number, pages.get(number).widened(column, lacking));
         }

@@ -1,14 +1,10 @@
 package io.freshet.bench.data;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
 
 /** The rows of one table, each in a numbered slot. The slots of removed rows are used again; ids are not. */
 public final class Rows {
     public static final int NO_SLOT = -1;
-
 
     private final Table table;
     private final int width;

@@ -1,6 +1,5 @@
 package io.freshet.bench.scenario;
 
-import java.util.stream.IntStream;
 import io.freshet.bench.data.Source;
 import io.freshet.bench.drive.BenchException;
 import io.freshet.bench.drive.Gateways;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.stream.IntStream;
 
 /** The scenarios of the Lumen workload. */
 public enum Scenario {

@@ -1,17 +1,13 @@
 package io.freshet.bench.verify;
 
-import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.Lock;
-import java.io.UncheckedIOException;
-import java.io.IOException;
-import java.util.UUID;
 import io.freshet.bench.data.Column;
 import io.freshet.bench.data.Copy;
 import io.freshet.bench.data.Source;
 import io.freshet.bench.data.Table;
 import io.freshet.bench.data.Workload;
 import io.freshet.core.Frontier;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -21,6 +17,10 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.stream.Collectors;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
@@ -138,7 +138,8 @@ public final class Oracle implements AutoCloseable {
         }
         copy(sql, "writes", changed);
         // Most views read one region, and can skip the others' blocks.
-        boolean hasRegion = table.columns().stream().anyMatch(column -> column.sqlName().equals("region"));
+        boolean hasRegion =
+                table.columns().stream().anyMatch(column -> column.sqlName().equals("region"));
         sql.execute("""
                 CREATE TABLE versions_of_%1$s AS FROM (
                   SELECT %2$s, 0::BIGINT AS since, coalesce(first, %4$d) AS until
@@ -146,7 +147,8 @@ public final class Oracle implements AutoCloseable {
                   UNION ALL
                   SELECT %2$s, since, lead(since, 1, %4$d) OVER (PARTITION BY %3$s ORDER BY since) AS until FROM writes
                   QUALIFY NOT deleted)
-                %5$s""".formatted(versions, columns, names(table.key()), Long.MAX_VALUE, hasRegion ? "ORDER BY region" : ""));
+                %5$s""".formatted(
+                        versions, columns, names(table.key()), Long.MAX_VALUE, hasRegion ? "ORDER BY region" : ""));
         sql.execute("DROP TABLE loaded");
         sql.execute("DROP TABLE writes");
         sql.execute("DROP TABLE " + name);

@@ -21,7 +21,9 @@ class PackedIntsTest {
                 plain[at] = random.nextInt() >>> (Integer.SIZE - bits);
                 packed.set(at / columns, at % columns, plain[at]);
             }
-            assertThat(IntStream.range(0, plain.length).map(at -> packed.get(at / columns, at % columns)).toArray())
+            assertThat(IntStream.range(0, plain.length)
+                            .map(at -> packed.get(at / columns, at % columns))
+                            .toArray())
                     .isEqualTo(plain);
         }
     }

@@ -120,14 +120,18 @@ public abstract class Client {
     }
 
     final void disconnect() {
+        close(connection);
+        connection = null;
+    }
+
+    final void close(@Nullable Connection any) {
         try {
-            if (connection != null) {
-                connection.abort(Runnable::run);
+            if (any != null) {
+                any.abort(Runnable::run);
             }
         } catch (SQLException e) {
             context.verdict().note(label() + " could not close its connection: " + e);
         }
-        connection = null;
     }
 
     /** Records a failure, and checks that a fault can explain it. */

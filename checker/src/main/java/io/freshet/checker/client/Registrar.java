@@ -11,7 +11,10 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Makes a role, a grant or a table through one gateway. As soon as it shows, or its statement has failed, it is removed
@@ -25,6 +28,20 @@ public final class Registrar extends Errand {
     /** The statements about one thing. That which removes it has {@code %s} where IF EXISTS goes. */
     private record Entry(String make, String remove, String find) {}
 
+    /** A connection whose statements, if they are held up, either lose it or run into a timeout. */
+    private record Maker(Gateway gateway, boolean hangsUp) {
+        Connection connect() throws SQLException {
+            Connection connection = gateway.connect(hangsUp ? IMPATIENCE : Duration.ofSeconds(3));
+            try (Statement sql = connection.createStatement()) {
+                sql.execute("SET statement_timeout = " + (hangsUp ? 0 : IMPATIENCE.toMillis()));
+            }
+            return connection;
+        }
+    }
+
+    /** They stay open, so that a statement can be on its way to a gateway that has just been paused. */
+    private final Map<Maker, Connection> makers = new ConcurrentHashMap<>();
+
     private final List<Entry> entries = new ArrayList<>();
     private final List<String> grantees = new ArrayList<>();
 
@@ -36,13 +53,16 @@ public final class Registrar extends Errand {
     void takeTurn() {
         Entry entry = nextEntry();
         entries.add(entry);
-        Gateway first = gateway();
-        // Half of the statements run into a timeout if they are held up, and half lose their connections.
-        boolean hangsUp = entries.size() % 4 < 2;
-        moveOn();
+        int gateways = context.gateways().all().size();
+        Maker maker = new Maker(context.gateways().pick(entries.size()), entries.size() / gateways % 2 == 0);
+        if (gateway().equals(maker.gateway)) {
+            moveOn();
+        }
         CompletableFuture<Boolean> made =
-                CompletableFuture.supplyAsync(() -> make(entry, first, hangsUp), Thread::startVirtualThread);
-        reachedMidway();
+                CompletableFuture.supplyAsync(() -> make(entry, maker), Thread::startVirtualThread);
+        if (entries.size() > 2 * gateways) {
+            reachedMidway();
+        }
         boolean isSeen = false;
         while (!made.isDone() && !isSeen) {
             isSeen = persist(() -> exists(connection(), entry));
@@ -63,6 +83,7 @@ public final class Registrar extends Errand {
                             () -> entry.make + " has taken effect after a later statement undid it");
         }
         grantees.forEach(role -> persistIn("DROP ROLE IF EXISTS " + role));
+        makers.values().forEach(this::close);
         disconnect();
     }
 
@@ -98,14 +119,20 @@ public final class Registrar extends Errand {
     }
 
     /** Says whether it was acknowledged. If not, it returns once the statement may no longer follow a later one. */
-    private boolean make(Entry entry, Gateway gateway, boolean hangsUp) {
-        try (Connection connection = gateway.connect(hangsUp ? IMPATIENCE : Duration.ofSeconds(10));
-                Statement sql = connection.createStatement()) {
-            sql.execute("SET statement_timeout = " + (hangsUp ? 0 : IMPATIENCE.toMillis()));
-            sql.execute(entry.make);
+    private boolean make(Entry entry, Maker maker) {
+        try {
+            if (!makers.containsKey(maker)) {
+                makers.put(maker, maker.connect());
+            }
+            try (Statement sql = Objects.requireNonNull(makers.get(maker)).createStatement()) {
+                sql.execute(entry.make);
+            }
             return true;
         } catch (SQLException e) {
             judge(entry.make, e, EXISTS_ALREADY);
+            if (isConnectionLost(e)) {
+                close(makers.remove(maker));
+            }
             Pause.millis(graceAfter(e).toMillis());
             return false;
         }

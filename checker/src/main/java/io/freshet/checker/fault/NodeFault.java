@@ -95,6 +95,7 @@ record NodeFault(Blow blow, Target target, During during) implements Fault {
                     switch (during) {
                         case BIG_TRANSACTION -> stage.random().nextInt(1000, 4000);
                         case REPLACE -> 5000;
+                        case GRANTS -> 1500;
                         default -> 100;
                     });
         } else {
