@@ -2,6 +2,7 @@ package io.freshet.bench.drive;
 
 import io.freshet.bench.data.Workload;
 import io.freshet.bench.verify.Filter;
+import java.nio.charset.StandardCharsets;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
@@ -14,6 +15,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyOut;
 
 /** What one dispatcher looks at: a view, or its rows with one value, such as one depot's. */
 record Desk(String view, @Nullable Filter filter) {
@@ -50,10 +53,13 @@ record Desk(String view, @Nullable Filter filter) {
 
     private static List<String> values(Statement sql, String view, String column) throws SQLException {
         Set<String> values = new TreeSet<>();
-        try (ResultSet row = sql.executeQuery("SELECT " + column + " FROM " + view)) {
-            while (row.next()) {
-                values.add(row.getString(1));
-            }
+        // Unlike a result set, COPY doesn't gather all the rows in memory first.
+        CopyOut lines = sql.getConnection()
+                .unwrap(PGConnection.class)
+                .getCopyAPI()
+                .copyOut("COPY (SELECT " + column + " FROM " + view + ") TO STDOUT");
+        for (byte[] line = lines.readFromCopy(); line != null; line = lines.readFromCopy()) {
+            values.add(new String(line, 0, line.length - 1, StandardCharsets.UTF_8));
         }
         return List.copyOf(values);
     }

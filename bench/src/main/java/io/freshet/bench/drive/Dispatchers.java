@@ -2,13 +2,18 @@ package io.freshet.bench.drive;
 
 import io.freshet.bench.data.Workload;
 import io.freshet.bench.measure.Meters;
-import io.freshet.bench.verify.Bag;
+import io.freshet.bench.verify.History;
 import io.freshet.bench.verify.Sample;
+import io.freshet.bench.verify.Seen;
 import io.freshet.bench.wire.Loops;
+import io.freshet.core.Check;
 import io.freshet.core.Frontier;
 import io.netty.channel.EventLoop;
+import java.io.BufferedOutputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -87,21 +92,23 @@ public final class Dispatchers implements AutoCloseable {
 
     /** Reads every view whole, and keeps the rows for the oracle. */
     public void sampleWholeViews(Progress progress) {
+        History history = Check.notNull(run.history(), "the history");
         Parallel.map(views, Parallel.clientThreads(), (turn, view) -> {
+                    Path file = history.viewFile(view);
                     try (Connection connection = gateways.connect(turn);
-                            Statement sql = connection.createStatement();
-                            ResultSet rows = sql.executeQuery("SELECT * FROM " + view)) {
-                        String frontier = connection.unwrap(PGConnection.class).getParameterStatus("freshet.frontier");
+                            OutputStream lines = new BufferedOutputStream(Files.newOutputStream(file))) {
+                        PGConnection postgres = connection.unwrap(PGConnection.class);
+                        long rows = postgres.getCopyAPI().copyOut("COPY (SELECT * FROM " + view + ") TO STDOUT", lines);
+                        Frontier frontier = Frontier.parse(
+                                Objects.requireNonNullElse(postgres.getParameterStatus("freshet.frontier"), ""));
+                        if (Workload.isAlwaysEmpty(view) && rows > 0) {
+                            run.findings().phantom(view, "at " + frontier);
+                        }
                         progress.advance(1);
-                        return new Sample(
-                                Sample.Origin.WHOLE_VIEW,
-                                view,
-                                null,
-                                Frontier.parse(Objects.requireNonNullElse(frontier, "")),
-                                Bag.of(rows));
+                        return new Sample(Sample.Origin.WHOLE_VIEW, view, null, frontier, new Seen.InFile(file));
                     }
                 })
-                .forEach(this::keep);
+                .forEach(run.findings()::sample);
     }
 
     /** Drops every subscriber's connection, and returns when each has resumed and holds every commit made till now. */
@@ -140,13 +147,6 @@ public final class Dispatchers implements AutoCloseable {
     public void close() {
         readerLoop.close();
         subscriberLoops.close();
-    }
-
-    private void keep(Sample sample) {
-        if (Workload.isAlwaysEmpty(sample.view()) && sample.rows().distinctRows() > 0) {
-            run.findings().phantom(sample.view(), "at " + sample.frontier());
-        }
-        run.findings().sample(sample);
     }
 
     private List<List<Desk>> drawDesks(SplittableRandom random) {

@@ -9,7 +9,7 @@ import java.util.StringJoiner;
 import java.util.function.ObjLongConsumer;
 
 /** Rows with signed counts. A row is its values' text forms with tabs between them, and {@code \N} for a null. */
-public final class Bag {
+public final class Bag implements Seen {
     private final Object2LongOpenHashMap<String> counts;
 
     public Bag() {

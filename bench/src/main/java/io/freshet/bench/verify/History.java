@@ -78,6 +78,11 @@ public final class History {
         Files.delete(before);
     }
 
+    /** Where a view is written when it is read whole. */
+    public Path viewFile(String view) {
+        return directory.resolve(view + ".view.tsv");
+    }
+
     Path directory() {
         return directory;
     }

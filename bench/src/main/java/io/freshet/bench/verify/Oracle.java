@@ -72,8 +72,15 @@ public final class Oracle implements AutoCloseable {
 
     /** Says how a sample differs from the recomputation, if it does. */
     public Optional<String> judge(Sample sample) throws SQLException {
-        Bag difference = sample.rows().copy();
-        difference.addAll(recompute(sample.view() + Filter.where(sample.filter()), sample.frontier()), -1);
+        String from = sample.view() + Filter.where(sample.filter());
+        Bag difference = switch (sample.rows()) {
+            case Bag seen -> {
+                Bag rest = seen.copy();
+                rest.addAll(recompute(from, sample.frontier()), -1);
+                yield rest;
+            }
+            case Seen.InFile(Path seen) -> differences(seen, from, sample.frontier());
+        };
         return difference.distinctRows() == 0
                 ? Optional.empty()
                 : Optional.of("%s: %d rows are extra (+) or missing (-), such as %s"
@@ -92,24 +99,43 @@ public final class Oracle implements AutoCloseable {
 
     /** A source that the frontier lacks has no position, so its tables are empty. */
     public Bag recompute(String from, Frontier frontier) throws SQLException {
+        return query("SELECT CAST(COLUMNS(*) AS VARCHAR) FROM " + from, frontier);
+    }
+
+    /** Up to 10,000 of the rows that a file has too often (positive) or too seldom. */
+    private Bag differences(Path seen, String from, Frontier frontier) throws SQLException {
+        Bag difference = new Bag();
+        query("""
+                SELECT sum(copies), line FROM (
+                  SELECT line, 1 AS copies FROM read_csv(%s, columns = {line: 'VARCHAR'}, delim = '\1', quote = '',
+                                                         header = false, auto_detect = false)
+                  UNION ALL
+                  SELECT concat_ws('\t', *COLUMNS(*)), -1
+                  FROM (SELECT coalesce(CAST(COLUMNS(*) AS VARCHAR), '\\N') FROM %s))
+                GROUP BY line HAVING sum(copies) <> 0 LIMIT 10000""".formatted(literal(seen), from), frontier)
+                .forEach((row, _) -> difference.add(row.split("\t", 2)[1], Long.parseLong(row.split("\t", 2)[0])));
+        return difference;
+    }
+
+    private Bag query(String query, Frontier frontier) throws SQLException {
         try {
-            return query(from, frontier, memory.readLock());
+            return query(query, frontier, memory.readLock());
         } catch (SQLException e) {
             if (!String.valueOf(e.getMessage()).contains("Out of Memory")) {
                 throw e;
             }
-            return query(from, frontier, memory.writeLock());
+            return query(query, frontier, memory.writeLock());
         }
     }
 
-    private Bag query(String from, Frontier frontier, Lock share) throws SQLException {
+    private Bag query(String query, Frontier frontier, Lock share) throws SQLException {
         share.lock();
         try (Connection session = database.duplicate();
                 Statement sql = session.createStatement()) {
             for (String source : frontier.sources()) {
                 sql.execute("SET VARIABLE " + source + " = " + frontier.position(source) + "::BIGINT");
             }
-            try (ResultSet rows = sql.executeQuery("SELECT CAST(COLUMNS(*) AS VARCHAR) FROM " + from)) {
+            try (ResultSet rows = sql.executeQuery(query)) {
                 return Bag.of(rows);
             }
         } finally {

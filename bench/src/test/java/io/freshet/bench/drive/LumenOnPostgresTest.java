@@ -14,19 +14,24 @@ import io.freshet.bench.verify.Findings;
 import io.freshet.bench.verify.History;
 import io.freshet.bench.verify.Oracle;
 import io.freshet.bench.verify.Sample;
+import io.freshet.bench.verify.Seen;
 import io.freshet.bench.wire.Endpoint;
 import io.freshet.core.Frontier;
 import io.freshet.testkit.PostgresServer;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -79,7 +84,7 @@ class LumenOnPostgresTest {
     @Test
     void theOracleAgreesWithPostgresAtEachFrontier() throws SQLException {
         assertThat(AFTER).hasSize(64);
-        assertThat(AFTER.stream().filter(sample -> sample.rows().distinctRows() > 0))
+        assertThat(AFTER.stream().filter(sample -> ((Bag) sample.rows()).distinctRows() > 0))
                 .hasSizeGreaterThan(50);
         for (int i = 0; i < AFTER.size(); i++) {
             assertThat(oracle.judge(BEFORE.get(i))).isEmpty();
@@ -92,6 +97,25 @@ class LumenOnPostgresTest {
         Sample totals = named("shipment_totals");
         assertThat(oracle.judge(new Sample(totals.origin(), totals.view(), null, LOADED, totals.rows())))
                 .hasValueSatisfying(text -> assertThat(text).contains("shipment_totals", "2 rows"));
+    }
+
+    @Test
+    void theOracleJudgesRowsInAFileAlike(@TempDir Path folder) throws SQLException, IOException {
+        for (Sample sample : AFTER) {
+            List<String> lines = new ArrayList<>();
+            ((Bag) sample.rows()).forEach((row, copies) -> lines.addAll(Collections.nCopies((int) copies, row)));
+            Path file = Files.write(folder.resolve(sample.view()), lines);
+            Sample inFile = new Sample(sample.origin(), sample.view(), null, sample.frontier(), new Seen.InFile(file));
+            assertThat(oracle.judge(inFile)).isEmpty();
+            if (!lines.isEmpty()) {
+                Files.write(file, lines.subList(0, 1), StandardOpenOption.APPEND);
+                assertThat(oracle.judge(inFile))
+                        .hasValueSatisfying(text -> assertThat(text).contains("1 rows", "+1 ("));
+                Files.write(file, lines.subList(1, lines.size()));
+                assertThat(oracle.judge(inFile))
+                        .hasValueSatisfying(text -> assertThat(text).contains("1 rows", "-1 ("));
+            }
+        }
     }
 
     @Test

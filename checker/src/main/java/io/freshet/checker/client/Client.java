@@ -149,7 +149,8 @@ public abstract class Client {
     /** Hands the judge a lag that has just arrived, and was measured no earlier than a monotonic time. */
     final void told(ReportedLag.Route route, View view, Frontier frontier, long millis, long notBefore) {
         context.judge()
-                .told(new ReportedLag(label(), route, view.name(), frontier, millis, notBefore, System.nanoTime()));
+                .told(new ReportedLag(
+                        label(), route, view.name(), frontier, frontier, millis, notBefore, System.nanoTime()));
     }
 
     /** A setting that arrives as a ParameterStatus message. */

@@ -98,7 +98,7 @@ public final class Subscriber extends Client implements Meter.Waiter {
             do {
                 Feed.Update update = feed.next();
                 if (isServed && style == Style.PROBE) {
-                    passOn(update.lags());
+                    passOnLags(update);
                 }
                 received(update, least);
                 isServed = true;
@@ -132,13 +132,15 @@ public final class Subscriber extends Client implements Meter.Waiter {
         };
     }
 
-    /** A notice names no frontier. All but the last before a line must be about the last frontier that was closed. */
-    private void passOn(List<Feed.Lag> lags) {
+    /** A notice names no frontier. It is about the last that was closed or, if no other notice follows, perhaps the next. */
+    private void passOnLags(Feed.Update update) {
         ReportedLag.Route by = route == Route.HTTP ? ReportedLag.Route.HTTP_EVENT : ReportedLag.Route.SQL_NOTICE;
-        for (Feed.Lag lag : lags.subList(0, Math.max(0, lags.size() - 1))) {
+        for (int i = 0; i < update.lags().size(); i++) {
+            Feed.Lag lag = update.lags().get(i);
+            Frontier latest = i == update.lags().size() - 1 ? update.frontier() : frontier;
             context.judge()
                     .told(new ReportedLag(
-                            label(), by, view.name(), frontier, lag.millis(), lag.notBefore(), lag.notAfter()));
+                            label(), by, view.name(), frontier, latest, lag.millis(), lag.notBefore(), lag.notAfter()));
         }
     }
 

@@ -5,11 +5,19 @@ import io.freshet.checker.model.Frontier;
 /**
  * How old a client was told that a frontier is.
  *
+ * @param orUpTo the same frontier, or if the report may be about a later one, the latest
  * @param notBefore the earliest monotonic time at which the gateway can have measured it
  * @param notAfter the latest
  */
 public record ReportedLag(
-        String client, Route route, String view, Frontier frontier, long millis, long notBefore, long notAfter) {
+        String client,
+        Route route,
+        String view,
+        Frontier frontier,
+        Frontier orUpTo,
+        long millis,
+        long notBefore,
+        long notAfter) {
     /** Where a lag is given. */
     public enum Route {
         SETTING,
