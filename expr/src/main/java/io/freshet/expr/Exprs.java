@@ -51,7 +51,12 @@ public final class Exprs {
      */
     public static Expr key(Expr value) {
         SqlType type = value.type().withoutModifier();
-        return type.hasUniqueEncoding() ? value : new Expr.Call(KEY, List.of(value), type);
+        return type.hasUniqueEncoding() ? value : new Expr.Call(KEY, List.of(value), keyType(type));
+    }
+
+    /** Under a nondeterministic collation the key is not a string, but bytes that have the strings' order. */
+    private static SqlType keyType(SqlType type) {
+        return type.collation().deterministic() ? type : type.isArray() ? SqlType.BYTEA.array() : SqlType.BYTEA;
     }
 
     /** The message of the ERROR that an expression gives, or NULL if it gives none. This itself never fails. */
@@ -206,7 +211,7 @@ public final class Exprs {
             case TEXT, VARCHAR -> true;
             case INT4 -> from.kind() == TypeKind.INT2;
             case INT8, NUMERIC, FLOAT8 -> from.kind().isInteger() || from.kind() == to.kind();
-            default -> from.kind() == to.kind() && !to.isArray();
+            default -> from.isSameType(to);
         };
     }
 }

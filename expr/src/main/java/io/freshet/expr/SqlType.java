@@ -1,5 +1,7 @@
 package io.freshet.expr;
 
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -11,8 +13,14 @@ import org.jspecify.annotations.Nullable;
  * @param modifier PostgreSQL's {@code atttypmod}, exactly as a RowDescription carries it; -1 for none. An array has
  *     its element's.
  * @param element the type of an array's elements; null for every other kind
+ * @param collated a string's collation; null for C. An array's is on its element, as its detail is.
  */
-public record SqlType(TypeKind kind, int modifier, @Nullable SqlType element) {
+public record SqlType(
+        TypeKind kind,
+        int modifier,
+        @Nullable SqlType element,
+        @Nullable Collated collated,
+        @Nullable TypeDetail detail) {
     public static final int NO_MODIFIER = -1;
 
     public static final SqlType UNKNOWN = of(TypeKind.UNKNOWN);
@@ -39,6 +47,17 @@ public record SqlType(TypeKind kind, int modifier, @Nullable SqlType element) {
     public static final SqlType JSON = of(TypeKind.JSON);
     public static final SqlType JSONB = of(TypeKind.JSONB);
 
+    public static final SqlType XID8 = of(TypeKind.XID8);
+    public static final SqlType MONEY = of(TypeKind.MONEY);
+
+    /** Enums' OIDs are drawn from their names, in pairs from here on: far above any that is built in. */
+    private static final int FIRST_ENUM_OID = 1 << 30;
+
+    /** A type with no collation and no detail. */
+    public SqlType(TypeKind kind, int modifier, @Nullable SqlType element) {
+        this(kind, modifier, element, null, null);
+    }
+
     /** The scalar type of this kind, without a modifier. */
     public static SqlType of(TypeKind kind) {
         return new SqlType(kind, NO_MODIFIER, null);
@@ -56,13 +75,18 @@ public record SqlType(TypeKind kind, int modifier, @Nullable SqlType element) {
         return TypeNames.lookup(name, modifiers);
     }
 
+    /** Whether {@link #named} knows the name. */
+    public static boolean isNamed(String name) {
+        return TypeNames.isKnown(name);
+    }
+
     /** The type with this OID, if it is supported. OID 0, which a client sends for "you decide", is unknown. */
     public static Optional<SqlType> ofOid(int oid) {
         if (oid == 0) {
             return Optional.of(UNKNOWN);
         }
         for (TypeKind kind : TypeKind.values()) {
-            if (kind != TypeKind.ARRAY && (kind.oid() == oid || kind.arrayOid() == oid)) {
+            if (kind.isComplete() && (kind.oid() == oid || kind.arrayOid() == oid)) {
                 return Optional.of(kind.oid() == oid ? of(kind) : of(kind).array());
             }
         }
@@ -91,8 +115,92 @@ public record SqlType(TypeKind kind, int modifier, @Nullable SqlType element) {
         return Objects.requireNonNull(element, "not an array");
     }
 
+    /** The type itself, or an array's element. */
+    public SqlType scalar() {
+        return element == null ? this : element;
+    }
+
+    /** The OID that clients are told. */
     public int oid() {
+        if (scalar().detail instanceof TypeDetail.Enumeration named) {
+            int pair = Math.floorMod((named.schema() + "." + named.name()).hashCode(), FIRST_ENUM_OID / 2);
+            return FIRST_ENUM_OID + 2 * pair + (element == null ? 0 : 1);
+        }
         return element == null ? kind.oid() : element.kind.arrayOid();
+    }
+
+    /** Whether SQL calls them one type, whatever their modifiers and collations. */
+    public boolean isSameType(SqlType other) {
+        TypeKind own = scalar().kind;
+        return kind == other.kind
+                && own == other.scalar().kind
+                && ((own.isComplete() && own != TypeKind.MONEY)
+                        || Objects.equals(scalar().detail, other.scalar().detail));
+    }
+
+    /** Whether it is a string or an array of them. */
+    public boolean isCollatable() {
+        return scalar().kind.isString();
+    }
+
+    /** The collation of a string, or of an array's strings. */
+    public Collation collation() {
+        Collated own = scalar().collated;
+        return own == null ? Collation.C : own.collation();
+    }
+
+    /** With this collation, if it can have one. */
+    public SqlType with(@Nullable Collated newCollated) {
+        return !isCollatable() || Objects.equals(scalar().collated, newCollated)
+                ? this
+                : withScalar(new SqlType(scalar().kind, modifier, null, newCollated, scalar().detail));
+    }
+
+    public SqlType withDetail(@Nullable TypeDetail newDetail) {
+        return withScalar(new SqlType(scalar().kind, modifier, null, scalar().collated, newDetail));
+    }
+
+    private SqlType withScalar(SqlType scalar) {
+        return isArray() ? scalar.array() : scalar;
+    }
+
+    /** The collation of the database that a {@code citext} or {@code jsonb} value belongs to. */
+    public Collation databaseCollation() {
+        return scalar().detail instanceof TypeDetail.DatabaseCollation(Collation collation) ? collation : Collation.C;
+    }
+
+    public TypeDetail.Currency currency() {
+        return detail instanceof TypeDetail.Currency currency ? currency : TypeDetail.Currency.C;
+    }
+
+    /** Whether its text depends on the time zone. */
+    public boolean holdsInstants() {
+        return scalar().kind == TypeKind.TIMESTAMPTZ || scalar().kind == TypeKind.TSTZRANGE;
+    }
+
+    /** As it is read and written in this time zone, where null is UTC. */
+    public SqlType inZone(@Nullable String zone) {
+        return holdsInstants() && !Objects.equals(zone, zone())
+                ? withDetail(zone == null ? null : new TypeDetail.Zone(zone))
+                : this;
+    }
+
+    /** Null for UTC. */
+    public @Nullable String zone() {
+        return scalar().detail instanceof TypeDetail.Zone(String name) ? name : null;
+    }
+
+    /**
+     * A type that reads a server's text for this one into the same encoding. Types that differ only in what their values
+     * mean, such as in a collation, a varchar's length or an enum's labels, have the same.
+     */
+    public SqlType storedAs() {
+        return withScalar(
+                switch (scalar().kind) {
+                    case VARCHAR, CITEXT, ENUM, OPAQUE -> TEXT;
+                    case MONEY -> MONEY.withDetail(TypeDetail.Currency.ANY);
+                    default -> new SqlType(scalar().kind, modifier, null);
+                });
     }
 
     public boolean hasModifier() {
@@ -103,7 +211,7 @@ public record SqlType(TypeKind kind, int modifier, @Nullable SqlType element) {
         if (!hasModifier()) {
             return this;
         }
-        return element == null ? of(kind) : element.withoutModifier().array();
+        return withScalar(new SqlType(scalar().kind, NO_MODIFIER, null, scalar().collated, scalar().detail));
     }
 
     /** The most characters of a {@code varchar(n)} or {@code char(n)}. */
@@ -131,9 +239,42 @@ public record SqlType(TypeKind kind, int modifier, @Nullable SqlType element) {
         return hasModifier() ? IntervalFields.ofMask(modifier >>> 16) : IntervalFields.ALL;
     }
 
-    /** Whether values can be compared, sorted and grouped. */
+    /** Whether values have an equality, and so can be grouped. Then they also have an order, if only Freshet's own. */
     public boolean isComparable() {
-        return element == null ? kind != TypeKind.JSON : element.isComparable();
+        return scalar().kind != TypeKind.JSON
+                && !(scalar().detail instanceof TypeDetail.Opaque opaque && !opaque.exactEquality());
+    }
+
+    /** Refuses a type whose equality in PostgreSQL can't be reproduced. */
+    public void requireEquality() {
+        if (scalar().kind == TypeKind.OPAQUE && !isComparable()) {
+            throw refusal("comparing or grouping");
+        }
+        if (scalar().kind == TypeKind.CITEXT) {
+            databaseCollation().requireLetters();
+        }
+        collation().requireEquality();
+    }
+
+    /** Refuses a type whose order in PostgreSQL can't be reproduced. */
+    public void requireOrder() {
+        if (scalar().kind == TypeKind.OPAQUE) {
+            throw refusal("ordering");
+        }
+        requireEquality();
+        (scalar().kind == TypeKind.JSONB ? databaseCollation() : collation()).requireOrder();
+    }
+
+    /** The error for doing something, such as "ordering", with a type of which Freshet has only the text. */
+    public SqlException refusal(String doing) {
+        return new SqlException(
+                SqlState.FEATURE_NOT_SUPPORTED,
+                doing + " values of type " + this + " is not supported; cast them with ::text to use their text");
+    }
+
+    /** Whether every value is BYTES, and SQL's order and equality are those of unsigned bytes. */
+    public boolean isPlainBytes() {
+        return kind.isPlainBytes() && (collated == null || collated.collation().isBytewise());
     }
 
     /**
@@ -141,11 +282,13 @@ public record SqlType(TypeKind kind, int modifier, @Nullable SqlType element) {
      * {@code Exprs.key}. {@code numeric(p, s)} has, but only among values of one scale.
      */
     public boolean hasUniqueEncoding() {
-        return switch (kind) {
-            case NUMERIC, BPCHAR -> hasModifier();
-            case ARRAY -> elementType().hasUniqueEncoding();
-            default -> kind.isPlainWord() || kind.isPlainBytes();
-        };
+        return collation().deterministic()
+                && switch (kind) {
+                    case NUMERIC, BPCHAR -> hasModifier();
+                    case ENUM, OPAQUE, INT4RANGE, INT8RANGE, DATERANGE, TSRANGE, TSTZRANGE -> true;
+                    case ARRAY -> elementType().hasUniqueEncoding();
+                    default -> kind.isPlainWord() || kind.isPlainBytes();
+                };
     }
 
     /** The name as PostgreSQL's {@code format_type} gives it, such as {@code numeric(12,2)}. */

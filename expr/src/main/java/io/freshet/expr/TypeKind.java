@@ -1,5 +1,7 @@
 package io.freshet.expr;
 
+import org.jspecify.annotations.Nullable;
+
 /** A type without its modifier, with its facts from PostgreSQL's {@code pg_type} and its form in a row. */
 public enum TypeKind {
     /** A quoted literal, NULL or parameter whose type its context has yet to decide. BYTES: UTF-8. */
@@ -48,6 +50,27 @@ public enum TypeKind {
     JSON(114, 199, "json", "json", 'U', -1),
     /** BYTES: the normalised text. */
     JSONB(3802, 3807, "jsonb", "jsonb", 'U', -1),
+    /** WORD, below 2^63. */
+    XID8(5069, 271, "xid8", "xid8", 'U', 8),
+    /** WORD: a count of the currency's smallest unit. */
+    MONEY(790, 791, "money", "money", 'N', 8),
+    /** BYTES: see {@code Network}. */
+    INET(869, 1041, "inet", "inet", 'I', -1),
+    /** BYTES: as {@link #INET}. */
+    CIDR(650, 651, "cidr", "cidr", 'I', -1),
+    /** BYTES, as for all ranges: see {@code Range}. */
+    INT4RANGE(3904, 3905, "int4range", "int4range", 'R', -1),
+    INT8RANGE(3926, 3927, "int8range", "int8range", 'R', -1),
+    NUMRANGE(3906, 3907, "numrange", "numrange", 'R', -1),
+    DATERANGE(3912, 3913, "daterange", "daterange", 'R', -1),
+    TSRANGE(3908, 3909, "tsrange", "tsrange", 'R', -1),
+    TSTZRANGE(3910, 3911, "tstzrange", "tstzrange", 'R', -1),
+    /** Text that is compared in lower case. BYTES: UTF-8. An extension has no fixed OIDs, so these are Freshet's. */
+    CITEXT(16_385, 16_386, "citext", "citext", 'S', -1),
+    /** The enum that {@link SqlType#detail()} describes. BYTES: the label. */
+    ENUM(3500, 0, "anyenum", "anyenum", 'E', 4),
+    /** The type that {@link SqlType#detail()} names. BYTES: the server's text, and clients are told that it is text. */
+    OPAQUE(25, 1009, "text", "text", 'U', -1),
     /** A one-dimensional array of {@link SqlType#element()}, indexed from 1. BYTES: the elements as a row. */
     ARRAY(2277, 0, "anyarray", "anyarray", 'A', -1);
 
@@ -99,8 +122,26 @@ public enum TypeKind {
     /** Whether resolution favours this kind within its category ({@code typispreferred}). */
     public boolean isPreferred() {
         return switch (this) {
-            case BOOLEAN, FLOAT8, OID, TEXT, TIMESTAMPTZ, INTERVAL -> true;
+            case BOOLEAN, FLOAT8, OID, TEXT, TIMESTAMPTZ, INTERVAL, INET -> true;
             default -> false;
+        };
+    }
+
+    /** Whether the kind alone makes a type, which SQL can then name. */
+    public boolean isComplete() {
+        return this != ARRAY && this != ENUM && this != OPAQUE;
+    }
+
+    /** The kind of a range's bounds; null for what is not a range. */
+    public @Nullable TypeKind boundKind() {
+        return switch (this) {
+            case INT4RANGE -> INT4;
+            case INT8RANGE -> INT8;
+            case NUMRANGE -> NUMERIC;
+            case DATERANGE -> DATE;
+            case TSRANGE -> TIMESTAMP;
+            case TSTZRANGE -> TIMESTAMPTZ;
+            default -> null;
         };
     }
 
@@ -119,15 +160,15 @@ public enum TypeKind {
     /** Whether every value is a WORD, and SQL's order and equality are those of signed longs. */
     public boolean isPlainWord() {
         return switch (this) {
-            case BOOLEAN, INT2, INT4, INT8, OID, CHAR, DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> true;
+            case BOOLEAN, INT2, INT4, INT8, OID, CHAR, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, XID8, MONEY -> true;
             default -> false;
         };
     }
 
-    /** Whether every value is BYTES, and SQL's order and equality are those of unsigned bytes. */
+    /** Whether every value is BYTES, and without a collation SQL's order and equality are those of unsigned bytes. */
     public boolean isPlainBytes() {
         return switch (this) {
-            case UNKNOWN, TEXT, VARCHAR, NAME, UUID, BYTEA -> true;
+            case UNKNOWN, TEXT, VARCHAR, NAME, UUID, BYTEA, INET, CIDR -> true;
             default -> false;
         };
     }

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Types' names and modifiers, to and from SQL text. */
 final class TypeNames {
@@ -22,9 +23,6 @@ final class TypeNames {
     private static final Set<String> UNSUPPORTED = Set.of(
             "timetz",
             "time with time zone",
-            "money",
-            "inet",
-            "cidr",
             "macaddr",
             "bit",
             "varbit",
@@ -34,12 +32,6 @@ final class TypeNames {
             "tsvector",
             "tsquery",
             "jsonpath",
-            "int4range",
-            "int8range",
-            "numrange",
-            "daterange",
-            "tsrange",
-            "tstzrange",
             "serial",
             "bigserial",
             "smallserial",
@@ -53,18 +45,26 @@ final class TypeNames {
     private static Map<String, TypeKind> kindsByName() {
         Map<String, TypeKind> kinds = new HashMap<>();
         for (TypeKind kind : TypeKind.values()) {
-            if (kind != TypeKind.ARRAY) {
+            if (kind.isComplete()) {
                 kinds.put(kind.catalogName(), kind);
                 kinds.put(kind.sqlName(), kind);
             }
         }
         kinds.put("int", TypeKind.INT4);
+        kinds.put("public.citext", TypeKind.CITEXT);
         kinds.put("decimal", TypeKind.NUMERIC);
         kinds.put("dec", TypeKind.NUMERIC);
         kinds.put("char", TypeKind.BPCHAR);
         kinds.put("char varying", TypeKind.VARCHAR);
         kinds.put("pg_catalog.char", TypeKind.CHAR);
         return kinds;
+    }
+
+    static boolean isKnown(String qualifiedName) {
+        String name = qualifiedName.replace("pg_catalog.", "");
+        return KINDS.containsKey(name)
+                || name.equals("float")
+                || Stream.of(IntervalFields.values()).anyMatch(fields -> name.equals(fields.typeName()));
     }
 
     static SqlType lookup(String qualifiedName, List<Integer> modifiers) {
@@ -137,7 +137,9 @@ final class TypeNames {
     }
 
     static String format(SqlType type) {
-        String name = type.kind().sqlName();
+        String name = type.detail() instanceof TypeDetail.Named named
+                ? named.name()
+                : type.kind().sqlName();
         if (type.isArray()) {
             return type.elementType() + "[]";
         }

@@ -44,15 +44,18 @@ class FunctionsTest {
     /** Their integers are kept small, since a result grows with them or PostgreSQL's own arithmetic wraps. */
     private static final Set<String> GROWING = Set.of("repeat", "lpad", "rpad", "round", "trunc", "right");
 
-    /** They refuse some templates by name. */
-    private static final Set<String> PARTIAL = Set.of("to_char", "to_number");
+    /** They refuse some inputs by name. */
+    private static final Set<String> PARTIAL = Set.of("to_char", "to_number", "abbrev");
 
     private static final List<SqlType> ELEMENTS = List.of(SqlType.INT4, SqlType.NUMERIC, SqlType.TEXT);
 
     private final Samples samples = new Samples();
 
+    /** Enums exist only in followed databases, and are tested with those. */
     static List<String> names() {
-        return Builtins.names().stream().filter(name -> !name.startsWith("$")).toList();
+        return Builtins.names().stream()
+                .filter(name -> !name.startsWith("$") && !name.startsWith("enum_"))
+                .toList();
     }
 
     @ParameterizedTest
@@ -98,6 +101,12 @@ class FunctionsTest {
         if (ours.failedWith(SqlState.UNDEFINED_FUNCTION)) {
             return theirs.failedWith(SqlState.AMBIGUOUS_FUNCTION);
         }
+        if (ours.failedWith(SqlState.AMBIGUOUS_FUNCTION)) {
+            // We have an overload for each range, where PostgreSQL has one that is polymorphic.
+            return signature.result() instanceof TypePattern.Exact(SqlType type)
+                    && type.kind().boundKind() != null
+                    && theirs.failedWith(SqlState.DATATYPE_MISMATCH);
+        }
         return !ours.failed()
                 && (theirs.failedWith(SqlState.AMBIGUOUS_FUNCTION)
                         || (polymorphic
@@ -127,7 +136,7 @@ class FunctionsTest {
     private SqlType draw(TypePattern pattern, SqlType element) {
         return switch (pattern) {
             case TypePattern.Exact(SqlType type) -> type;
-            case TypePattern.Family.ANYELEMENT -> element;
+            case TypePattern.Family.ANYELEMENT, TypePattern.Family.ANYENUM -> element;
             case TypePattern.Family.ANYARRAY -> element.array();
             case TypePattern.Family.ANY -> samples.pick(Samples.TYPES);
             case TypePattern.Family.ANYNONARRAY ->

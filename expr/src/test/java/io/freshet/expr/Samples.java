@@ -27,7 +27,7 @@ final class Samples {
     static final int ROUNDS = Integer.getInteger("freshet.rounds", 1);
     static final List<SqlType> TYPES = Stream.concat(
                     Arrays.stream(TypeKind.values())
-                            .filter(kind -> kind != TypeKind.UNKNOWN && kind != TypeKind.ARRAY)
+                            .filter(kind -> kind.isComplete() && kind != TypeKind.UNKNOWN && kind != TypeKind.CITEXT)
                             .map(SqlType::of),
                     Stream.of(SqlType.INT4, SqlType.NUMERIC, SqlType.TEXT, SqlType.TIMESTAMP)
                             .map(SqlType::array))

@@ -61,12 +61,13 @@ public final class Pushdown {
                 .toList();
     }
 
-    /** From {@code a = b} and {@code a = 5} follows {@code b = 5}. */
+    /** From {@code a = b} and {@code a < 5} follows {@code b < 5}, unless their collations differ. */
     private static List<Expr> withImplied(List<Expr> conditions) {
         Set<Expr> all = new LinkedHashSet<>(conditions);
         for (Expr link : conditions) {
             if (link instanceof Expr.Compare(Comparison operator, Expr.Column a, Expr.Column b)
-                    && operator == Comparison.EQUAL) {
+                    && operator == Comparison.EQUAL
+                    && a.type().collation().equals(b.type().collation())) {
                 for (Expr known : conditions) {
                     if (known instanceof Expr.Compare(Comparison test, Expr column, Expr constant)
                             && Exprs.columns(constant).isEmpty()

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param since where it took over from an earlier definition, if it has
  * @param references what the names in its query meant, once its plan no longer shows that
  * @param failure why it can't be planned since PostgreSQL changed its tables. Its plan then only raises that.
+ * @param timeZone that of the session that made it; null for UTC
  */
 public record ViewDef(
         long id,
@@ -34,7 +35,8 @@ public record ViewDef(
         long relation,
         @Nullable Switch since,
         @Nullable List<Reference> references,
-        @Nullable String failure) {
+        @Nullable String failure,
+        @Nullable String timeZone) {
     /**
      * The point in the log of moments that divides two definitions.
      *
@@ -60,7 +62,7 @@ public record ViewDef(
             List<String> sources,
             long relation,
             @Nullable Switch since) {
-        this(id, name, sql, columns, plan, sources, relation, since, null, null);
+        this(id, name, sql, columns, plan, sources, relation, since, null, null, null);
     }
 
     /** A view's first definition. */
@@ -99,7 +101,17 @@ public record ViewDef(
     /** This view, with the id, columns and plan that binding its query again has given. */
     public ViewDef replanned(ViewDef bound, List<Reference> meanings) {
         return new ViewDef(
-                bound.id, name, sql, bound.columns, bound.plan, bound.sources, relation, null, meanings, null);
+                bound.id,
+                name,
+                sql,
+                bound.columns,
+                bound.plan,
+                bound.sources,
+                relation,
+                null,
+                meanings,
+                null,
+                timeZone);
     }
 
     /** A definition that fails. It keeps its sources, so that a read still waits for the frontier that it asks for. */
@@ -111,7 +123,7 @@ public record ViewDef(
         Plan row = new Plan.Values(
                 types(), List.of(types().stream().<Expr>map(Exprs::nullOf).toList()));
         Plan raising = new Plan.Filter(row, new Expr.Literal(new Datum.Failure(error), SqlType.BOOLEAN));
-        return new ViewDef(newId, name, sql, columns, raising, sources, relation, null, meanings(), reason);
+        return new ViewDef(newId, name, sql, columns, raising, sources, relation, null, meanings(), reason, timeZone);
     }
 
     ViewDef withPlan(long newId, Plan newPlan, List<String> newSources) {
@@ -125,13 +137,14 @@ public record ViewDef(
                 relation,
                 null,
                 newPlan.equals(plan) ? references : meanings(),
-                failure);
+                failure,
+                timeZone);
     }
 
     /** This definition, having taken over from {@code earlier} after a moment of the earlier one's sources. */
     ViewDef succeeding(ViewDef earlier, long seq, Frontier frontier) {
         Tombstones before = earlier.since == null ? Tombstones.NONE : earlier.since.tombstones;
         Switch point = new Switch(earlier.id, seq, frontier, before.with(frontier));
-        return new ViewDef(id, name, sql, columns, plan, sources, relation, point, references, failure);
+        return new ViewDef(id, name, sql, columns, plan, sources, relation, point, references, failure, timeZone);
     }
 }

@@ -12,6 +12,7 @@ import java.util.Arrays;
 final class CompareKernel implements Kernel {
     private final Comparison operator;
     private final TypeKind kind;
+    private final boolean equatesBytes;
     private final ValueOrder order;
     private final Operand left;
     private final Operand right;
@@ -21,6 +22,8 @@ final class CompareKernel implements Kernel {
     CompareKernel(Comparison operator, SqlType type, Operand left, Operand right) {
         this.operator = operator;
         this.kind = type.kind();
+        this.equatesBytes =
+                !operator.isInequality() && type.hasUniqueEncoding() && (kind.isPlainBytes() || kind == TypeKind.ENUM);
         this.order = ValueOrder.of(type);
         this.left = left;
         this.right = right;
@@ -34,7 +37,7 @@ final class CompareKernel implements Kernel {
         Vector out = new Vector(batch.rows());
         if (kind.isPlainWord()) {
             compareWords(a, b, out);
-        } else if (kind.isPlainBytes() && operator.holds(-1) == operator.holds(1)) {
+        } else if (equatesBytes) {
             equateBytes(a, b, out);
         } else {
             for (int row = 0; row < out.size(); row++) {

@@ -62,7 +62,7 @@ final class KernelCompiler {
     private static Kernel call(Expr.Call call, List<Kernel.Operand> operands) {
         List<SqlType> types = call.arguments().stream().map(Expr::type).toList();
         if (!call.name().equals(Builtins.ANY) && !call.name().equals(Builtins.ALL)) {
-            return new CallKernel(Builtins.body(call), new CallSite(types), operands);
+            return new CallKernel(Builtins.body(call), new CallSite(types, call.type()), operands);
         }
         String symbol = ((Expr.Literal) call.arguments().getFirst()).value().text();
         boolean any = call.name().equals(Builtins.ANY);
@@ -84,7 +84,9 @@ final class KernelCompiler {
             return operands.getFirst().kernel();
         }
         return new CallKernel(
-                Conversions.body(from, cast.type(), cast.explicit()), new CallSite(List.of(from)), operands);
+                Conversions.body(from, cast.type(), cast.explicit()),
+                new CallSite(List.of(from), cast.type()),
+                operands);
     }
 
     /** Whether it is {@code x = constant OR x = constant OR ...}. */

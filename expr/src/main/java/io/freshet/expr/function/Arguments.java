@@ -2,12 +2,15 @@ package io.freshet.expr.function;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.freshet.core.row.Vector;
+import io.freshet.expr.Collation;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.locale.Alphabet;
 import io.freshet.expr.value.ArrayValues;
 import io.freshet.expr.value.Interval;
 import io.freshet.expr.value.Jsonb;
 import io.freshet.expr.value.ValueType;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.function.Function;
 
@@ -39,6 +42,18 @@ public final class Arguments {
 
     ValueType valueType(int index) {
         return site.valueTypes.get(index);
+    }
+
+    ZoneId zone() {
+        return site.zone;
+    }
+
+    Collation collation() {
+        return site.collation;
+    }
+
+    Alphabet alphabet() {
+        return site.alphabet;
     }
 
     boolean isNull(int index) {

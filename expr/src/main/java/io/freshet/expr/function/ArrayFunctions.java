@@ -186,7 +186,7 @@ final class ArrayFunctions {
         String text = a.text(0);
         Stream<String> parts = a.isNull(1) || text.isEmpty()
                 ? text.codePoints().mapToObj(Character::toString)
-                : StringFunctions.split(text, a.text(1)).stream();
+                : StringFunctions.split(a).stream();
         Datum standsForNull = a.count() > 2 ? a.get(2) : Datum.NULL;
         return ArrayValues.of(parts.map(Datum::of)
                 .map(part -> part.equals(standsForNull) ? Datum.NULL : part)

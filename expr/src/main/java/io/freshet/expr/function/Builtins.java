@@ -51,6 +51,10 @@ public final class Builtins {
         SetFunctions.define(library);
         AggregateParts.define(library);
         FixedSpans.define(library);
+        FollowedTypeFunctions.define(library);
+        MoneyFunctions.define(library);
+        NetworkFunctions.define(library);
+        RangeFunctions.define(library);
         return library.overloads;
     }
 

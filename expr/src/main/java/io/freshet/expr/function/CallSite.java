@@ -1,7 +1,11 @@
 package io.freshet.expr.function;
 
+import io.freshet.expr.Collation;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.locale.Alphabet;
+import io.freshet.expr.value.SessionZones;
 import io.freshet.expr.value.ValueType;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -12,11 +16,25 @@ public final class CallSite {
 
     final List<SqlType> types;
     final List<ValueType> valueTypes;
+    /** The time zone of the operands or the result, which resolution gives them where it matters. */
+    final ZoneId zone;
+    /** Resolution gives all the strings among the operands one collation. */
+    final Collation collation;
+
+    final Alphabet alphabet;
     private volatile @Nullable Memo memo;
 
-    public CallSite(List<SqlType> argumentTypes) {
+    public CallSite(List<SqlType> argumentTypes, SqlType result) {
         this.types = argumentTypes;
         this.valueTypes = argumentTypes.stream().map(ValueType::of).toList();
+        this.zone = SessionZones.of(
+                types.stream().filter(type -> type.zone() != null).findFirst().orElse(result));
+        this.collation = types.stream()
+                .filter(SqlType::isCollatable)
+                .findFirst()
+                .orElse(result)
+                .collation();
+        this.alphabet = Alphabet.of(collation);
     }
 
     @SuppressWarnings("unchecked") // A site calls one function, which always remembers the same type.

@@ -10,9 +10,13 @@ import io.freshet.expr.value.Ascii;
 import io.freshet.expr.value.Errors;
 import io.freshet.expr.value.Integers;
 import io.freshet.expr.value.Interval;
+import io.freshet.expr.value.Network;
 import io.freshet.expr.value.Numerics;
+import io.freshet.expr.value.SessionZones;
 import io.freshet.expr.value.Times;
+import io.freshet.expr.value.Utf8;
 import io.freshet.expr.value.ValueType;
+import java.time.ZoneId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +29,7 @@ public final class Conversions {
     /** Whether the cast leaves every value's encoding as it is. */
     public static boolean isRelabeling(SqlType from, SqlType to) {
         if (to.hasModifier()) {
-            return from.equals(to);
+            return from.isSameType(to) && from.modifier() == to.modifier();
         }
         if (from.isArray() && to.isArray()) {
             return isRelabeling(from.elementType(), to.elementType());
@@ -37,9 +41,13 @@ public final class Conversions {
                         source.isInteger() && source.length() < to.kind().length();
                     case FLOAT8 -> source == TypeKind.FLOAT4;
                     case TEXT, VARCHAR, BPCHAR ->
-                        source == TypeKind.TEXT || source == TypeKind.VARCHAR || source == TypeKind.NAME;
-                    case TIMESTAMP -> source == TypeKind.TIMESTAMPTZ;
-                    case TIMESTAMPTZ -> source == TypeKind.TIMESTAMP;
+                        source == TypeKind.TEXT
+                                || source == TypeKind.VARCHAR
+                                || source == TypeKind.NAME
+                                || source == TypeKind.CITEXT;
+                    case INET -> source == TypeKind.CIDR;
+                    case TIMESTAMP -> source == TypeKind.TIMESTAMPTZ && from.zone() == null;
+                    case TIMESTAMPTZ -> source == TypeKind.TIMESTAMP && to.zone() == null;
                     default -> false;
                 };
     }
@@ -49,7 +57,7 @@ public final class Conversions {
         if (from.isArray() && to.isArray()) {
             return ofElements(from.elementType(), body(from.elementType(), to.elementType(), explicit));
         }
-        Body change = isRelabeling(from, to.withoutModifier()) ? IDENTITY : changeKind(from.kind(), to);
+        Body change = isRelabeling(from, to.withoutModifier()) ? IDENTITY : change(from, to);
         if (!to.hasModifier()) {
             return change;
         }
@@ -65,7 +73,7 @@ public final class Conversions {
     }
 
     private static Body ofElements(SqlType from, Body conversion) {
-        CallSite site = new CallSite(List.of(from));
+        CallSite site = new CallSite(List.of(from), from);
         return Body.of(a -> {
             Vector one = new Vector(1);
             Arguments element = new Arguments(site, new Vector[] {one}, new int[1]);
@@ -74,6 +82,37 @@ public final class Conversions {
                 return conversion.row().apply(element);
             });
         });
+    }
+
+    private static Body change(SqlType from, SqlType to) {
+        if (from.kind().category() == 'D'
+                && to.kind().category() == 'D'
+                && (from.zone() != null || to.zone() != null)) {
+            return acrossZone(from, to);
+        }
+        if ((from.kind() == TypeKind.MONEY || to.kind() == TypeKind.MONEY)
+                && from.kind().category() == to.kind().category()) {
+            return MoneyFunctions.cast(from, to);
+        }
+        return from.kind() == TypeKind.INET && to.kind() == TypeKind.CIDR
+                ? Body.of(a -> Network.of(a.get(0)).network().toDatum())
+                : changeKind(from.kind(), to);
+    }
+
+    /** A cast between an instant and what a zone's clocks and calendars show. */
+    private static Body acrossZone(SqlType from, SqlType to) {
+        ZoneId zone = SessionZones.of(from.zone() != null ? from : to);
+        return switch (to.kind()) {
+            case TIMESTAMPTZ ->
+                Body.ofWord(local -> TimeFunctions.toInstant(
+                        from.kind() == TypeKind.DATE ? Times.timestamp(local, 0) : local, zone));
+            case DATE -> Body.ofWord(instant -> Times.dayOf(TimeFunctions.toLocal(instant, zone)));
+            case TIME ->
+                Body.of(a -> Times.isFinite(a.word(0))
+                        ? Datum.of(Times.timeOf(TimeFunctions.toLocal(a.word(0), zone)))
+                        : Datum.NULL);
+            default -> Body.ofWord(instant -> TimeFunctions.toLocal(instant, zone));
+        };
     }
 
     private static Body changeKind(TypeKind from, SqlType type) {
@@ -127,7 +166,8 @@ public final class Conversions {
     static Datum toText(Arguments a, int index) {
         return switch (a.type(index).kind()) {
             case BOOLEAN -> Datum.of(Boolean.toString(a.bool(index)));
-            case BPCHAR -> a.valueType(index).key(a.get(index));
+            case BPCHAR -> Datum.of(Utf8.unpadded(a.bytes(index)));
+            case INET -> Datum.of(Network.of(a.get(index)).toString());
             default -> Datum.of(a.valueType(index).formatUtf8(a.get(index)));
         };
     }

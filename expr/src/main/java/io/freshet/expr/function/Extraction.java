@@ -8,6 +8,7 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Datum;
 import io.freshet.expr.TypeKind;
+import io.freshet.expr.value.Ascii;
 import io.freshet.expr.value.Errors;
 import io.freshet.expr.value.Interval;
 import io.freshet.expr.value.Numerics;
@@ -77,16 +78,25 @@ final class Extraction {
         if (unit == TimeUnit.TIMEZONE && a.type(1).kind() != TypeKind.TIMESTAMPTZ) {
             throw unsupported(a);
         }
-        long time = Times.timeOf(timestamp);
+        long local = TimeFunctions.toLocal(timestamp, a.zone());
+        long time = Times.timeOf(local);
         return switch (unit) {
+            case TIMEZONE ->
+                Numerics.of(ofOffset(Ascii.lower(a.text(0)), (local - timestamp) / Times.MICROS_PER_SECOND), 0);
             case MICROSECOND, MILLISECOND, SECOND, MINUTE, HOUR -> ofClock(unit, time);
             case EPOCH ->
                 Numerics.of(BigDecimal.valueOf(timestamp, 6).subtract(BigDecimal.valueOf(Times.UNIX_EPOCH, 6)));
             case JULIAN ->
                 Numerics.of(Numerics.divide(BigDecimal.valueOf(time), BigDecimal.valueOf(MICROS_PER_DAY))
-                        .add(BigDecimal.valueOf(ofDate(unit, Times.dayOf(timestamp)))));
-            default -> Numerics.of(ofDate(unit, Times.dayOf(timestamp)), 0);
+                        .add(BigDecimal.valueOf(ofDate(unit, Times.dayOf(local)))));
+            default -> Numerics.of(ofDate(unit, Times.dayOf(local)), 0);
         };
+    }
+
+    private static long ofOffset(String field, long seconds) {
+        return field.startsWith("timezone_h")
+                ? seconds / 3600
+                : field.startsWith("timezone_m") ? seconds / 60 % 60 : seconds;
     }
 
     /** Fields that only grow are infinite too; those that go round have no value. */

@@ -33,7 +33,8 @@ final class FixedSpans {
                         arguments.getFirst().type().kind().catalogName());
         long micros =
                 moves ? micros(arguments.getLast()) : call.name().equals("date_bin") ? micros(arguments.getFirst()) : 0;
-        if (micros == 0) {
+        // Outside UTC, a day is not always 24 hours.
+        if (micros == 0 || arguments.getFirst().type().zone() != null) {
             return call;
         }
         if (moves) {

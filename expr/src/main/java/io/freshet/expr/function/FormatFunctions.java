@@ -42,7 +42,13 @@ final class FormatFunctions {
                 FormatFunctions::number);
         library.strict("to_char(#, text) text", TimeOperators.TIMESTAMPS, a -> {
             boolean zoned = a.type(0).kind() == TypeKind.TIMESTAMPTZ;
-            return Times.isFinite(a.word(0)) ? orNull(TimeFormatter.format(a.word(0), zoned, template(a))) : Datum.NULL;
+            return Times.isFinite(a.word(0))
+                    ? orNull(TimeFormatter.format(
+                            a.word(0),
+                            zoned ? a.zone() : null,
+                            zoned ? a.type(0).zone() : null,
+                            template(a)))
+                    : Datum.NULL;
         });
         library.strict(
                 "to_char(interval, text) text",
@@ -56,7 +62,7 @@ final class FormatFunctions {
         library.strict("to_date(text, text) date", a -> Datum.of(new TimeScanner(a.text(0), template(a)).date()));
         library.strict(
                 "to_timestamp(text, text) timestamptz",
-                a -> Datum.of(new TimeScanner(a.text(0), template(a)).timestamp()));
+                a -> Datum.of(new TimeScanner(a.text(0), template(a)).timestamp(a.zone())));
     }
 
     private static List<TimeTemplate.Part> template(Arguments a) {

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Datum;
-import io.freshet.expr.value.Ascii;
 import io.freshet.expr.value.Utf8;
 import java.util.List;
 
@@ -16,15 +15,25 @@ final class LikeFunctions {
     private LikeFunctions() {}
 
     static void define(Library library) {
-        library.strict("~~(#, text) bool", SUBJECTS, a -> Datum.of(like(a.bytes(0), a.bytes(1))));
-        library.strict("!~~(#, text) bool", SUBJECTS, a -> Datum.of(!like(a.bytes(0), a.bytes(1))));
+        library.strict("~~(#, text) bool", SUBJECTS, a -> Datum.of(like(a)));
+        library.strict("!~~(#, text) bool", SUBJECTS, a -> Datum.of(!like(a)));
         library.strict("~~*(#, text) bool", SUBJECTS, a -> Datum.of(like(lower(a, 0), lower(a, 1))));
         library.strict("!~~*(#, text) bool", SUBJECTS, a -> Datum.of(!like(lower(a, 0), lower(a, 1))));
         library.strict("like_escape(text, text) text", a -> Datum.of(withBackslash(a.text(0), escape(a.text(1)))));
     }
 
+    private static boolean like(Arguments a) {
+        return a.collation().deterministic()
+                ? like(a.bytes(0), a.bytes(1))
+                : new CollatedSearch(a.collation(), a.bytes(0)).isLike(a.bytes(1));
+    }
+
+    static SqlException endsWithEscape() {
+        return new SqlException(SqlState.INVALID_ESCAPE_SEQUENCE, "LIKE pattern must not end with escape character");
+    }
+
     private static byte[] lower(Arguments a, int index) {
-        return Ascii.lower(a.text(index)).getBytes(UTF_8);
+        return a.alphabet().lower(a.text(index)).getBytes(UTF_8);
     }
 
     private static boolean like(byte[] text, byte[] pattern) {
@@ -35,8 +44,7 @@ final class LikeFunctions {
         while (t < text.length) {
             byte symbol = p < pattern.length ? pattern[p] : 0;
             if (symbol == '\\' && p + 1 == pattern.length) {
-                throw new SqlException(
-                        SqlState.INVALID_ESCAPE_SEQUENCE, "LIKE pattern must not end with escape character");
+                throw endsWithEscape();
             }
             if (symbol == '%') {
                 retryPattern = ++p;

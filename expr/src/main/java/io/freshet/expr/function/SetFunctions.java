@@ -7,7 +7,6 @@ import io.freshet.expr.value.Interval;
 import io.freshet.expr.value.Numerics;
 import java.math.BigDecimal;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -65,8 +64,7 @@ public final class SetFunctions {
                     a -> integers(a.word(0), length(a), step(a)));
             library.strict(("$generate_series(#, #" + step + ") #[]").replace("#", "numeric"), SetFunctions::numerics);
         }
-        library.strict(
-                "$generate_series(#, #, interval) #[]", TimeOperators.TIMESTAMPS, a -> timestamps(a, ZoneOffset.UTC));
+        library.strict("$generate_series(#, #, interval) #[]", TimeOperators.TIMESTAMPS, a -> timestamps(a, a.zone()));
         library.strict(
                 "$generate_series(timestamptz, timestamptz, interval, text) timestamptz[]",
                 a -> timestamps(a, TimeFunctions.zone(a, 3)));

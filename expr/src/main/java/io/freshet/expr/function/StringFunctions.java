@@ -6,7 +6,6 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Datum;
 import io.freshet.expr.TypeKind;
-import io.freshet.expr.value.Ascii;
 import io.freshet.expr.value.Errors;
 import io.freshet.expr.value.Integers;
 import io.freshet.expr.value.Utf8;
@@ -16,7 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Functions on text. Positions count characters from 1, and only ASCII letters have case. */
+/** Functions on text. Positions count characters from 1, and the collation says which have case. */
 final class StringFunctions {
     private static final List<String> OPTIONAL_TEXT = List.of("", ", text");
     private static final List<String> OPTIONAL_INTEGER = List.of("", ", int4");
@@ -27,13 +26,14 @@ final class StringFunctions {
         defineMeasures(library);
         defineSlices(library);
         defineJoins(library);
-        library.strict("lower(text) text", a -> Datum.of(Ascii.lower(a.text(0))));
-        library.strict("upper(text) text", a -> Datum.of(Ascii.upper(a.text(0))));
-        library.strict("initcap(text) text", a -> Datum.of(initcap(a.text(0))));
+        library.strict("lower(text) text", a -> Datum.of(a.alphabet().lower(a.text(0))));
+        library.strict("upper(text) text", a -> Datum.of(a.alphabet().upper(a.text(0))));
+        library.strict("initcap(text) text", a -> Datum.of(a.alphabet().title(a.text(0))));
+        library.strict("casefold(text) text", a -> Datum.of(a.alphabet().fold(a.text(0))));
         library.strict(
                 "reverse(text) text",
                 a -> Datum.of(new StringBuilder(a.text(0)).reverse().toString()));
-        library.strict("replace(text, text, text) text", a -> Datum.of(replace(a.text(0), a.text(1), a.text(2))));
+        library.strict("replace(text, text, text) text", a -> Datum.of(join(split(a), a.text(2))));
         library.strict("translate(text, text, text) text", a -> Datum.of(translate(a.text(0), a.text(1), a.text(2))));
         library.strict(
                 "ascii(text) int4",
@@ -46,12 +46,12 @@ final class StringFunctions {
         library.strict(
                 "length char_length character_length(#) int4",
                 strings,
-                a -> Datum.of(Utf8.length(a.valueType(0).key(a.get(0)).bytes())));
+                a -> Datum.of(Utf8.length(Conversions.toText(a, 0).bytes())));
         library.strict("octet_length(#) int4", strings, a -> Datum.of(a.bytes(0).length));
         library.strict("bit_length(text) int4", a -> Datum.of(8L * a.bytes(0).length));
         library.strict("position strpos(text, text) int4", a -> {
             String text = a.text(0);
-            int at = text.indexOf(a.text(1));
+            int at = indexOf(a);
             return Datum.of(at < 0 ? 0 : text.codePointCount(0, at) + 1);
         });
         library.strict(
@@ -142,13 +142,26 @@ final class StringFunctions {
         if (a.integer(2) == 0) {
             throw Errors.invalidParameter("field position must not be zero");
         }
-        List<String> parts = split(a.text(0), a.text(1));
+        List<String> parts = split(a);
         long index = a.word(2) > 0 ? a.word(2) - 1 : parts.size() + a.word(2);
         return Datum.of(index >= 0 && index < parts.size() ? parts.get((int) index) : "");
     }
 
-    /** The pieces between the delimiters; the whole text if the delimiter is empty. */
-    static List<String> split(String text, String delimiter) {
+    private static int indexOf(Arguments a) {
+        if (a.collation().deterministic() || a.text(1).isEmpty()) {
+            return a.text(0).indexOf(a.text(1));
+        }
+        List<String> parts = split(a);
+        return parts.size() == 1 ? -1 : parts.getFirst().length();
+    }
+
+    /** The pieces of the first argument between those that match the second; all of it if the second is empty. */
+    static List<String> split(Arguments a) {
+        if (!a.collation().deterministic()) {
+            return new CollatedSearch(a.collation(), a.bytes(0)).split(a.bytes(1));
+        }
+        String text = a.text(0);
+        String delimiter = a.text(1);
         List<String> parts = new ArrayList<>();
         int start = 0;
         int end = delimiter.isEmpty() ? -1 : text.indexOf(delimiter);
@@ -186,20 +199,6 @@ final class StringFunctions {
         Errors.checkValueSize(missing);
         int copies = Math.ceilDiv((int) missing, fill.codePointCount(0, fill.length()));
         return slice(fill.repeat(copies).getBytes(UTF_8), 0, missing);
-    }
-
-    private static String initcap(String text) {
-        char[] chars = text.toCharArray();
-        boolean inWord = false;
-        for (int i = 0; i < chars.length; i++) {
-            chars[i] = inWord ? Ascii.lower(chars[i]) : Ascii.upper(chars[i]);
-            inWord = Ascii.isLetter(chars[i]) || Ascii.isDigit(chars[i]);
-        }
-        return new String(chars);
-    }
-
-    private static String replace(String text, String sought, String replacement) {
-        return join(split(text, sought), replacement);
     }
 
     private static String translate(String text, String from, String to) {

@@ -7,9 +7,11 @@ import static io.freshet.expr.value.Times.MICROS_PER_SECOND;
 import io.freshet.core.SqlException;
 import io.freshet.expr.value.Ascii;
 import io.freshet.expr.value.Interval;
+import io.freshet.expr.value.SessionZones;
 import io.freshet.expr.value.TimeUnit;
 import io.freshet.expr.value.Times;
 import java.time.LocalDate;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -22,14 +24,22 @@ final class TimeFormatter {
 
     private TimeFormatter() {}
 
-    /** Null for an empty template, as in PostgreSQL. */
-    static @Nullable String format(long timestamp, boolean zoned, List<TimeTemplate.Part> template) {
-        return join(template, Times.timeOf(timestamp), part -> switch (part.field()) {
-            case "TZ" -> zoned ? inCaseOf(part, "UTC") : "";
-            case "OF" -> part.compact() ? "+0" : "+00";
-            case "TZH" -> "+00";
-            case "TZM" -> "00";
-            default -> dateField(part, Times.dayOf(timestamp));
+    /**
+     * Null for an empty template, as in PostgreSQL.
+     *
+     * @param zone null for a timestamp without time zone
+     * @param zoneName the session's name for the zone; null for UTC
+     */
+    static @Nullable String format(
+            long timestamp, @Nullable ZoneId zone, @Nullable String zoneName, List<TimeTemplate.Part> template) {
+        long local = zone == null ? timestamp : TimeFunctions.toLocal(timestamp, zone);
+        String offset = Times.formatOffset(local - timestamp, true).substring(0, "+00:00".length());
+        return join(template, Times.timeOf(local), part -> switch (part.field()) {
+            case "TZ" -> zone == null ? "" : inCaseOf(part, SessionZones.abbreviation(zoneName));
+            case "OF" -> (part.compact() ? offset.replaceFirst("^(.)0", "$1") : offset).replace(":00", "");
+            case "TZH" -> offset.substring(0, 3);
+            case "TZM" -> offset.substring(4);
+            default -> dateField(part, Times.dayOf(local));
         });
     }
 

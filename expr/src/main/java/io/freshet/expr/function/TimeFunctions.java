@@ -32,7 +32,8 @@ final class TimeFunctions {
         library.strict(
                 "age(#, #) interval",
                 TimeOperators.TIMESTAMPS,
-                a -> age(a.word(0), a.word(1)).toDatum());
+                a -> age(toLocal(a.word(0), a.zone()), toLocal(a.word(1), a.zone()))
+                        .toDatum());
         library.strict(
                 "justify_hours(interval) interval",
                 a -> justify(a.interval(0), true, false).toDatum());
@@ -49,7 +50,10 @@ final class TimeFunctions {
     private static void defineConstructors(Library library) {
         library.strict("make_date(int4, int4, int4) date", a -> Datum.of(makeDate(a)));
         library.strict("make_time(int4, int4, float8) time", a -> Datum.of(makeTime(a, 0)));
-        library.strict("make_#(" + DATE_AND_TIME + ") #", TimeOperators.TIMESTAMPS, a -> Datum.of(makeTimestamp(a)));
+        library.strict(
+                "make_#(" + DATE_AND_TIME + ") #",
+                TimeOperators.TIMESTAMPS,
+                a -> Datum.of(toInstant(makeTimestamp(a), a.zone())));
         library.strict(
                 "make_timestamptz(" + DATE_AND_TIME + ", text) timestamptz",
                 a -> Datum.of(toInstant(makeTimestamp(a), zoneOrIsoOffset(a.text(6)))));
@@ -67,11 +71,11 @@ final class TimeFunctions {
         for (String zone : List.of("", ", text")) {
             library.strict(
                     "date_add(timestamptz, interval" + zone + ") timestamptz",
-                    a -> Datum.of(plusIn(a.count() > 2 ? zone(a, 2) : ZoneOffset.UTC, a.word(0), a.interval(1))));
+                    a -> Datum.of(plusIn(a.count() > 2 ? zone(a, 2) : a.zone(), a.word(0), a.interval(1))));
             library.strict(
                     "date_subtract(timestamptz, interval" + zone + ") timestamptz",
                     a -> Datum.of(plusIn(
-                            a.count() > 2 ? zone(a, 2) : ZoneOffset.UTC,
+                            a.count() > 2 ? zone(a, 2) : a.zone(),
                             a.word(0),
                             a.interval(1).negate())));
         }
@@ -112,11 +116,13 @@ final class TimeFunctions {
     }
 
     static long toLocal(long instant, ZoneId zone) {
-        return Times.plusMicros(instant, TimeZones.offsetAtInstant(zone, instant));
+        return zone.equals(ZoneOffset.UTC)
+                ? instant
+                : Times.plusMicros(instant, TimeZones.offsetAtInstant(zone, instant));
     }
 
     static long toInstant(long local, ZoneId zone) {
-        return Times.plusMicros(local, -TimeZones.offsetAtLocal(zone, 0, local));
+        return zone.equals(ZoneOffset.UTC) ? local : Times.plusMicros(local, -TimeZones.offsetAtLocal(zone, 0, local));
     }
 
     private static long offset(Arguments a) {

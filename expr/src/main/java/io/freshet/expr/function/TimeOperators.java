@@ -11,19 +11,26 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Arithmetic on dates, times, timestamps and intervals. In UTC, both kinds of timestamp behave alike. */
+/** Arithmetic on dates, times, timestamps and intervals.  */
 final class TimeOperators {
     static final List<String> TIMESTAMPS = List.of("timestamp", "timestamptz");
 
     private TimeOperators() {}
 
     static void define(Library library) {
-        library.strict("+(#, interval) #", TIMESTAMPS, a -> Datum.of(plus(a.word(0), a.interval(1))));
-        library.strict("+(interval, #) #", TIMESTAMPS, a -> Datum.of(plus(a.word(1), a.interval(0))));
+        library.strict(
+                "+(#, interval) #",
+                TIMESTAMPS,
+                a -> Datum.of(TimeFunctions.plusIn(a.zone(), a.word(0), a.interval(1))));
+        library.strict(
+                "+(interval, #) #",
+                TIMESTAMPS,
+                a -> Datum.of(TimeFunctions.plusIn(a.zone(), a.word(1), a.interval(0))));
         library.strict(
                 "-(#, interval) #",
                 TIMESTAMPS,
-                a -> Datum.of(plus(a.word(0), a.interval(1).negate())));
+                a -> Datum.of(
+                        TimeFunctions.plusIn(a.zone(), a.word(0), a.interval(1).negate())));
         library.strict(
                 "-(#, #) interval",
                 TIMESTAMPS,
@@ -89,7 +96,9 @@ final class TimeOperators {
         boolean byLength = a.type(first + 1).kind() == TypeKind.INTERVAL;
         return IntStream.of(first, first + 1)
                 .filter(end -> !a.isNull(end) && !(byLength && a.isNull(first)))
-                .mapToLong(end -> byLength && end > first ? plus(a.word(first), a.interval(end)) : a.word(end))
+                .mapToLong(end -> byLength && end > first
+                        ? TimeFunctions.plusIn(a.zone(), a.word(first), a.interval(end))
+                        : a.word(end))
                 .sorted()
                 .toArray();
     }

@@ -12,6 +12,7 @@ import java.time.DateTimeException;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
 import java.time.Month;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -42,6 +43,7 @@ final class TimeScanner {
     private boolean afternoon;
     private int zoneSign = 1;
     private long zoneMinutes;
+    private boolean hasOffset;
 
     TimeScanner(String text, List<TimeTemplate.Part> template) {
         this.text = text;
@@ -104,10 +106,11 @@ final class TimeScanner {
                 .plusDays(Math.clamp(isoDay, 1, 7) - 1L);
     }
 
-    long timestamp() {
+    /** @param assumed the zone, unless the text gives an offset */
+    long timestamp(ZoneId assumed) {
         long minutes = hour * 60L + minute - zoneSign * zoneMinutes;
-        return Times.round(
-                Times.timestamp(date(), minutes * MICROS_PER_MINUTE + second * MICROS_PER_SECOND + micros), precision);
+        long read = Times.timestamp(date(), minutes * MICROS_PER_MINUTE + second * MICROS_PER_SECOND + micros);
+        return Times.round(hasOffset ? read : TimeFunctions.toInstant(read, assumed), precision);
     }
 
     private static boolean startsWithDigit(TimeTemplate.Part part) {
@@ -202,6 +205,7 @@ final class TimeScanner {
     }
 
     private long zonePart(int value, int most) {
+        hasOffset = true;
         if (value < 0 || value > most) {
             throw Errors.zoneOutOfRange(text);
         }

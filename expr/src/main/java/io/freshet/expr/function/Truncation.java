@@ -15,6 +15,7 @@ import io.freshet.expr.value.Times;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.temporal.IsoFields;
 
 /** {@code date_trunc} and {@code date_bin}. */
@@ -22,8 +23,10 @@ final class Truncation {
     private Truncation() {}
 
     static void define(Library library) {
-        library.strict("date_trunc(text, #) #", TimeOperators.TIMESTAMPS, a -> Datum.of(truncate(unit(a), a.word(1))));
-        library.strict("date_trunc(text, timestamptz, text) timestamptz", a -> Datum.of(truncateInZone(a)));
+        library.strict("date_trunc(text, #) #", TimeOperators.TIMESTAMPS, a -> Datum.of(truncateInZone(a, a.zone())));
+        library.strict(
+                "date_trunc(text, timestamptz, text) timestamptz",
+                a -> Datum.of(truncateInZone(a, TimeFunctions.zone(a, 2))));
         library.strict(
                 "date_trunc(text, interval) interval", a -> truncateInterval(a).toDatum());
         library.strict(
@@ -73,11 +76,10 @@ final class Truncation {
     }
 
     /** Within a day the zone's offset is kept, so that an hour that the clocks repeat stays two hours. */
-    private static long truncateInZone(Arguments a) {
-        ZoneId zone = TimeFunctions.zone(a, 2);
+    private static long truncateInZone(Arguments a, ZoneId zone) {
         TimeUnit unit = unit(a);
         long local = truncate(unit, TimeFunctions.toLocal(a.word(1), zone));
-        return micros(unit) < MICROS_PER_DAY
+        return micros(unit) < MICROS_PER_DAY && !zone.equals(ZoneOffset.UTC)
                 ? Times.plusMicros(local, -TimeZones.offsetAtInstant(zone, a.word(1)))
                 : TimeFunctions.toInstant(local, zone);
     }

@@ -1,6 +1,7 @@
 package io.freshet.expr.function;
 
 import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeKind;
 import io.freshet.expr.value.Ascii;
 import java.util.List;
 
@@ -12,15 +13,17 @@ public sealed interface TypePattern {
     record Exact(SqlType type) implements TypePattern {
         @Override
         public boolean accepts(SqlType given) {
-            return given.oid() == type.oid();
+            return given.kind() == type.kind()
+                    && given.scalar().kind() == type.scalar().kind();
         }
     }
 
-    /** The ANYELEMENT and ANYARRAY places of one call share one element type. */
+    /** The ANYELEMENT, ANYENUM and ANYARRAY places of one call share one element type. */
     enum Family implements TypePattern {
         ANY,
         ANYNONARRAY,
         ANYELEMENT,
+        ANYENUM,
         ANYARRAY;
 
         @Override
@@ -28,6 +31,7 @@ public sealed interface TypePattern {
             return switch (this) {
                 case ANY, ANYELEMENT -> true;
                 case ANYNONARRAY -> !type.isArray();
+                case ANYENUM -> type.kind() == TypeKind.ENUM;
                 case ANYARRAY -> type.isArray();
             };
         }

@@ -33,7 +33,8 @@ final class Aggregates {
                 "(numeric) numeric",
                 "(float4) float4",
                 "(float8) float8",
-                "(interval) interval");
+                "(interval) interval",
+                "(money) money");
         define(
                 "avg",
                 AggregateKind.AVG,
@@ -55,7 +56,12 @@ final class Aggregates {
                         "timestamptz",
                         "interval",
                         "bytea",
-                        "anyarray")
+                        "anyarray",
+                        "anyenum",
+                        "xid8",
+                        "money",
+                        "inet",
+                        "citext")
                 .map(type -> "(" + type + ") " + type)
                 .toArray(String[]::new);
         define("min", AggregateKind.MIN, extremes);

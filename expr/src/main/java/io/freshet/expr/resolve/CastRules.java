@@ -1,5 +1,6 @@
 package io.freshet.expr.resolve;
 
+import io.freshet.expr.Collated;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeKind;
 import java.util.List;
@@ -18,6 +19,12 @@ final class CastRules {
     static boolean allows(SqlType from, SqlType to, CastContext context) {
         if (from.isArray() && to.isArray()) {
             return allows(from.elementType(), to.elementType(), context);
+        }
+        if (from.kind() == to.kind() && !from.kind().isComplete()) {
+            return from.isSameType(to);
+        }
+        if (to.kind() == TypeKind.OPAQUE) {
+            return from.kind() == TypeKind.UNKNOWN;
         }
         CastContext needed = contextOf(from.kind(), to.kind());
         return needed != null && needed.compareTo(context) <= 0;
@@ -48,7 +55,9 @@ final class CastRules {
     private static boolean isOtherImplicit(TypeKind from, TypeKind to) {
         return switch (from) {
             case INT2, INT4, INT8 -> to == TypeKind.OID;
-            case TEXT, VARCHAR, BPCHAR -> to.isString();
+            case TEXT, VARCHAR, BPCHAR -> to.isString() && to != TypeKind.CITEXT;
+            case CITEXT -> to == TypeKind.TEXT || to == TypeKind.VARCHAR;
+            case CIDR -> to == TypeKind.INET;
             case NAME, CHAR -> to == TypeKind.TEXT;
             case TIME -> to == TypeKind.INTERVAL;
             default -> false;
@@ -61,6 +70,9 @@ final class CastRules {
             case TEXT, VARCHAR, BPCHAR -> to == TypeKind.CHAR;
             case TIMESTAMP, TIMESTAMPTZ, INTERVAL -> to == TypeKind.TIME;
             case JSON -> to == TypeKind.JSONB;
+            case INT4, INT8, NUMERIC -> to == TypeKind.MONEY;
+            case MONEY -> to == TypeKind.NUMERIC;
+            case INET -> to == TypeKind.CIDR;
             case JSONB -> to == TypeKind.JSON;
             default -> false;
         };
@@ -96,7 +108,13 @@ final class CastRules {
         if (best.kind() == TypeKind.UNKNOWN) {
             return SqlType.TEXT;
         }
-        return types.stream().allMatch(best::equals) ? best : best.withoutModifier();
+        SqlType plain = best.with(null);
+        Collated collated = null;
+        for (SqlType type : types) {
+            collated = Collated.meet(collated, type.scalar().collated());
+        }
+        return (types.stream().allMatch(type -> type.with(null).equals(plain)) ? best : best.withoutModifier())
+                .with(collated);
     }
 
     /** The common type, if every one of the types can be cast to it. */

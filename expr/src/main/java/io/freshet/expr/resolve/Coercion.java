@@ -21,7 +21,10 @@ final class Coercion {
 
     private final List<SqlType> parameters;
 
-    Coercion(List<SqlType> declared) {
+    private final Conventions conventions;
+
+    Coercion(List<SqlType> declared, Conventions conventions) {
+        this.conventions = conventions;
         this.parameters = new ArrayList<>(declared);
     }
 
@@ -44,32 +47,50 @@ final class Coercion {
         return List.copyOf(parameters);
     }
 
-    /** The operand as exactly this type. */
-    Expr cast(Expr operand, SqlType type, CastContext context) {
+    /** The operand as this type. It keeps its collation and its currency, unless the type has its own. */
+    Expr cast(Expr operand, SqlType target, CastContext context) {
+        SqlType type = conventions.complete(target, List.of(operand));
         Expr typed = operand.type().kind() == TypeKind.UNKNOWN ? giveType(operand, type) : operand;
         if (typed.type().equals(type)) {
             return typed;
         }
-        if (!CastRules.allows(typed.type(), type, context)) {
+        if (!CastRules.allows(typed.type(), type, context) || isOtherCurrency(typed.type(), type)) {
+            if (typed.type().scalar().kind() == TypeKind.OPAQUE) {
+                throw typed.type().refusal("casting");
+            }
+            if (type.scalar().kind() == TypeKind.OPAQUE) {
+                throw type.refusal("reading");
+            }
             throw new SqlException(
                     SqlState.CANNOT_COERCE,
                     "cannot cast type " + typed.type().withoutModifier() + " to " + type.withoutModifier());
         }
-        return Evaluator.foldNode(new Expr.Cast(typed, type, context == CastContext.EXPLICIT && type.hasModifier()));
+        return Evaluator.foldNode(Zoning.apply(
+                conventions.zone(), new Expr.Cast(typed, type, context == CastContext.EXPLICIT && type.hasModifier())));
+    }
+
+    static boolean isOtherCurrency(SqlType from, SqlType to) {
+        return from.scalar().kind() == TypeKind.MONEY && to.scalar().kind() == TypeKind.MONEY && !from.isSameType(to);
     }
 
     /** The operand as an argument for a parameter of this type, which takes any modifier. */
     Expr argument(Expr operand, SqlType type) {
-        return operand.type().oid() == type.oid() ? operand : cast(operand, type, CastContext.IMPLICIT);
+        return operand.type().isSameType(type) ? operand : cast(operand, type.with(null), CastContext.IMPLICIT);
     }
 
+    /** The arguments of one call, with one collation. */
     List<Expr> arguments(List<Expr> operands, List<SqlType> types) {
-        return IntStream.range(0, operands.size())
-                .mapToObj(i -> argument(operands.get(i), types.get(i)))
-                .toList();
+        return conventions.align(IntStream.range(0, operands.size())
+                .mapToObj(i -> argument(operands.get(i), conventions.withDetailOf(types.get(i), operands)))
+                .toList());
     }
 
     private Expr giveType(Expr operand, SqlType type) {
+        if (type.scalar().kind() == TypeKind.OPAQUE
+                && !operand.equals(Exprs.nullOf(SqlType.UNKNOWN))
+                && !(type.isArray() && operand.equals(Exprs.unknown("{}")))) {
+            throw type.refusal("reading");
+        }
         if (operand instanceof Expr.Param param) {
             // Another use of the parameter may have settled it since this one was made.
             if (parameter(param.index()).type().kind() == TypeKind.UNKNOWN) {
@@ -89,12 +110,12 @@ final class Coercion {
         }
         // An interval's qualifier decides how it is read; any other modifier is applied by a cast.
         SqlType parsed = type.kind() == TypeKind.INTERVAL ? type : type.withoutModifier();
-        return new Expr.Literal(ValueType.of(parsed).parse(text.text()), parsed);
+        return new Expr.Literal(ValueType.of(parsed.inZone(conventions.zone())).parse(text.text()), parsed);
     }
 
     private @Nullable Expr relativeTime(String text, SqlType type) {
         Expr now = new Expr.Now();
-        Expr today = new Expr.Cast(now, SqlType.DATE, false);
+        Expr today = cast(now, SqlType.DATE, CastContext.ASSIGNMENT);
         Expr time = switch (Ascii.lower(Ascii.trim(text))) {
             case "now" -> now;
             case "today" -> today;

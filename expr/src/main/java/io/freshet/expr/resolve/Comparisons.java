@@ -14,7 +14,28 @@ final class Comparisons {
             List.of("date", "timestamp", "timestamptz"),
             List.of("name", "text"));
     private static final List<String> LONERS = List.of(
-            "bool", "numeric", "oid", "bpchar", "\"char\"", "time", "interval", "uuid", "bytea", "jsonb", "anyarray");
+            "bool",
+            "numeric",
+            "oid",
+            "bpchar",
+            "\"char\"",
+            "time",
+            "interval",
+            "uuid",
+            "bytea",
+            "jsonb",
+            "anyarray",
+            "anyenum",
+            "xid8",
+            "money",
+            "inet",
+            "citext",
+            "int4range",
+            "int8range",
+            "numrange",
+            "daterange",
+            "tsrange",
+            "tstzrange");
     private static final List<Signature> SIGNATURES = Stream.concat(
                     FAMILIES.stream(), LONERS.stream().map(List::of))
             .flatMap(family ->
@@ -29,6 +50,14 @@ final class Comparisons {
         if (left.kind() == right.kind() && (left.kind().isPlainWord() || left.kind() == TypeKind.TEXT)) {
             // By far the commonest case, and a long IN list asks for each item.
             return List.of(left.withoutModifier(), right.withoutModifier());
+        }
+        for (SqlType type : List.of(left, right)) {
+            if (type.scalar().kind() == TypeKind.OPAQUE) {
+                if (!type.isComparable() || !left.isSameType(right)) {
+                    throw type.refusal("comparing");
+                }
+                return List.of(left, right);
+            }
         }
         boolean comparable = left.isComparable() && right.isComparable();
         return Overloads.choose(symbol, comparable ? SIGNATURES : List.of(), List.of(left, right))

@@ -72,7 +72,7 @@ final class Overloads {
     private List<SqlType> assumingKnownType() {
         List<SqlType> known = arguments.stream()
                 .filter(type -> type.kind() != TypeKind.UNKNOWN)
-                .map(SqlType::withoutModifier)
+                .map(type -> type.withoutModifier().with(null))
                 .distinct()
                 .toList();
         return known.size() == 1 ? Collections.nCopies(arguments.size(), known.getFirst()) : arguments;
@@ -109,15 +109,25 @@ final class Overloads {
         if (fitting < types.size()) {
             return false;
         }
+        if (signature.parameters().stream().anyMatch(Overloads::isRange)
+                && count(i -> types.get(i).kind() == TypeKind.UNKNOWN
+                                || signature.parameter(i).accepts(types.get(i)))
+                        < types.size()) {
+            // PostgreSQL's functions of ranges are polymorphic, so nothing is cast for them.
+            return false;
+        }
         SqlType element = CastRules.commonType(elementTypes(signature, types));
-        return element != null && !(element.isArray() && signature.parameters().contains(TypePattern.Family.ANYARRAY));
+        return element != null
+                && (element.kind() == TypeKind.ENUM || !signature.parameters().contains(TypePattern.Family.ANYENUM))
+                && !(element.isArray() && signature.parameters().contains(TypePattern.Family.ANYARRAY));
     }
 
     /** The types that the polymorphic places must agree on. */
     private static List<SqlType> elementTypes(Signature signature, List<SqlType> types) {
         List<SqlType> elements = new ArrayList<>();
         for (int i = 0; i < types.size(); i++) {
-            if (signature.parameter(i) == TypePattern.Family.ANYELEMENT) {
+            if (signature.parameter(i) == TypePattern.Family.ANYELEMENT
+                    || signature.parameter(i) == TypePattern.Family.ANYENUM) {
                 elements.add(types.get(i));
             } else if (signature.parameter(i) == TypePattern.Family.ANYARRAY
                     && types.get(i).isArray()) {
@@ -139,7 +149,7 @@ final class Overloads {
     private static SqlType instantiate(TypePattern pattern, SqlType element, SqlType given) {
         return switch (pattern) {
             case TypePattern.Exact(SqlType type) -> type;
-            case TypePattern.Family.ANYELEMENT -> element;
+            case TypePattern.Family.ANYELEMENT, TypePattern.Family.ANYENUM -> element;
             case TypePattern.Family.ANYARRAY -> element.array();
             case TypePattern.Family.ANY, TypePattern.Family.ANYNONARRAY ->
                 given.kind() == TypeKind.UNKNOWN ? SqlType.TEXT : given;
@@ -155,6 +165,10 @@ final class Overloads {
         return candidates.stream()
                 .filter(candidate -> score.applyAsInt(candidate) == top)
                 .toList();
+    }
+
+    private static boolean isRange(TypePattern pattern) {
+        return pattern instanceof TypePattern.Exact(SqlType type) && type.kind().boundKind() != null;
     }
 
     private static boolean isExactly(TypePattern pattern, SqlType type) {

@@ -4,16 +4,20 @@ import io.freshet.core.Check;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.expr.Collated;
+import io.freshet.expr.Collation;
 import io.freshet.expr.Comparison;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeDetail;
 import io.freshet.expr.TypeKind;
 import io.freshet.expr.aggregate.AggregateKind;
 import io.freshet.expr.aggregate.AggregateSignature;
 import io.freshet.expr.eval.Evaluator;
 import io.freshet.expr.function.Builtins;
+import io.freshet.expr.function.FollowedTypeFunctions;
 import io.freshet.expr.function.SetFunctions;
 import io.freshet.expr.value.ArrayValues;
 import io.freshet.expr.value.Ascii;
@@ -34,15 +38,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Resolver {
     private final Coercion coercion;
+    private final Conventions conventions;
 
     /** For a statement whose client declared no parameter types. */
     public Resolver() {
-        this(List.of());
+        this(List.of(), Conventions.PLAIN);
     }
 
     /** @param declared the client's parameter types, {@link SqlType#UNKNOWN} where it left the choice to us */
-    public Resolver(List<SqlType> declared) {
-        this.coercion = new Coercion(declared);
+    public Resolver(List<SqlType> declared, Conventions conventions) {
+        this.conventions = conventions;
+        this.coercion = new Coercion(declared, conventions);
     }
 
     /** The parameter at {@code index} (0 for {@code $1}), with the type that it has so far. */
@@ -100,6 +106,7 @@ public final class Resolver {
                 List<Expr> operands = unify(Ascii.upper(name), arguments);
                 SqlType type = operands.getFirst().type();
                 Comparisons.operandTypes("<", type, type);
+                type.requireOrder();
                 yield Evaluator.foldNode(new Expr.Call(name, operands, type));
             }
             default -> call(name, arguments);
@@ -134,7 +141,7 @@ public final class Resolver {
         SqlType common = pooled.size() > 2 ? CastRules.commonType(types(pooled)) : null;
         return Exprs.or(items.stream()
                 .map(item -> common != null && readsNoColumn.test(item)
-                        ? coercion.argument(item, common.withoutModifier())
+                        ? coercion.argument(item, conventions.withDetailOf(common.withoutModifier(), pooled))
                         : item)
                 .map(item -> compare(Comparison.EQUAL, operand, item))
                 .toList());
@@ -146,12 +153,39 @@ public final class Resolver {
             throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side");
         }
         SqlType element = array.type().isArray() ? array.type().elementType() : SqlType.UNKNOWN;
-        List<SqlType> types = testOperandTypes(symbol, left.type(), element);
-        List<Expr> arguments = List.of(
-                Exprs.text(symbol),
-                coercion.argument(left, types.get(0)),
-                coercion.argument(array, types.get(1).array()));
+        String test = CitextCalls.operator(symbol, left.type());
+        List<SqlType> types = testOperandTypes(test, left.type(), element);
+        List<Expr> operands = coercion.arguments(
+                List.of(left, array), List.of(types.get(0), types.get(1).array()));
+        Exactness.checkOperator(test, operands);
+        List<Expr> arguments = List.of(Exprs.text(test), operands.get(0), operands.get(1));
         return Evaluator.foldNode(new Expr.Call(all ? Builtins.ALL : Builtins.ANY, arguments, SqlType.BOOLEAN));
+    }
+
+    /** {@code operand COLLATE collation}, where null is the default. */
+    public Expr collate(Expr operand, @Nullable Collation collation) {
+        Expr string = settle(operand);
+        if (!string.type().isCollatable()) {
+            throw new SqlException(SqlState.DATATYPE_MISMATCH, "collations are not supported by type " + string.type());
+        }
+        Collation chosen = collation != null
+                ? collation
+                : conventions.complete(SqlType.TEXT).collation();
+        SqlType type = string.type().with(new Collated(chosen, Collated.Strength.EXPLICIT));
+        return string instanceof Expr.Column ? new Expr.Cast(string, type, false) : Conventions.relabel(string, type);
+    }
+
+    /** {@code operand IS NULL}, or IS NOT NULL. Of a composite, both ask about all its fields. */
+    public Expr isNull(Expr operand, boolean negated) {
+        if (!(operand.type().detail() instanceof TypeDetail.Opaque opaque && opaque.composite())) {
+            return negated ? new Expr.Not(new Expr.IsNull(operand)) : new Expr.IsNull(operand);
+        }
+        Expr ofFields = quantified(
+                "=",
+                true,
+                negated ? Exprs.FALSE : Exprs.TRUE,
+                call(FollowedTypeFunctions.NULL_FIELDS, List.of(operand)));
+        return new Expr.Coalesce(List.of(ofFields, negated ? Exprs.FALSE : Exprs.TRUE), SqlType.BOOLEAN);
     }
 
     /** {@code ARRAY[elements]}. */
@@ -212,7 +246,8 @@ public final class Resolver {
 
     /** Converts for storing in a column; 42804, naming the column, if no assignment cast does. */
     public Expr assign(Expr value, SqlType type, String column) {
-        if (!canCast(value.type(), type, CastContext.ASSIGNMENT)) {
+        if (!canCast(value.type(), type, CastContext.ASSIGNMENT)
+                || Coercion.isOtherCurrency(conventions.complete(type, List.of(value)), type)) {
             throw new SqlException(
                     SqlState.DATATYPE_MISMATCH,
                     "column \"" + column + "\" is of type " + type.withoutModifier() + " but expression is of type "
@@ -231,14 +266,17 @@ public final class Resolver {
 
     /** Casts all to their {@link #commonType}. */
     public List<Expr> unify(String construct, List<Expr> operands) {
-        SqlType common = commonType(construct, types(operands));
+        List<SqlType> types = operands.stream()
+                .map(operand -> operand.type().with(conventions.collationOf(List.of(operand))))
+                .toList();
+        SqlType common = conventions.complete(commonType(construct, types), operands);
         return operands.stream()
                 .map(operand -> cast(operand, common, CastContext.IMPLICIT))
                 .toList();
     }
 
     /** The type of a column of {@code construct} (UNION, VALUES, CASE...) that takes these; 42804 if there is none. */
-    public static SqlType commonType(String construct, List<SqlType> types) {
+    public SqlType commonType(String construct, List<SqlType> types) {
         SqlType common = CastRules.commonCandidate(types);
         if (common == null) {
             String names = types.stream()
@@ -248,7 +286,7 @@ public final class Resolver {
                     .collect(Collectors.joining(" and "));
             throw new SqlException(SqlState.DATATYPE_MISMATCH, construct + " types " + names + " cannot be matched");
         }
-        return common;
+        return conventions.complete(common);
     }
 
     public static boolean canCast(SqlType from, SqlType to, CastContext context) {
@@ -263,13 +301,16 @@ public final class Resolver {
     /** An aggregate call; {@code count(*)} has no arguments. */
     public AggregateSignature aggregate(String name, List<Expr> arguments) {
         Aggregates.Overloaded aggregate = Check.notNull(Aggregates.named(name), "aggregate " + name);
+        Exactness.checkTypes(name, arguments);
         Overloads.Choice choice = Overloads.choose(name, aggregate.signatures(), types(arguments));
         if (aggregate.kind() == AggregateKind.ARRAY_AGG
                 && arguments.getFirst().type().isArray()) {
             throw ArrayValues.multidimensional();
         }
+        List<Expr> operands = coercion.arguments(arguments, choice.parameters());
+        Exactness.checkRules(name, operands);
         return new AggregateSignature(
-                aggregate.kind(), coercion.arguments(arguments, choice.parameters()), choice.result());
+                aggregate.kind(), operands, conventions.complete(choice.result().with(null), arguments));
     }
 
     /** The array of one column of a set-returning function. It is never folded, since a plan would then hold it whole. */
@@ -277,20 +318,45 @@ public final class Resolver {
         return call(name, column.array(), arguments);
     }
 
+    /** A call that stays one even if its arguments are constants. */
+    public Expr unfolded(String name, List<Expr> arguments) {
+        return call(name, name, arguments);
+    }
+
     private Expr call(String name, List<Expr> arguments) {
         return Evaluator.foldNode(call(name, name, arguments));
     }
 
     private Expr call(String written, String name, List<Expr> arguments) {
+        Expr caseless = new CitextCalls(this).rewrite(name, arguments);
+        if (caseless != null) {
+            return caseless;
+        }
+        Exactness.checkTypes(name, arguments);
         Overloads.Choice choice = Overloads.choose(written, Builtins.signatures(name), types(arguments));
-        return new Expr.Call(name, coercion.arguments(arguments, choice.parameters()), choice.result());
+        List<Expr> operands = coercion.arguments(arguments, choice.parameters());
+        Exactness.checkRules(name, operands);
+        return Zoning.apply(
+                conventions.zone(),
+                new Expr.Call(
+                        name, operands, conventions.complete(choice.result().with(null), arguments)));
     }
 
     private Expr compare(Comparison operator, Expr left, Expr right) {
         String symbol = operator.isStrict() ? operator.symbol() : "=";
         List<SqlType> types = Comparisons.operandTypes(symbol, left.type(), right.type());
-        return Evaluator.foldNode(new Expr.Compare(
-                operator, comparand(left, types.get(0), types.get(1)), comparand(right, types.get(1), types.get(0))));
+        SqlType leftType = conventions.withDetailOf(types.get(0), List.of(left, right));
+        SqlType rightType = conventions.withDetailOf(types.get(1), List.of(left, right));
+        List<Expr> plain = List.of(comparand(left, leftType, rightType), comparand(right, rightType, leftType));
+        List<Expr> aligned = conventions.align(plain);
+        Exactness.checkOperator(operator.isInequality() ? symbol : "=", aligned);
+        // Deterministic collations agree on what is equal, and a bare column is what planners look for.
+        boolean bare = !operator.isInequality()
+                && Stream.concat(plain.stream(), aligned.stream())
+                        .allMatch(operand -> operand.type().collation().deterministic()
+                                && operand.type().scalar().detail() == null);
+        List<Expr> operands = bare ? plain : aligned;
+        return Evaluator.foldNode(new Expr.Compare(operator, operands.get(0), operands.get(1)));
     }
 
     private Expr comparand(Expr operand, SqlType own, SqlType other) {
@@ -321,10 +387,10 @@ public final class Resolver {
 
     private Expr nullIf(Expr value, Expr other) {
         List<SqlType> types = Comparisons.operandTypes("=", value.type(), other.type());
-        Expr result = coercion.argument(value, types.getFirst());
-        Expr.When equal = new Expr.When(
-                compare(Comparison.EQUAL, result, coercion.argument(other, types.getLast())),
-                Exprs.nullOf(result.type()));
+        List<Expr> operands = coercion.arguments(List.of(value, other), types);
+        Expr result = operands.getFirst();
+        Expr.When equal =
+                new Expr.When(compare(Comparison.EQUAL, result, operands.getLast()), Exprs.nullOf(result.type()));
         return Evaluator.foldNode(new Expr.Case(List.of(equal), result, result.type()));
     }
 
@@ -345,9 +411,25 @@ public final class Resolver {
     /** Functions of one argument that stand for other expressions. */
     private @Nullable Expr unarySpecial(String name, Expr argument) {
         return switch (name) {
-            case "bool", "int2", "int4", "int8", "float4", "float8", "text", "date", "timestamptz" ->
-                cast(argument, SqlType.named(name, List.of()), CastContext.EXPLICIT);
+            case "bool",
+                    "int2",
+                    "int4",
+                    "int8",
+                    "float4",
+                    "float8",
+                    "text",
+                    "date",
+                    "timestamptz",
+                    "inet",
+                    "cidr",
+                    "money",
+                    "citext" -> cast(argument, SqlType.named(name, List.of()), CastContext.EXPLICIT);
             case "age" -> call(name, List.of(function("current_date", List.of()), argument));
+            case "timezone" ->
+                cast(
+                        argument,
+                        argument.type().kind() == TypeKind.TIMESTAMP ? SqlType.TIMESTAMPTZ : SqlType.TIMESTAMP,
+                        CastContext.EXPLICIT);
             case "pg_typeof" -> Exprs.text(argument.type().withoutModifier().toString());
             default -> null;
         };

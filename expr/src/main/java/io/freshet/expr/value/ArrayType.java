@@ -106,15 +106,7 @@ record ArrayType(ValueType element, int elementOid) implements ValueType {
 
     private Datum receiveElement(ByteBuffer in) {
         int length = in.getInt();
-        if (length < NULL_LENGTH || length > in.remaining()) {
-            throw Errors.invalidBinary("an array");
-        }
-        if (length == NULL_LENGTH) {
-            return Datum.NULL;
-        }
-        byte[] bytes = new byte[length];
-        in.get(bytes);
-        return element.receive(bytes);
+        return length == NULL_LENGTH ? Datum.NULL : element.receive(Binary.counted(in, length, "an array"));
     }
 
     @Override

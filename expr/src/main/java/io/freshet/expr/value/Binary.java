@@ -21,4 +21,14 @@ final class Binary {
         }
         return bytes;
     }
+
+    /** The next {@code length} bytes, where that is a client's word. */
+    static byte[] counted(ByteBuffer in, int length, String type) {
+        if (length < 0 || length > in.remaining()) {
+            throw Errors.invalidBinary(type);
+        }
+        byte[] bytes = new byte[length];
+        in.get(bytes);
+        return bytes;
+    }
 }

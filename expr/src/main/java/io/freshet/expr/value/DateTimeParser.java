@@ -67,14 +67,18 @@ final class DateTimeParser {
         return new DateTimeParser(text, TypeKind.TIME).parse().micros;
     }
 
-    static long timestamp(String text, boolean zoned) {
+    /** @param assumed the zone of a time that names none; null for a timestamp without time zone */
+    static long timestamp(String text, @Nullable ZoneId assumed) {
+        boolean zoned = assumed != null;
         long iso = IsoTimestamps.parse(text, zoned);
-        if (iso != IsoTimestamps.NO_MATCH) {
+        if (iso != IsoTimestamps.NO_MATCH
+                && (assumed == null || assumed.equals(ZoneOffset.UTC) || IsoTimestamps.hasOffset(text))) {
             return iso;
         }
         DateTimeParser parsed = new DateTimeParser(text, zoned ? TypeKind.TIMESTAMPTZ : TypeKind.TIMESTAMP).parse();
-        long offset = zoned && parsed.zone != null && Times.isFinite(parsed.days)
-                ? TimeZones.offsetAtLocal(parsed.zone, parsed.days, parsed.micros)
+        ZoneId zone = parsed.zone != null ? parsed.zone : assumed;
+        long offset = zoned && zone != null && Times.isFinite(parsed.days)
+                ? TimeZones.offsetAtLocal(zone, parsed.days, parsed.micros)
                 : 0;
         return Times.timestamp(parsed.days, parsed.micros - offset);
     }
@@ -207,6 +211,7 @@ final class DateTimeParser {
             case "epoch" -> {
                 requireAlone(word);
                 require(date.set(LocalDate.EPOCH));
+                zone = ZoneOffset.UTC;
             }
             case "allballs" -> readClock(CLOCK.matcher("0:0"));
             case "now", "today", "tomorrow", "yesterday" ->

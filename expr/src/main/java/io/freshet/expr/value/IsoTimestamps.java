@@ -41,6 +41,11 @@ final class IsoTimestamps {
         return text.charAt(sign) == '+' ? local - offset : local + offset;
     }
 
+    /** Whether a text that has this spelling names its offset. */
+    static boolean hasOffset(String text) {
+        return text.endsWith("Z") || Math.max(text.lastIndexOf('+'), text.lastIndexOf('-')) >= SECONDS_LENGTH;
+    }
+
     private static long local(String text, int end) {
         boolean wholeFields = end == DATE_LENGTH || (end >= SECONDS_LENGTH && end <= SHAPE.length());
         if (!wholeFields || !hasShape(text, 0, end, SHAPE)) {

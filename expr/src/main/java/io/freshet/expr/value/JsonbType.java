@@ -4,13 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.freshet.expr.Datum;
+import io.freshet.expr.locale.TextOrder;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.Map;
 
 /** {@code jsonb}, kept as its normalised text. */
-record JsonbType() implements ValueType {
+record JsonbType(TextOrder strings) implements ValueType {
     private static final byte BINARY_VERSION = 1;
 
     @Override
@@ -61,7 +62,7 @@ record JsonbType() implements ValueType {
     }
 
     /** Null, then strings, numbers, booleans, arrays and objects; of two containers, the smaller first. */
-    private static void appendSortKey(JsonNode node, ByteArrayList out) {
+    private void appendSortKey(JsonNode node, ByteArrayList out) {
         switch (node.getNodeType()) {
             case STRING -> appendString(node.textValue(), out);
             case NUMBER -> {
@@ -86,9 +87,9 @@ record JsonbType() implements ValueType {
         }
     }
 
-    private static void appendString(String text, ByteArrayList out) {
+    private void appendString(String text, ByteArrayList out) {
         byte[] bytes = text.getBytes(UTF_8);
         out.add((byte) 2);
-        SortKeys.appendBytes(bytes, 0, bytes.length, out);
+        CollatedType.appendSortKey(strings, bytes, true, out);
     }
 }

@@ -45,7 +45,7 @@ record StringType(SqlType type) implements PlainBytesType {
         int missing = type.maxLength() - Utf8.length(bytes);
         if (missing < 0) {
             int end = Utf8.offsetOf(bytes, type.maxLength());
-            if (!explicit && unpaddedLength(bytes) > end) {
+            if (!explicit && Utf8.unpadded(bytes).length > end) {
                 throw new SqlException(SqlState.STRING_DATA_RIGHT_TRUNCATION, "value too long for type " + type);
             }
             return Datum.of(Arrays.copyOf(bytes, end));
@@ -65,16 +65,6 @@ record StringType(SqlType type) implements PlainBytesType {
 
     @Override
     public Datum key(Datum value) {
-        return type.kind() == TypeKind.BPCHAR
-                ? Datum.of(Arrays.copyOf(value.bytes(), unpaddedLength(value.bytes())))
-                : value;
-    }
-
-    private static int unpaddedLength(byte[] bytes) {
-        int end = bytes.length;
-        while (end > 0 && bytes[end - 1] == ' ') {
-            end--;
-        }
-        return end;
+        return type.kind() == TypeKind.BPCHAR ? Datum.of(Utf8.unpadded(value.bytes())) : value;
     }
 }

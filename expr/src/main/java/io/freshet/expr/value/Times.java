@@ -128,6 +128,15 @@ public final class Times {
         return out.toString();
     }
 
+    /** Writes how far a zone is ahead of UTC, without seconds or minutes that are zero. */
+    public static String formatOffset(long micros, boolean alwaysMinutes) {
+        if (micros == 0) {
+            return alwaysMinutes ? "+00:00" : "+00";
+        }
+        int length = micros % MICROS_PER_MINUTE != 0 ? 8 : alwaysMinutes || micros % MICROS_PER_HOUR != 0 ? 5 : 2;
+        return (micros < 0 ? "-" : "+") + formatClock(micros).substring(0, length);
+    }
+
     private static void appendTwoDigits(long number, StringBuilder out) {
         out.append(number < 10 ? "0" : "").append(number);
     }

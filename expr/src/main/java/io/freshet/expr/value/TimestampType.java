@@ -1,12 +1,14 @@
 package io.freshet.expr.value;
 
 import io.freshet.expr.Datum;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 
-/** {@code timestamp}, which ignores a zone in its input, and {@code timestamptz}, which is written in UTC. */
-record TimestampType(boolean zoned, int precision) implements PlainWordType {
+/** {@code timestamp}, which ignores a zone in its input, and {@code timestamptz}, which is read and written in a zone. */
+record TimestampType(boolean zoned, int precision, ZoneId zone) implements PlainWordType {
     @Override
     public Datum parse(String text) {
-        return fit(Datum.of(DateTimeParser.timestamp(text, zoned)), false);
+        return fit(Datum.of(DateTimeParser.timestamp(text, zoned ? zone : null)), false);
     }
 
     @Override
@@ -18,20 +20,23 @@ record TimestampType(boolean zoned, int precision) implements PlainWordType {
 
     @Override
     public String format(Datum value) {
-        return format(value.word(), " ", "+00");
+        return format(value.word(), " ", false);
     }
 
     @Override
     public void appendJson(Datum value, StringBuilder out) {
-        out.append('"').append(format(value.word(), "T", "+00:00")).append('"');
+        out.append('"').append(format(value.word(), "T", true)).append('"');
     }
 
-    private String format(long timestamp, String separator, String utc) {
+    private String format(long timestamp, String separator, boolean alwaysMinutes) {
         if (!Times.isFinite(timestamp)) {
             return Times.formatInfinity(timestamp);
         }
-        String clock = Times.formatClock(Times.timeOf(timestamp));
-        return Times.format(Times.dayOf(timestamp), separator + clock + (zoned ? utc : ""));
+        long offset = zone.equals(ZoneOffset.UTC) ? 0 : TimeZones.offsetAtInstant(zone, timestamp);
+        String clock = Times.formatClock(Times.timeOf(timestamp + offset));
+        return Times.format(
+                Times.dayOf(timestamp + offset),
+                separator + clock + (zoned ? Times.formatOffset(offset, alwaysMinutes) : ""));
     }
 
     @Override

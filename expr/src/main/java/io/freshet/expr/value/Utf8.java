@@ -6,6 +6,7 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.util.Arrays;
 
 /** Checks clients' bytes on their way to becoming text. */
 public final class Utf8 {
@@ -68,5 +69,14 @@ public final class Utf8 {
             next++;
         }
         return next;
+    }
+
+    /** Without the spaces at its end. */
+    public static byte[] unpadded(byte[] text) {
+        int end = text.length;
+        while (end > 0 && text[end - 1] == ' ') {
+            end--;
+        }
+        return end == text.length ? text : Arrays.copyOf(text, end);
     }
 }

@@ -22,7 +22,7 @@ public final class ValueOrder {
     private ValueOrder(SqlType type, boolean descending, boolean nullsFirst) {
         this.kind = type.kind();
         this.type = ValueType.of(type);
-        this.plainBytes = kind.isPlainBytes();
+        this.plainBytes = type.isPlainBytes();
         this.direction = descending ? -1 : 1;
         this.nullRank = nullsFirst ? -1 : 1;
     }

@@ -61,7 +61,7 @@ public interface ValueType {
         return value;
     }
 
-    /** The one encoding that all values equal to this one share. It is itself such a value. */
+    /** The one encoding that all values equal to this one share. Unless the collation is nondeterministic, it is such a value. */
     default Datum key(Datum value) {
         return value;
     }

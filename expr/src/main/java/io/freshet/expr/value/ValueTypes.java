@@ -1,7 +1,10 @@
 package io.freshet.expr.value;
 
+import io.freshet.core.Check;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeDetail;
 import io.freshet.expr.TypeKind;
+import io.freshet.expr.locale.TextOrder;
 
 /** Picks the class that implements each type. */
 final class ValueTypes {
@@ -13,17 +16,25 @@ final class ValueTypes {
             case INT2, INT4, INT8, OID -> new IntegerType(type.kind());
             case NUMERIC -> new NumericType(type);
             case FLOAT4, FLOAT8 -> new FloatType(type.kind() == TypeKind.FLOAT4);
-            case UNKNOWN, TEXT, VARCHAR, BPCHAR, NAME -> new StringType(type);
+            case UNKNOWN, TEXT, VARCHAR, BPCHAR, NAME ->
+                type.collation().isBytewise() ? new StringType(type) : new CollatedType(type);
+            case CITEXT -> new CollatedType(type);
             case CHAR -> new CharType();
             case DATE -> new DateType();
             case TIME -> new TimeType(type.secondsPrecision());
             case TIMESTAMP, TIMESTAMPTZ ->
-                new TimestampType(type.kind() == TypeKind.TIMESTAMPTZ, type.secondsPrecision());
+                new TimestampType(type.kind() == TypeKind.TIMESTAMPTZ, type.secondsPrecision(), SessionZones.of(type));
             case INTERVAL -> new IntervalType(type.intervalFields(), type.secondsPrecision());
             case UUID -> new UuidType();
             case BYTEA -> new ByteaType();
             case JSON -> new JsonType();
-            case JSONB -> new JsonbType();
+            case JSONB -> new JsonbType(TextOrder.of(type.databaseCollation()));
+            case XID8 -> new Xid8Type();
+            case MONEY -> new MoneyType(type.currency());
+            case INET, CIDR -> new NetworkType(type.kind());
+            case INT4RANGE, INT8RANGE, NUMRANGE, DATERANGE, TSRANGE, TSTZRANGE -> new RangeType(type);
+            case ENUM -> new EnumType((TypeDetail.Enumeration) Check.notNull(type.detail(), "an enum's labels"));
+            case OPAQUE -> new StringType(SqlType.TEXT);
             case ARRAY ->
                 new ArrayType(of(type.elementType()), type.elementType().oid());
         };

@@ -105,7 +105,8 @@ public final class Statements {
                 system,
                 () -> IDS.nextLong(FIRST_ID, Long.MAX_VALUE),
                 transaction.nowMicros(),
-                id -> transaction.user().mayUse(catalog, id));
+                id -> transaction.user().mayUse(catalog, id),
+                null);
         return job.compute(statement.length() > LIGHT_TEXT_CHARACTERS, () -> {
                     Planned planned = Planned.of(
                             catalog,

@@ -66,6 +66,8 @@ public sealed interface Expression {
 
     record Cast(Expression operand, TypeName type) implements Expression {}
 
+    record Collate(Expression operand, String collation) implements Expression {}
+
     record Row(List<Expression> fields) implements Expression {}
 
     record Array(List<Expression> elements) implements Expression {}

@@ -80,7 +80,8 @@ public sealed interface Statement permits Command, Statement.Unbound {
             String name,
             TypeName type,
             boolean notNull,
-            @Nullable Expression defaultValue) {}
+            @Nullable Expression defaultValue,
+            @Nullable String collation) {}
 
     record AlterTable(Name name, boolean ifExists, List<Alteration> alterations) implements Unbound {}
 

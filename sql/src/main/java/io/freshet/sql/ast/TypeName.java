@@ -15,6 +15,12 @@ public record TypeName(String name, List<Integer> modifiers, boolean array) {
         return name.replace("pg_catalog.", "");
     }
 
+    /** Without any schema. */
+    public String lastName() {
+        return name.substring(name.indexOf('.') + 1);
+    }
+
+    /** As one of the types that are built in. */
     public SqlType resolve() {
         SqlType type = SqlType.named(name, modifiers);
         return array ? type.array() : type;

@@ -97,6 +97,12 @@ final class AggregateBinder {
             return resultOf.apply(new AggregateCall(
                     signature.kind(), arguments, options.distinct(), filter, List.of(), signature.type()));
         };
+        if (name.equals("sum") && resolver.aggregate(name, given).type().kind() == TypeKind.MONEY) {
+            // Amounts add up as the numbers that they stand for do.
+            Expr total =
+                    plain.apply(name, List.of(resolver.cast(given.getFirst(), SqlType.NUMERIC, CastContext.EXPLICIT)));
+            return resolver.cast(total, given.getFirst().type(), CastContext.EXPLICIT);
+        }
         if (!DerivedAggregates.has(name)) {
             return plain.apply(name, given);
         }

@@ -30,7 +30,10 @@ final class ColumnNames {
             case Expression.Slice slice -> of(slice.array());
             case Expression.Cast(Expression _, TypeName type) when type.namesObjects() -> type.bareName();
             case Expression.Cast(Expression _, TypeName type) ->
-                SqlType.named(type.name(), type.modifiers()).kind().catalogName();
+                SqlType.isNamed(type.name())
+                        ? SqlType.named(type.name(), type.modifiers()).kind().catalogName()
+                        : type.lastName();
+            case Expression.Collate collate -> of(collate.operand());
             default -> NAMELESS;
         };
     }
@@ -44,6 +47,7 @@ final class ColumnNames {
             case Expression.Array _, Expression.ArrayOf _ -> "array";
             case Expression.Subquery(Query query) -> subqueries.get(query);
             case Expression.Cast cast -> ownName(cast.operand());
+            case Expression.Collate collate -> ownName(collate.operand());
             case Expression.Subscript subscript -> ownName(subscript.array());
             case Expression.Slice slice -> ownName(slice.array());
             case Expression.Case choice when choice.otherwise() != null -> ownName(choice.otherwise());

@@ -137,9 +137,9 @@ final class CommonTable {
             return named(queries.combine(
                     union,
                     List.of(unsettled, step),
-                    QueryBinder.widen(union, Lists.map(unsettled.values(), Expr::type), step)));
+                    new QueryBinder(context).widen(union, Lists.map(unsettled.values(), Expr::type), step)));
         }
-        if (!QueryBinder.widen(union, types, step).equals(types)) {
+        if (!new QueryBinder(context).widen(union, types, step).equals(types)) {
             throw new SqlException(
                     SqlState.DATATYPE_MISMATCH,
                     "recursive query \"" + definition.name()

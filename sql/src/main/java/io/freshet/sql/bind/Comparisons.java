@@ -64,8 +64,11 @@ final class Comparisons {
 
     /** A row IS NULL if all its fields are, and IS NOT NULL if none is. */
     Expr isNull(List<Expr> row, boolean negated) {
-        return Exprs.and(
-                Lists.<Expr, Expr>map(row, value -> negated ? Conditions.isNotNull(value) : new Expr.IsNull(value)));
+        return Exprs.and(Lists.<Expr, Expr>map(
+                row,
+                value -> row.size() == 1
+                        ? resolver.isNull(value, negated)
+                        : negated ? Conditions.isNotNull(value) : new Expr.IsNull(value)));
     }
 
     List<Expr> repeated(List<Expr> row, int times) {

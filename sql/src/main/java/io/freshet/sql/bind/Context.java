@@ -4,6 +4,7 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.resolve.Conventions;
 import io.freshet.expr.resolve.Resolver;
 import io.freshet.plan.Catalog;
 import io.freshet.sql.bound.Bound;
@@ -16,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What all the binders of one statement share. */
@@ -28,6 +30,7 @@ final class Context {
 
     final Environment environment;
     final Resolver resolver;
+    final Databases databases;
     final ColumnIds ids = new ColumnIds();
     final Subqueries subqueries = new Subqueries(ids);
     final ColumnNames names = new ColumnNames();
@@ -45,10 +48,31 @@ final class Context {
     private @Nullable String storedIn;
     private long repeatedNodes;
 
-    Context(Environment environment, List<SqlType> declared, int highestParameter) {
+    private Context(Environment environment, List<SqlType> declared, int highestParameter, Databases databases) {
         this.environment = environment;
-        this.resolver = new Resolver(declared);
+        this.databases = databases;
+        this.resolver = new Resolver(declared, databases.conventions(environment.zone()));
         this.parameters = Math.max(declared.size(), highestParameter);
+    }
+
+    /**
+     * Binds a statement by the conventions of the databases that it reads. Which those are shows only once it is bound, so
+     * it is bound again if they have any.
+     */
+    static <T> T bind(
+            Environment environment, List<SqlType> declared, int highestParameter, Function<Context, T> binder) {
+        Databases databases = new Databases(environment.catalog());
+        try {
+            T bound = binder.apply(new Context(environment, declared, highestParameter, databases));
+            if (databases.conventions(null).equals(Conventions.PLAIN)) {
+                return bound;
+            }
+        } catch (SqlException e) {
+            if (databases.conventions(null).equals(Conventions.PLAIN)) {
+                throw e;
+            }
+        }
+        return binder.apply(new Context(environment, declared, highestParameter, databases));
     }
 
     Catalog catalog() {
@@ -89,9 +113,20 @@ final class Context {
         return 1 + expression.children().stream().mapToLong(Context::size).sum();
     }
 
-    /** A value that will be grouped or sorted by. */
+    Expr collate(Expr value, String collation) {
+        return resolver.collate(value, collation.equals("default") ? null : databases.collation(collation));
+    }
+
+    /** A value that will be sorted by. */
+    Expr sortable(Expr value) {
+        value.type().requireOrder();
+        return comparable(value);
+    }
+
+    /** A value that will be grouped by. */
     Expr comparable(Expr value) {
         Expr settled = resolver.settle(value);
+        settled.type().requireEquality();
         if (!settled.type().isComparable()) {
             throw new SqlException(
                     SqlState.UNDEFINED_FUNCTION, "could not identify an equality operator for type " + settled.type());

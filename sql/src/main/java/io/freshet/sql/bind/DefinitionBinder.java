@@ -2,7 +2,10 @@ package io.freshet.sql.bind;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.expr.Collated;
+import io.freshet.expr.Collation;
 import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeKind;
 import io.freshet.plan.Catalog;
@@ -82,6 +85,13 @@ final class DefinitionBinder {
 
     ColumnDef column(Statement.Column column, boolean inKey) {
         SqlType type = column.type().resolve();
+        if (column.collation() != null) {
+            SqlType collated =
+                    context.collate(Exprs.nullOf(type), column.collation()).type();
+            type = collated.collation().equals(Collation.C)
+                    ? type
+                    : type.with(new Collated(collated.collation(), Collated.Strength.IMPLICIT));
+        }
         if (type.kind() == TypeKind.UNKNOWN) {
             throw new SqlException(
                     SqlState.INVALID_TABLE_DEFINITION, "column \"" + column.name() + "\" has pseudo-type unknown");
@@ -142,7 +152,10 @@ final class DefinitionBinder {
                 plan,
                 catalog.sourcesOf(plan),
                 replaced == null ? id : replaced.relation(),
-                null);
+                null,
+                null,
+                null,
+                context.environment.zone());
     }
 
     /** Each source is a schema already, and there are no others. */

@@ -77,7 +77,8 @@ final class ExpressionBinder {
             case Expression.Case choice -> caseWhen(choice);
             case Expression.Cast(Expression operand, TypeName type)
             when type.namesObjects() -> castToName(operand, type.bareName());
-            case Expression.Cast(Expression operand, TypeName type) -> cast(operand, type.resolve());
+            case Expression.Cast(Expression operand, TypeName type) -> cast(operand, context.databases.type(type));
+            case Expression.Collate(Expression operand, String collation) -> context.collate(bind(operand), collation);
             case Expression.Array(List<Expression> elements) -> resolver.array(bindAll(elements));
             case Expression.Subscript(Expression array, Expression index) ->
                 resolver.subscript(bind(array), bind(index));
@@ -119,7 +120,7 @@ final class ExpressionBinder {
     }
 
     Sort sort(OrderItem item) {
-        return new Sort(context.comparable(bind(item.value())), item.descending(), item.nullsFirst());
+        return new Sort(context.sortable(bind(item.value())), item.descending(), item.nullsFirst());
     }
 
     /** A select list or RETURNING list, with its stars written out. */

@@ -6,7 +6,6 @@ import io.freshet.expr.Expr;
 import io.freshet.expr.Expr.Column;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
-import io.freshet.expr.resolve.Resolver;
 import io.freshet.plan.JoinKind;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.From;
@@ -143,7 +142,7 @@ final class FromBinder {
 
     /** The one column that USING shows for two. An inner join takes whichever needs no cast, as PostgreSQL does. */
     private Expr merge(From.Side keeps, Expr left, Expr right) {
-        SqlType type = Resolver.commonType("JOIN/USING", List.of(left.type(), right.type()));
+        SqlType type = context.resolver.commonType("JOIN/USING", List.of(left.type(), right.type()));
         List<Expr> values = new QueryBinder(context).cast(List.of(left, right), List.of(type, type));
         return switch (keeps) {
             case NEITHER ->

@@ -31,7 +31,9 @@ final class OutputList {
 
     List<Sort> order(List<OrderItem> items) {
         return Lists.map(
-                items, item -> new Sort(resolve(item.value(), "ORDER BY"), item.descending(), item.nullsFirst()));
+                items,
+                item -> new Sort(
+                        context.sortable(resolve(item.value(), "ORDER BY")), item.descending(), item.nullsFirst()));
     }
 
     /** A bare name means an input column if there is one, unlike in ORDER BY. */

@@ -144,14 +144,14 @@ final class QueryBinder {
         return combine(operation, run, types);
     }
 
-    static List<SqlType> widen(Query.SetOperation operation, List<SqlType> types, Selection operand) {
+    List<SqlType> widen(Query.SetOperation operation, List<SqlType> types, Selection operand) {
         String name = operation.operator().name();
         if (operand.fields().size() != types.size()) {
             throw new SqlException(
                     SqlState.SYNTAX_ERROR, "each " + name + " query must have the same number of columns");
         }
         return IntStream.range(0, types.size())
-                .mapToObj(i -> Resolver.commonType(
+                .mapToObj(i -> resolver.commonType(
                         name,
                         List.of(types.get(i), operand.fields().get(i).value().type())))
                 .toList();
@@ -179,9 +179,9 @@ final class QueryBinder {
         return Selection.of(rel, Field.zip(Field.names(operands.getFirst().fields()), columns));
     }
 
-    private static List<SqlType> commonTypes(String construct, List<List<Expr>> rows) {
+    private List<SqlType> commonTypes(String construct, List<List<Expr>> rows) {
         return IntStream.range(0, rows.getFirst().size())
-                .mapToObj(i -> Resolver.commonType(
+                .mapToObj(i -> resolver.commonType(
                         construct, Lists.map(rows, row -> row.get(i).type())))
                 .toList();
     }

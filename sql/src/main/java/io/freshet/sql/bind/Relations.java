@@ -48,6 +48,7 @@ final class Relations {
     }
 
     Input scan(ViewDef view) {
+        context.databases.read(view.sources());
         return input(Catalog.VIEW_SCHEMA, view.name(), view.scan(), view.columns());
     }
 
@@ -56,6 +57,7 @@ final class Relations {
     }
 
     Input scan(TableDef table, boolean only) {
+        context.databases.read(List.of(table.source()));
         Plan rows = only ? new Plan.TableScan(table) : Inheritance.scan(table, catalog);
         // A child's rows need not keep to its parent's key.
         boolean alone = rows instanceof Plan.TableScan;

@@ -82,23 +82,30 @@ public final class Replanner {
 
     private ViewDef plan(ViewDef view) {
         try {
-            Context context = new Context(new Environment(catalog, SystemObjects.NONE, newIds), List.of(), 0);
-            References references = new References(context, view.meanings(), this::nextOf);
-            context.references = references;
-            Statement.CreateView create = new Statement.CreateView(
-                    new Name(null, view.name()),
-                    true,
-                    false,
-                    Lists.map(view.columns(), ColumnDef::name),
-                    queryOf(view),
-                    view.sql());
-            ViewDef bound = new DefinitionBinder(context).view(create);
-            return view.replanned(bound, references.current());
+            return Context.bind(
+                    new Environment(catalog, SystemObjects.NONE, newIds).inZone(view.timeZone()),
+                    List.of(),
+                    0,
+                    context -> bind(view, context));
         } catch (SqlException e) {
             String reason =
                     "materialized view " + view.name() + " can't follow a change in PostgreSQL: " + e.getMessage();
             return reason.equals(view.failure()) ? view : view.failed(newIds.getAsLong(), reason);
         }
+    }
+
+    private ViewDef bind(ViewDef view, Context context) {
+        References references = new References(context, view.meanings(), this::nextOf);
+        context.references = references;
+        Statement.CreateView create = new Statement.CreateView(
+                new Name(null, view.name()),
+                true,
+                false,
+                Lists.map(view.columns(), ColumnDef::name),
+                queryOf(view),
+                view.sql());
+        ViewDef bound = new DefinitionBinder(context).view(create);
+        return view.replanned(bound, references.current());
     }
 
     private static Query queryOf(ViewDef view) {

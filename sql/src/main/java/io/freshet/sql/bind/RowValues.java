@@ -2,7 +2,6 @@ package io.freshet.sql.bind;
 
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
-import io.freshet.expr.SqlType;
 import io.freshet.expr.function.AggregateParts;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.Name;
@@ -81,7 +80,7 @@ final class RowValues {
         List<Expr> arguments = fields.stream()
                 .flatMap(field -> Stream.of(Exprs.text(field.name()), field.value()))
                 .toList();
-        return new Expr.Call(AggregateParts.JSON_ROW, arguments, SqlType.JSON);
+        return context.resolver.unfolded(AggregateParts.JSON_ROW, arguments);
     }
 
     private Expr bytes(List<Field> fields) {

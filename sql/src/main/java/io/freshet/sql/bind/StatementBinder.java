@@ -36,8 +36,11 @@ public final class StatementBinder {
         if (!(parsed.statement() instanceof Statement.Unbound statement)) {
             throw new IllegalArgumentException("a command needs no binding");
         }
-        Context context = new Context(environment, declared, parsed.parameters());
-        return context.prepared(new StatementBinder(context).bind(statement));
+        return Context.bind(
+                environment,
+                declared,
+                parsed.parameters(),
+                context -> context.prepared(new StatementBinder(context).bind(statement)));
     }
 
     private Bound bind(Statement.Unbound statement) {

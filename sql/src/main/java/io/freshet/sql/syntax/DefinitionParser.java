@@ -183,6 +183,7 @@ final class DefinitionParser {
         boolean notNull = false;
         boolean nullable = false;
         Expression defaultValue = null;
+        String collation = null;
         while (!in.sees(",") && !in.sees(")") && !in.sees(";") && !in.sees(Token.Kind.END)) {
             startConstraint();
             if (in.accept("not", "null")) {
@@ -192,7 +193,7 @@ final class DefinitionParser {
             } else if (defaultValue == null && in.accept("default")) {
                 defaultValue = queries.expressions().tighterThan(Precedence.NOT);
             } else if (in.sees("collate")) {
-                types.collation();
+                collation = types.collation();
             } else {
                 in.expect("primary", "key");
                 keys.add(List.of(name));
@@ -202,7 +203,7 @@ final class DefinitionParser {
             throw new SqlException(
                     SqlState.SYNTAX_ERROR, "conflicting NULL/NOT NULL declarations for column \"" + name + "\"");
         }
-        return new Statement.Column(name, type, notNull, defaultValue);
+        return new Statement.Column(name, type, notNull, defaultValue, collation);
     }
 
     /** Skips a constraint's name, and refuses the kinds that nothing would enforce. */

@@ -84,12 +84,9 @@ final class ExpressionParser {
                 if (!local) {
                     in.expect("at", "time", "zone");
                 }
-                yield Call.of("timezone", List.of(local ? new Expression.Text("UTC") : tighterThan(precedence), left));
+                yield Call.of("timezone", local ? List.of(left) : List.of(tighterThan(precedence), left));
             }
-            case COLLATE -> {
-                types.collation();
-                yield left;
-            }
+            case COLLATE -> new Expression.Collate(left, types.collation());
             case CAST -> in.accept("::") ? new Expression.Cast(left, types.type()) : subscript(left);
             default -> binary(left, precedence);
         };

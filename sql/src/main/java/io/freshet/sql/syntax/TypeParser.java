@@ -1,6 +1,5 @@
 package io.freshet.sql.syntax;
 
-import io.freshet.core.SqlException;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.TypeName;
 import io.freshet.sql.syntax.Token.Kind;
@@ -10,7 +9,6 @@ import java.util.Set;
 /** Names of types, and literals that begin with one. */
 final class TypeParser {
     private static final Set<String> INTERVAL_FIELDS = Set.of("year", "month", "day", "hour", "minute", "second");
-    private static final Set<String> BYTE_ORDER_COLLATIONS = Set.of("C", "POSIX", "default");
 
     private final Tokens in;
 
@@ -100,13 +98,10 @@ final class TypeParser {
         return new TypeName(name, name.endsWith("second") ? modifiers() : List.of(), false);
     }
 
-    /** Takes a COLLATE clause, which may only ask for the byte order that all text has anyway. */
-    void collation() {
+    /** The name in a COLLATE clause, without its schema. */
+    String collation() {
         in.expect("collate");
-        String name = in.qualifiedName().name();
-        if (!BYTE_ORDER_COLLATIONS.contains(name)) {
-            throw SqlException.unsupported("collation \"" + name + "\"");
-        }
+        return in.qualifiedName().name();
     }
 
     List<Integer> modifiers() {

@@ -1,0 +1,57 @@
+package io.freshet.expr;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import org.jspecify.annotations.Nullable;
+
+/** A string's collation, and how firmly it has it when it meets a string with another. */
+public record Collated(Collation collation, Strength strength) {
+    /** Weakest first. A string without any is weaker still, and has the collation C. */
+    public enum Strength {
+        /** That of a followed database. */
+        DEFAULT,
+        /** A column's own. */
+        IMPLICIT,
+        /** From a COLLATE clause. */
+        EXPLICIT
+    }
+
+    /** As a subquery's result has it, seen from outside. */
+    public Collated asColumn() {
+        return strength == Strength.EXPLICIT ? new Collated(collation, Strength.IMPLICIT) : this;
+    }
+
+    /** The collation of an operation on two strings, by "Collation Support" in PostgreSQL's manual. */
+    public static @Nullable Collated meet(@Nullable Collated left, @Nullable Collated right) {
+        if (left == null || right == null) {
+            return left == null ? right : left;
+        }
+        if (left.strength != right.strength) {
+            return left.strength.compareTo(right.strength) > 0 ? left : right;
+        }
+        return left.equals(right) ? left : left.conflictWith(right);
+    }
+
+    private Collated conflictWith(Collated other) {
+        String both = "\"" + collation.name() + "\" and \"" + other.collation.name() + "\"";
+        if (strength == Strength.EXPLICIT) {
+            throw new SqlException(
+                    SqlState.COLLATION_MISMATCH, "collation mismatch between explicit collations " + both);
+        }
+        Collation.Order order = collation.order();
+        Collation.Letters letters = collation.letters();
+        // The defaults of two databases never meet in PostgreSQL. They may be used for whatever they agree on.
+        boolean databases = strength == Strength.DEFAULT;
+        return new Collated(
+                new Collation(
+                        both,
+                        databases && order.equals(other.collation.order())
+                                ? order
+                                : Collation.Order.of(Collation.Provider.CONFLICT),
+                        databases && letters.equals(other.collation.letters())
+                                ? letters
+                                : Collation.Letters.of(Collation.Provider.CONFLICT),
+                        databases),
+                strength);
+    }
+}

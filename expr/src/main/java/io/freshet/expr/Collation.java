@@ -1,0 +1,101 @@
+package io.freshet.expr;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+
+/**
+ * How text is ordered, and which of its characters are letters of which case. It says all that a node needs to follow
+ * it, so every node agrees whatever its operating system has installed.
+ *
+ * @param name PostgreSQL's, for {@code COLLATE} and for messages
+ * @param deterministic whether only identical strings are equal
+ */
+public record Collation(String name, Order order, Letters letters, boolean deterministic) {
+    public static final Collation C = new Collation("C", Order.BYTES, Letters.ASCII, true);
+
+    /** Whose rules they are. */
+    public enum Provider {
+        /** The order of code points, and letters only in ASCII. */
+        C,
+        /** PostgreSQL's own, with one letter for one. */
+        BUILTIN,
+        /** PostgreSQL's own, with Unicode's full case mappings. */
+        BUILTIN_FULL,
+        ICU,
+        GLIBC,
+        /** Rules that Freshet could not reproduce. Whatever depends on them is refused. */
+        UNKNOWN,
+        /** None, because operands with different collations met. */
+        CONFLICT
+    }
+
+    /**
+     * @param locale ICU's name for it, or the name of one of the C library's tables
+     * @param rules ICU's further rules, or none
+     * @param unicode the version of Unicode that the server's ICU knows, times ten; 0 for the newest
+     */
+    public record Order(Provider provider, String locale, String rules, int unicode) {
+        public static final Order BYTES = of(Provider.C);
+
+        public static Order of(Provider provider) {
+            return new Order(provider, "", "", 0);
+        }
+    }
+
+    /** @param unicode the version of Unicode that the server knows, times ten; 0 for the newest */
+    public record Letters(Provider provider, String locale, int unicode) {
+        public static final Letters ASCII = of(Provider.C);
+
+        public static Letters of(Provider provider) {
+            return new Letters(provider, "", 0);
+        }
+    }
+
+    /** Whether strings are ordered, and equal, as their bytes are. */
+    public boolean isBytewise() {
+        return order.provider == Provider.C;
+    }
+
+    /** Refuses what depends on an order that isn't known. */
+    public void requireOrder() {
+        require(order.provider, "the order of text");
+    }
+
+    /** Refuses what depends on letters that aren't known. */
+    public void requireLetters() {
+        require(letters.provider, "the case of letters");
+    }
+
+    public void requireEquality() {
+        if (!deterministic) {
+            require(order.provider, "the equality of text");
+        }
+    }
+
+    /** Refuses an operation, such as "ILIKE", that has no meaning where different strings are equal. */
+    public void requireDeterministic(String operation) {
+        requireEquality();
+        if (!deterministic) {
+            throw refusal(
+                    SqlState.FEATURE_NOT_SUPPORTED, "nondeterministic collations are not supported for " + operation);
+        }
+    }
+
+    private void require(Provider provider, String what) {
+        if (provider == Provider.CONFLICT) {
+            throw refusal(
+                    SqlState.INDETERMINATE_COLLATION,
+                    "could not determine which collation to use for " + what + ": " + name);
+        }
+        if (provider == Provider.UNKNOWN) {
+            throw refusal(
+                    SqlState.FEATURE_NOT_SUPPORTED,
+                    what + " under collation \"" + name
+                            + "\" is not supported, because Freshet's rules for it differ from the server's");
+        }
+    }
+
+    private static SqlException refusal(SqlState state, String message) {
+        return new SqlException(state, message + "; add COLLATE \"C\" to use the order and letters of ASCII");
+    }
+}

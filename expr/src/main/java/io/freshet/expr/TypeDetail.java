@@ -1,0 +1,51 @@
+package io.freshet.expr;
+
+import java.util.List;
+
+/** What the values of a type mean, beyond what its kind and modifier say. */
+public sealed interface TypeDetail {
+    /** A type that a followed database defines. */
+    sealed interface Named extends TypeDetail {
+        String schema();
+
+        String name();
+    }
+
+    /** @param labels in their order */
+    record Enumeration(String schema, String name, List<String> labels) implements Named {
+        public Enumeration {
+            labels = List.copyOf(labels);
+        }
+    }
+
+    /**
+     * A type of which Freshet has only the server's text.
+     *
+     * @param exactEquality whether two values are equal exactly when their texts are
+     */
+    record Opaque(String schema, String name, boolean composite, boolean exactEquality) implements Named {}
+
+    /**
+     * How a database counts and writes {@code money}.
+     *
+     * @param digits how many of an amount's digits are after the point
+     * @param grouping how many digits stand between separators
+     * @param positive an amount as it is written, with {@code #} for its number
+     */
+    record Currency(int digits, String point, String separator, int grouping, String positive, String negative)
+            implements TypeDetail {
+        /** That of the C locale, which money has unless it says otherwise. */
+        public static final Currency C = new Currency(2, ".", ",", 3, "$#", "-$#");
+        /** For reading what any database has written. It takes all the digits, and passes over everything else. */
+        public static final Currency ANY = new Currency(0, "", "", 3, "#", "-#");
+    }
+
+    /** The default collation of a followed database, by which {@code citext} ignores case and {@code jsonb} orders strings. */
+    record DatabaseCollation(Collation collation) implements TypeDetail {}
+
+    /**
+     * The time zone in which a {@code timestamptz} is read, written and taken apart. Only an operand has one, for the
+     * operation that needs it, and no column does.
+     */
+    record Zone(String name) implements TypeDetail {}
+}

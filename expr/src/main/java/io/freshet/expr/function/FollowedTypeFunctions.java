@@ -1,0 +1,61 @@
+package io.freshet.expr.function;
+
+import io.freshet.core.Check;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.expr.Datum;
+import io.freshet.expr.TypeDetail;
+import io.freshet.expr.value.ArrayValues;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Functions on the enums and composites that a followed database defines. */
+public final class FollowedTypeFunctions {
+    /** Whether each field of a composite is NULL, read from its text. */
+    public static final String NULL_FIELDS = "$null_fields";
+
+    private FollowedTypeFunctions() {}
+
+    static void define(Library library) {
+        library.takingNulls("enum_first(anyenum) anyenum", a -> someLabels(a).getFirst());
+        library.takingNulls("enum_last(anyenum) anyenum", a -> someLabels(a).getLast());
+        library.takingNulls("enum_range(anyenum) anyarray", a -> ArrayValues.of(labels(a)));
+        library.takingNulls("enum_range(anyenum, anyenum) anyarray", a -> {
+            List<Datum> labels = labels(a);
+            int start = a.isNull(0) ? 0 : Math.max(0, labels.indexOf(a.get(0)));
+            int end = a.isNull(1) ? labels.size() : labels.indexOf(a.get(1)) + 1;
+            return ArrayValues.of(labels.subList(start, Math.max(start, end)));
+        });
+        library.strict(NULL_FIELDS + "(any) bool[]", a -> nullFields(a.text(0)));
+    }
+
+    private static List<Datum> labels(Arguments a) {
+        TypeDetail.Enumeration type =
+                (TypeDetail.Enumeration) Check.notNull(a.type(0).detail(), "an enum's labels");
+        return type.labels().stream().map(Datum::of).toList();
+    }
+
+    private static List<Datum> someLabels(Arguments a) {
+        List<Datum> labels = labels(a);
+        if (labels.isEmpty()) {
+            throw new SqlException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "enum " + a.type(0) + " contains no values");
+        }
+        return labels;
+    }
+
+    /** The server writes nothing for a NULL, and quotes any field that is empty or holds a comma or a parenthesis. */
+    private static Datum nullFields(String row) {
+        List<Datum> nulls = new ArrayList<>();
+        boolean quoted = false;
+        for (int at = 1, start = 1; at < row.length(); at++) {
+            char c = row.charAt(at);
+            quoted ^= c == '"';
+            if (!quoted && (c == ',' || c == ')')) {
+                nulls.add(Datum.of(at == start));
+                start = at + 1;
+            }
+        }
+        return ArrayValues.of(nulls);
+    }
+}

@@ -1,0 +1,87 @@
+package io.freshet.expr.locale;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.ibm.icu.text.Collator;
+import com.ibm.icu.text.RuleBasedCollator;
+import com.ibm.icu.text.UnicodeSet;
+import com.ibm.icu.util.ULocale;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.expr.Collation;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The order of one of ICU's collators. */
+final class IcuOrder implements TextOrder {
+    private static final Map<Collation.Order, IcuOrder> KNOWN = new ConcurrentHashMap<>();
+    /** ICU sorts these as it does unassigned characters: by their code points, after all scripts. */
+    private static final int PRIVATE_USE = 0x100000;
+
+    private static final int HALF_BITS = 11;
+
+    /** A frozen collator has one buffer, behind a lock. */
+    private final ThreadLocal<Collator> collators;
+    /** What the server's ICU has no place for, if it is older than ours. */
+    private final UnicodeSet unassigned;
+
+    private IcuOrder(Collation.Order order) {
+        Collator frozen = collator(order).freeze();
+        this.collators = ThreadLocal.withInitial(frozen::cloneAsThawed);
+        this.unassigned = order.unicode() == 0
+                ? UnicodeSet.EMPTY
+                : Repertoire.of(order.unicode())
+                        .cloneAsThawed()
+                        .complement()
+                        .addAll(new UnicodeSet("[:Co:]"))
+                        .remove(0xFFFE, 0xFFFF)
+                        .freeze();
+    }
+
+    static IcuOrder of(Collation.Order order) {
+        return KNOWN.computeIfAbsent(order, IcuOrder::new);
+    }
+
+    /** PostgreSQL keeps a locale as a language tag, and before version 16 kept it as it was written. */
+    static ULocale locale(String name) {
+        return name.contains("@") || name.contains("_") ? new ULocale(name) : ULocale.forLanguageTag(name);
+    }
+
+    private static Collator collator(Collation.Order order) {
+        try {
+            RuleBasedCollator plain = (RuleBasedCollator) Collator.getInstance(locale(order.locale()));
+            return order.rules().isEmpty() ? plain : new RuleBasedCollator(plain.getRules() + order.rules());
+        } catch (Exception e) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "could not open collator for locale \"" + order.locale() + "\": " + e.getMessage());
+        }
+    }
+
+    @Override
+    public int compare(byte[] left, byte[] right) {
+        return collators.get().compare(read(left), read(right));
+    }
+
+    @Override
+    public byte[] key(byte[] text) {
+        return collators.get().getCollationKey(read(text)).toByteArray();
+    }
+
+    /** Each character that the server doesn't know becomes two for private use, which keep the order of the code points. */
+    private String read(byte[] utf8) {
+        String text = new String(utf8, UTF_8);
+        if (text.length() == utf8.length || unassigned.containsNone(text)) {
+            return text;
+        }
+        StringBuilder out = new StringBuilder();
+        text.codePoints().forEach(c -> {
+            if (unassigned.contains(c)) {
+                out.appendCodePoint(PRIVATE_USE + (c >> HALF_BITS)).appendCodePoint(PRIVATE_USE + c % (1 << HALF_BITS));
+            } else {
+                out.appendCodePoint(c);
+            }
+        });
+        return out.toString();
+    }
+}

@@ -1,0 +1,93 @@
+package io.freshet.expr.resolve;
+
+import io.freshet.core.SqlException;
+import io.freshet.expr.Collated;
+import io.freshet.expr.Collation;
+import io.freshet.expr.Expr;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeDetail;
+import io.freshet.expr.TypeKind;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a statement's values mean where nothing in them says.
+ *
+ * @param zone the time zone; null for UTC
+ * @param collation the default collation; null for C
+ * @param currency that of {@code money}; null for the C locale's
+ */
+public record Conventions(
+        @Nullable String zone, @Nullable Collation collation, TypeDetail.@Nullable Currency currency) {
+    public static final Conventions PLAIN = inZone(null);
+
+    public static Conventions inZone(@Nullable String zone) {
+        return new Conventions(zone, null, null);
+    }
+
+    /** The type of a value that is made from nothing that has a collation or a currency. */
+    public SqlType complete(SqlType type) {
+        return complete(type, List.of());
+    }
+
+    /** The type of a value that is made from these: it has their collation and currency, unless it has its own. */
+    SqlType complete(SqlType type, List<Expr> operands) {
+        SqlType collated =
+                type.isCollatable() && type.scalar().collated() == null ? type.with(collationOf(operands)) : type;
+        return collated.scalar().detail() == null ? withDetailOf(collated, operands) : collated;
+    }
+
+    @Nullable
+    Collated collationOf(List<Expr> operands) {
+        Collated met = null;
+        for (Expr operand : operands) {
+            Collated own = operand.type().scalar().collated();
+            met = Collated.meet(met, own != null && operand instanceof Expr.Column ? own.asColumn() : own);
+        }
+        return met == null && collation != null ? new Collated(collation, Collated.Strength.DEFAULT) : met;
+    }
+
+    /** With the currency or the database's collation of the first operand of its kind that has one. */
+    SqlType withDetailOf(SqlType type, List<Expr> operands) {
+        TypeKind kind = type.scalar().kind();
+        if (kind != TypeKind.MONEY && kind != TypeKind.CITEXT && kind != TypeKind.JSONB) {
+            return type;
+        }
+        TypeDetail ofDatabase = collation == null ? null : new TypeDetail.DatabaseCollation(collation);
+        return type.withDetail(operands.stream()
+                .map(operand -> operand.type().scalar())
+                .filter(other -> other.kind() == kind)
+                .map(SqlType::detail)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(kind == TypeKind.MONEY ? currency : ofDatabase));
+    }
+
+    /** The operands of one operation, all with the collation that it follows. */
+    List<Expr> align(List<Expr> operands) {
+        Collated common = collationOf(operands);
+        return operands.stream()
+                .map(operand -> {
+                    SqlType type = withDetailOf(operand.type(), operands);
+                    if (!type.isSameType(operand.type())) {
+                        throw SqlException.unsupported(
+                                "mixing amounts of money in different currencies, without ::numeric,");
+                    }
+                    return relabel(
+                            operand,
+                            type.collation().equals(SqlType.TEXT.with(common).collation()) ? type : type.with(common));
+                })
+                .toList();
+    }
+
+    /** The same value, as a type that differs only in its collation or detail. */
+    static Expr relabel(Expr value, SqlType type) {
+        if (value.type().equals(type)) {
+            return value;
+        }
+        return value instanceof Expr.Literal literal
+                ? new Expr.Literal(literal.value(), type)
+                : new Expr.Cast(value, type, false);
+    }
+}

@@ -1,0 +1,120 @@
+package io.freshet.expr.resolve;
+
+import io.freshet.expr.Collation;
+import io.freshet.expr.Comparison;
+import io.freshet.expr.Expr;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeKind;
+import io.freshet.expr.function.AggregateParts;
+import io.freshet.expr.function.Builtins;
+import io.freshet.expr.function.FollowedTypeFunctions;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** Refuses the calls whose answers would depend on a type or a collation that Freshet doesn't reproduce. */
+final class Exactness {
+    /** These only move values about or write them out, whatever their type. */
+    private static final Set<String> CARRYING = Set.of(
+            Builtins.ARRAY,
+            Builtins.SUBSCRIPT,
+            Builtins.SLICE,
+            AggregateParts.ROW_BYTES,
+            FollowedTypeFunctions.NULL_FIELDS,
+            "$unnest",
+            "$generate_subscripts",
+            "cardinality",
+            "array_length",
+            "array_lower",
+            "array_upper",
+            "array_ndims",
+            "array_dims",
+            "array_cat",
+            "array_append",
+            "array_prepend",
+            "array_reverse",
+            "array_to_string",
+            "concat",
+            "concat_ws",
+            "format",
+            "quote_literal",
+            "quote_nullable",
+            "num_nulls",
+            "num_nonnulls",
+            "count",
+            "array_agg",
+            "any_value");
+
+    private static final Set<String> EQUATING = Set.of(
+            "@>",
+            "<@",
+            "&&",
+            "array_position",
+            "array_positions",
+            "array_remove",
+            "array_replace",
+            "~~",
+            "!~~",
+            "position",
+            "strpos",
+            "replace",
+            "split_part",
+            "string_to_array");
+    private static final Set<String> ORDERING = Set.of("greatest", "least", "min", "max", "array_sort", "width_bucket");
+    private static final Set<String> CASING = Set.of("lower", "upper", "initcap", "casefold");
+    private static final Pattern REGULAR_EXPRESSION = Pattern.compile("!?~\\*?|\\$?regexp_.*");
+
+    private Exactness() {}
+
+    /** Before an overload is chosen, since PostgreSQL may have one for a type of which we know nothing. */
+    static void checkTypes(String name, List<Expr> arguments) {
+        boolean ofArrays =
+                arguments.stream().anyMatch(argument -> argument.type().isArray());
+        if (CARRYING.contains(name) || (ofArrays && (name.equals("||") || EQUATING.contains(name)))) {
+            return;
+        }
+        for (Expr argument : arguments) {
+            if (argument.type().scalar().kind() == TypeKind.OPAQUE) {
+                throw argument.type().refusal(ORDERING.contains(name) ? "ordering" : "computing on");
+            }
+        }
+    }
+
+    /** Of any binary operator, comparisons included. */
+    static void checkOperator(String symbol, List<Expr> operands) {
+        Comparison comparison = Comparison.ofSymbol(symbol);
+        if (comparison == null) {
+            checkRules(symbol, operands);
+        } else if (comparison.isInequality()) {
+            operands.getFirst().type().requireOrder();
+        } else {
+            operands.getFirst().type().requireEquality();
+        }
+    }
+
+    /** @param arguments as the overload takes them, with one collation */
+    static void checkRules(String name, List<Expr> arguments) {
+        if (arguments.isEmpty()) {
+            return;
+        }
+        SqlType type = arguments.getFirst().type();
+        Collation collation = type.collation();
+        if (ORDERING.contains(name)) {
+            type.requireOrder();
+        } else if (EQUATING.contains(name)) {
+            type.requireEquality();
+        } else if (CASING.contains(name)) {
+            collation.requireLetters();
+        } else if (name.equals("^@") || name.equals("starts_with")) {
+            collation.requireDeterministic("substring searches");
+        } else if (name.endsWith("~~*") || isRegularExpression(name, arguments)) {
+            collation.requireDeterministic(name.endsWith("~~*") ? "ILIKE" : "regular expressions");
+            collation.requireLetters();
+        }
+    }
+
+    private static boolean isRegularExpression(String name, List<Expr> arguments) {
+        return REGULAR_EXPRESSION.matcher(name).matches()
+                || (name.equals("substring") && arguments.getLast().type().isCollatable());
+    }
+}

@@ -1,0 +1,83 @@
+package io.freshet.expr.value;
+
+import io.freshet.core.SqlException;
+import io.freshet.expr.SqlType;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The values of the setting {@code TimeZone}. Unlike a zone in a timestamp, one is never an abbreviation. */
+public final class SessionZones {
+    private static final Pattern HOURS = Pattern.compile("[+-]?(?:\\d{1,3}\\.?\\d*|\\.\\d+)");
+    private static final Pattern INTERVAL = Pattern.compile("(?i)interval\\s*'([^']*)'");
+    /** POSIX counts west of Greenwich as positive. */
+    private static final Pattern POSIX =
+            Pattern.compile("(?:<[^>]*>|[A-Z]*)([+-]?)(\\d{1,2})(?::(\\d{1,2})(?::(\\d{1,2}))?)?");
+
+    private SessionZones() {}
+
+    /** The setting as {@code SHOW} gives it; 22023 if there is no such zone. */
+    public static String spelling(String setting) {
+        Matcher interval = INTERVAL.matcher(setting);
+        ZoneId region = ZoneDatabase.find(Ascii.lower(setting));
+        String name = region == null ? Ascii.upper(setting) : ZoneDatabase.nameOf(region);
+        if (HOURS.matcher(setting).matches()) {
+            name = ofOffset((long) (Double.parseDouble(setting) * 3600) * Times.MICROS_PER_SECOND);
+        } else if (interval.matches()) {
+            Interval span = Interval.of(ValueType.of(SqlType.INTERVAL).parse(interval.group(1)));
+            name = span.months() == 0 && span.days() == 0 ? ofOffset(span.micros()) : name;
+        }
+        named(name);
+        return name;
+    }
+
+    private static String ofOffset(long micros) {
+        String east = Times.formatOffset(micros, false);
+        return "<" + east + ">" + (micros < 0 ? "+" : "-") + east.substring(1);
+    }
+
+    /** A {@link #spelling}, or null if it is one of UTC's: plans for UTC name no zone, and so can be shared. */
+    public static @Nullable String unlessUtc(String name) {
+        return named(name).normalized().equals(ZoneOffset.UTC) ? null : name;
+    }
+
+    /** What {@code to_char} writes for TZ. The rules that Freshet has for regions lack their abbreviations. */
+    public static String abbreviation(@Nullable String name) {
+        if (name == null) {
+            return "UTC";
+        }
+        Matcher posix = POSIX.matcher(name);
+        if (ZoneDatabase.find(Ascii.lower(name)) != null || !posix.matches()) {
+            throw SqlException.unsupported("TZ in a template outside UTC, where OF gives the offset,");
+        }
+        return name.substring(0, posix.start(1)).replaceAll("[<>]", "");
+    }
+
+    /** The zone in which a type's values are read and written. */
+    public static ZoneId of(SqlType type) {
+        String name = type.zone();
+        return name == null ? ZoneOffset.UTC : named(name);
+    }
+
+    /** The zone of a {@link #spelling}. */
+    public static ZoneId named(String name) {
+        ZoneId region = ZoneDatabase.find(Ascii.lower(name));
+        if (region != null) {
+            return region;
+        }
+        Matcher posix = POSIX.matcher(name);
+        if (posix.matches()) {
+            int seconds = 0;
+            for (int group = 2; group <= 4; group++) {
+                seconds = seconds * 60 + Integer.parseInt(Objects.requireNonNullElse(posix.group(group), "0"));
+            }
+            if (seconds <= ZoneOffset.MAX.getTotalSeconds()) {
+                return ZoneOffset.ofTotalSeconds(posix.group(1).equals("-") ? seconds : -seconds);
+            }
+        }
+        throw Errors.invalidParameter("invalid value for parameter \"TimeZone\": \"" + name + "\"");
+    }
+}

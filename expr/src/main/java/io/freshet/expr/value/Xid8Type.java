@@ -1,0 +1,35 @@
+package io.freshet.expr.value;
+
+import io.freshet.expr.Datum;
+
+/** {@code xid8}: a transaction's number. */
+record Xid8Type() implements PlainWordType {
+    @Override
+    public Datum parse(String text) {
+        String digits = Ascii.trim(text);
+        if (!digits.matches("0|[1-9]\\d*+")) {
+            throw Errors.invalidSyntax("xid8", text);
+        }
+        try {
+            return Datum.of(Long.parseLong(digits));
+        } catch (NumberFormatException _) {
+            throw Errors.outOfRange("value \"" + text + "\" is out of range for type xid8");
+        }
+    }
+
+    @Override
+    public String format(Datum value) {
+        return Long.toString(value.word());
+    }
+
+    @Override
+    public Datum receive(byte[] binary) {
+        return parse(
+                Long.toUnsignedString(Binary.exactly(binary, Long.BYTES, "xid8").getLong()));
+    }
+
+    @Override
+    public byte[] send(Datum value) {
+        return Binary.integer(value.word(), Long.BYTES);
+    }
+}

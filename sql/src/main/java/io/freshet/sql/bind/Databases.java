@@ -1,0 +1,115 @@
+package io.freshet.sql.bind;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.expr.Collated;
+import io.freshet.expr.Collation;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeDetail;
+import io.freshet.expr.locale.Collations;
+import io.freshet.expr.resolve.Conventions;
+import io.freshet.plan.Catalog;
+import io.freshet.sql.ast.TypeName;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What the followed databases lend to one statement: their enums, collations and currency, as their columns show them. */
+final class Databases {
+    private final Catalog catalog;
+    /** The sources that the statement has been seen to read. */
+    private final Set<String> read = new TreeSet<>();
+
+    Databases(Catalog catalog) {
+        this.catalog = catalog;
+    }
+
+    void read(List<String> sources) {
+        read.addAll(sources);
+    }
+
+    /** A statement has a database's default collation, and its currency, if all that it reads agrees on them. */
+    Conventions conventions(@Nullable String zone) {
+        return new Conventions(
+                zone,
+                shared(Databases::defaultCollation),
+                shared(type -> type.detail() instanceof TypeDetail.Currency currency ? currency : null));
+    }
+
+    private <T> @Nullable T shared(Function<SqlType, @Nullable T> trait) {
+        List<Optional<T>> found = read.stream()
+                .map(source -> typesOf(source)
+                        .flatMap(type -> Stream.ofNullable(trait.apply(type)))
+                        .findFirst())
+                .distinct()
+                .toList();
+        return found.size() == 1 ? found.getFirst().orElse(null) : null;
+    }
+
+    private static @Nullable Collation defaultCollation(SqlType type) {
+        if (type.detail() instanceof TypeDetail.DatabaseCollation(Collation collation)) {
+            return collation;
+        }
+        return type.collated() != null && type.collated().strength() == Collated.Strength.DEFAULT
+                ? type.collation()
+                : null;
+    }
+
+    /** A type that is built in, or an enum by its name, under its own schema or its source's. */
+    SqlType type(TypeName name) {
+        if (SqlType.isNamed(name.name())) {
+            return name.resolve();
+        }
+        List<SqlType> found = find((source, type) -> type.detail() instanceof TypeDetail.Named named
+                && List.of(named.name(), named.schema() + "." + named.name(), source + "." + named.name())
+                        .contains(name.name()));
+        if (found.size() > 1) {
+            throw new SqlException(
+                    SqlState.AMBIGUOUS_ALIAS,
+                    "type \"" + name.name() + "\" is ambiguous: write its source or its schema before it");
+        }
+        if (found.isEmpty()) {
+            return name.resolve();
+        }
+        return name.array() ? found.getFirst().array() : found.getFirst();
+    }
+
+    /** A column's is taken first, since that has been checked against its server. */
+    Collation collation(String name) {
+        return find((_, type) -> type.collated() != null
+                        && type.collated().strength() == Collated.Strength.IMPLICIT
+                        && type.collation().name().equals(name))
+                .stream()
+                .map(SqlType::collation)
+                .findFirst()
+                .or(() -> Collations.named(name))
+                .orElseThrow(() -> new SqlException(
+                        SqlState.UNDEFINED_OBJECT, "collation \"" + name + "\" for encoding \"UTF8\" does not exist"));
+    }
+
+    /** Among the sources that are read, or else among all. */
+    private List<SqlType> find(BiPredicate<String, SqlType> wanted) {
+        List<SqlType> near = find(read, wanted);
+        return near.isEmpty() ? find(catalog.sources(), wanted) : near;
+    }
+
+    private List<SqlType> find(Set<String> sources, BiPredicate<String, SqlType> wanted) {
+        return sources.stream()
+                .flatMap(source -> typesOf(source).filter(type -> wanted.test(source, type)))
+                .distinct()
+                .toList();
+    }
+
+    private Stream<SqlType> typesOf(String source) {
+        return catalog.followed(source).isEmpty()
+                ? Stream.empty()
+                : catalog.tablesOf(source).stream()
+                        .flatMap(table -> table.visibleColumns().stream())
+                        .map(column -> column.type().scalar());
+    }
+}
