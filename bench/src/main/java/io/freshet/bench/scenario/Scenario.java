@@ -47,8 +47,8 @@ public enum Scenario {
 
     private static final int SHARED_GATEWAYS = 2;
 
-    /** A few of the other sources' writers use the gateway that a partition takes, so some commits are left in doubt. */
-    private static final int CONNECTIONS_FOR_ONE_CUT_OFF = 51;
+    /** Some of the other sources' writers use the gateway that a partition takes, so some commits are left in doubt. */
+    private static final int CONNECTIONS_FOR_ONE_CUT_OFF = 5;
 
     /** After this, a subscriber leaves a gateway whose machine is gone. */
     private static final Duration SILENCE = Duration.ofMillis(1500);
