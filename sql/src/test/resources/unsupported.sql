@@ -31,7 +31,6 @@ SELECT jsonb_each('{}')
 SELECT * FROM jsonb_to_recordset('[]') AS r (a integer)
 SELECT rank(1) WITHIN GROUP (ORDER BY a) FROM s.t
 SELECT percentile_disc(a) WITHIN GROUP (ORDER BY id) FROM s.t GROUP BY a
-SELECT DISTINCT ON (a) generate_series(1, a) FROM s.t
 SELECT make_date(year => 1, month => 1, day => 1)
 SELECT last_value(a) OVER (ORDER BY a ROWS BETWEEN 2 PRECEDING AND 1 PRECEDING EXCLUDE TIES) FROM s.t
 SELECT json_array(1, 2)

@@ -5,6 +5,7 @@ import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /** Finds the join keys that an OR hides. */
 final class Disjunctions {
@@ -44,5 +45,25 @@ final class Disjunctions {
                         parts.stream().filter(part -> !common.contains(part)).toList()))
                 .toList();
         return rests.contains(Exprs.TRUE) ? Exprs.TRUE : Exprs.or(rests);
+    }
+
+    /**
+     * What a condition says about some of its columns alone: (a AND b) OR (c AND d) implies a OR c.
+     *
+     * @return TRUE if it says nothing
+     */
+    static Expr about(Expr condition, IntPredicate columns) {
+        if (Exprs.readsOnly(condition, columns) && !Exprs.usesNow(condition)) {
+            return condition;
+        }
+        List<Expr> parts = condition instanceof Expr.And || condition instanceof Expr.Or
+                ? condition.children().stream()
+                        .map(part -> about(part, columns))
+                        .distinct()
+                        .toList()
+                : List.of();
+        return !(condition instanceof Expr.Or)
+                ? Exprs.and(parts)
+                : parts.contains(Exprs.TRUE) ? Exprs.TRUE : Exprs.or(parts);
     }
 }

@@ -73,6 +73,9 @@ final class Filters {
                 List<Node> inputs = new ArrayList<>();
                 for (int side = 0; side < node.inputs().size(); side++) {
                     List<Condition> moved = take(node, conditions, placesBelow(node, side), staying);
+                    if (node.op() instanceof Op.Join) {
+                        moved.addAll(implied(conditions, placesBelow(node, side)));
+                    }
                     inputs.add(push(node.inputs().get(side), moved));
                 }
                 if (node.op() instanceof Op.Join join) {
@@ -122,6 +125,17 @@ final class Filters {
             return true;
         });
         return moved;
+    }
+
+    /** What the ORs over both sides of a join demand of one side, so that fewer pairs are tried. */
+    private static List<Condition> implied(List<Condition> conditions, IntUnaryOperator places) {
+        return conditions.stream()
+                .map(Condition::expr)
+                .filter(Expr.Or.class::isInstance)
+                .map(or -> Disjunctions.about(or, column -> places.applyAsInt(column) != NOT_BELOW))
+                .filter(part -> !part.equals(Exprs.TRUE))
+                .map(part -> new Condition(Exprs.remapColumns(part, places), Mode.MAY_HOLD))
+                .toList();
     }
 
     /** All move or none does, because a condition that rejects a row must be able to silence another's ERROR. */

@@ -21,6 +21,7 @@ import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.sql.Sql;
 import io.freshet.sql.ast.Parsed;
+import io.freshet.sql.ast.Statement;
 import io.freshet.sql.bound.Bound;
 import io.freshet.sql.bound.Environment;
 import io.freshet.sql.bound.Prepared;
@@ -83,11 +84,15 @@ final class Answerer {
                     || !select.plan().find(Plan.SystemScan.class).isEmpty()) {
                 return new Reply.AboutItself();
             }
-            return compute(select);
+            // The keys after the written ones only break ties, which PostgreSQL's sort may not do alike.
+            int written =
+                    ((Statement.Select) parsed.statement()).query().order().size();
+            return compute(
+                    select, written == 0 ? select.order() : select.order().subList(0, written));
         });
     }
 
-    private Reply compute(Bound.Select select) {
+    private Reply compute(Bound.Select select, List<SortKey> claimed) {
         Bindings bindings = new Bindings(List.of(), ChronoUnit.MICROS.between(Instant.EPOCH, now));
         Datum offset = Evaluator.compile(select.offset()).value(bindings);
         Datum limit = Evaluator.compile(select.limit()).value(bindings);
@@ -106,7 +111,7 @@ final class Answerer {
                 .skip(offset.isNull() ? 0 : offset.word())
                 .limit(limit.isNull() ? Long.MAX_VALUE : limit.word())
                 .toList();
-        return rows(select.columns(), shown, runs(shown, types, select.order()));
+        return rows(select.columns(), shown, runs(shown, types, claimed));
     }
 
     private Plan withoutViews(Plan plan) {

@@ -84,11 +84,10 @@ final class Judge {
             case Reply.AboutItself _ -> Verdict.FOREIGN;
             case Reply.Refusal refusal
             when expected.reply() instanceof Reply.Refusal right
-                    && (refusal.state().equals(right.state()) || refusal.state().equals("0A000")) ->
-                Verdict.BOTH_REFUSE;
+                    && refusal.state().equals(right.state()) -> Verdict.SAME_ERROR;
             case Reply.Refusal refusal when lacksOwnObject(refusal) -> Verdict.FOREIGN;
             case Reply.Refusal refusal when refusal.state().equals("XX000") -> Verdict.BLAMED;
-            case Reply.Refusal _ when expected.reply() instanceof Reply.Refusal -> Verdict.OTHER_REASON;
+            case Reply.Refusal _ when expected.reply() instanceof Reply.Refusal -> Verdict.OTHER_ERROR;
             case Reply.Refusal refusal -> refusal.state().equals("0A000") ? Verdict.UNSUPPORTED : Verdict.BLAMED;
             case Reply.Rows rows when expected.reply() instanceof Reply.Rows right -> compare(rows, right);
             case Reply.Rows _ -> Verdict.ACCEPTED;

@@ -3,10 +3,9 @@ package io.freshet.e2e.differential;
 /** How Freshet's reply to a query compares with PostgreSQL's. The later ones are the worse. */
 enum Verdict {
     RIGHT,
-    /** Both refuse it, with the same SQLSTATE or Freshet with 0A000. */
-    BOTH_REFUSE,
-    /** Both refuse it, for different reasons. */
-    OTHER_REASON,
+    SAME_ERROR,
+    /** Both refuse it, with different SQLSTATEs. */
+    OTHER_ERROR,
     /** The answers differ only in ties, in an order that the query leaves open, or in the last places of floats. */
     OPEN,
     /** It needs a function, type or schema that the file made, or asks about the server itself. */

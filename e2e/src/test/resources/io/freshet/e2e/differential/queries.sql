@@ -153,3 +153,20 @@ SELECT a, string_agg(DISTINCT c, ', ' ORDER BY c) FROM (SELECT a, c::varchar(5) 
 SELECT array_to_json(array_agg(x ORDER BY id))::text FROM (SELECT id, c FROM s.t1) x
 SELECT id, (SELECT j FROM (SELECT id, to_json(b) AS j FROM s.t1) y WHERE y.id = x.a)::text AS p, e::timestamptz AT LOCAL AS q FROM s.t0 x
 SELECT id, g FROM s.t0 x, generate_series((SELECT min(a) FROM s.t1)::int, b::int, (SELECT count(*) + 1 FROM s.t1 y WHERE y.a = x.a)::int) g
+
+-- An order reaches the query around it
+SELECT array_agg(a), string_agg(c, '') FROM (SELECT * FROM s.t0 ORDER BY b DESC NULLS LAST, id) s
+SELECT id FROM (SELECT * FROM s.t0 ORDER BY c DESC, id DESC) s WHERE a > 0 LIMIT 3
+WITH s AS (SELECT * FROM s.t0 ORDER BY d DESC, id) SELECT id, row_number() OVER (), lead(id) OVER () FROM s
+SELECT DISTINCT ON (a) a, id FROM (SELECT * FROM s.t0 ORDER BY a, e DESC, id) s
+SELECT id, ARRAY(SELECT x FROM unnest(ARRAY[(id % 4), a, b]) x WHERE x IS NOT NULL) FROM s.t0
+SELECT id, array_agg(x) FROM s.t0, unnest(ARRAY[(id % 4), a, b]) x GROUP BY id
+SELECT array_agg(id) FROM ((SELECT id FROM s.t1 ORDER BY a, id) UNION ALL (SELECT id FROM s.t0 ORDER BY c DESC, id)) s
+
+-- Lists line up, whichever order they are in
+SELECT p, q, r FROM (SELECT array_agg(a) ps, array_agg(c) qs, array_agg(d) rs FROM s.t0 GROUP BY b) g, unnest(ps, qs, rs) u(p, q, r)
+SELECT p, q::int FROM (SELECT array_agg(c ORDER BY b) ps, json_agg((id % 4) ORDER BY b) qs FROM s.t0) g, LATERAL (SELECT unnest(ps) p, json_array_elements_text(qs) q) u
+
+-- ORs over both sides of a join
+SELECT x.id, y.id AS other FROM s.t0 x JOIN s.t1 y ON x.a = 1 AND y.b = 2 OR x.a % 2 = 0 AND (y.b < 1 OR y.id % 4 IS NULL)
+SELECT x.id, y.id AS other FROM s.t0 x LEFT JOIN s.t1 y ON x.a = 1 AND y.b = 2 OR x.b = 0 AND y.a > x.id % 4 AND y.a < 3 WHERE x.id % 4 = 1 AND y.id IS NULL OR x.id % 4 > 1

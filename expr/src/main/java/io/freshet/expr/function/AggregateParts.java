@@ -6,6 +6,7 @@ import io.freshet.expr.value.Errors;
 import io.freshet.expr.value.JsonText;
 import io.freshet.expr.value.Numerics;
 import io.freshet.expr.value.ValueType;
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.stream.IntStream;
@@ -27,12 +28,16 @@ public final class AggregateParts {
     /** An array as {@code json_agg} writes it, and whether its elements are rows or arrays, which start new lines. */
     public static final String JSON_LIST = "$json_list";
 
+    /** Bytes that sort as a value does, given whether that is descending and whether NULLs come first. */
+    public static final String SORT_KEY = "$sort_key";
+
     private AggregateParts() {}
 
     static void define(Library library) {
         library.strict(
                 EXACT + "(float8) numeric",
                 a -> Double.isFinite(a.real(0)) ? Numerics.of(new BigDecimal(a.real(0))) : Numerics.NAN);
+        library.takingNulls(SORT_KEY + "(any, bool, bool) bytea", AggregateParts::sortKey);
         library.strict(RATIO + "(numeric, numeric) float8", AggregateParts::ratio);
         library.takingNulls(
                 ROW_BYTES + "(any...) bytea",
@@ -76,5 +81,16 @@ public final class AggregateParts {
                 .divide(Numerics.decimal(a.get(1)), MathContext.DECIMAL128)
                 .doubleValue();
         return Datum.ofDouble(FloatFunctions.inRange(quotient, Math.signum(quotient), 1));
+    }
+
+    private static Datum sortKey(Arguments a) {
+        ByteArrayList key = ByteArrayList.of((byte) (!a.isNull(0) ? 1 : a.bool(2) ? 0 : 2));
+        if (!a.isNull(0)) {
+            a.valueType(0).appendSortKey(a.get(0), key);
+        }
+        for (int i = 1; i < key.size() && a.bool(1); i++) {
+            key.set(i, (byte) ~key.getByte(i));
+        }
+        return Datum.of(key.toByteArray());
     }
 }

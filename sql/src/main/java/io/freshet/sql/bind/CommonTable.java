@@ -3,6 +3,7 @@ package io.freshet.sql.bind;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
+import io.freshet.expr.Expr.Column;
 import io.freshet.expr.SqlType;
 import io.freshet.plan.Plan;
 import io.freshet.sql.ast.Query;
@@ -65,10 +66,7 @@ final class CommonTable {
 
     /** The table's rows, under fresh columns. */
     Input reference() {
-        Selection selection = rows();
-        Rel rel = selection.toRel(context);
-        List<Field> fields = Field.zip(Field.names(selection.fields()), rel.columns());
-        return new Input(rel, Namespace.of(new Namespace.Range(null, definition.name(), fields, List.of())));
+        return rows().toInput(context, definition.name());
     }
 
     boolean dependsOn(BitSet columns) {
@@ -114,25 +112,27 @@ final class CommonTable {
         Selection bound = mayRecurse
                         && query.body() instanceof Query.SetOperation union
                         && union.operator() == Query.SetOperator.UNION
-                        && query.isBare()
-                ? union(union)
+                        && query.order().isEmpty()
+                        && query.limit() == null
+                        && query.offset() == null
+                ? union(union, define(query.with(), scope, context))
                 : named(new QueryBinder(context).bind(query, scope));
         rows = bound;
         return bound;
     }
 
-    private Selection union(Query.SetOperation union) {
+    private Selection union(Query.SetOperation union, Scope inner) {
         QueryBinder queries = new QueryBinder(context);
         List<Query> firsts = union.operands().subList(0, union.operands().size() - 1);
         Query first = firsts.size() == 1
                 ? firsts.getFirst()
                 : Query.of(new Query.SetOperation(union.operator(), union.all(), firsts));
-        Selection unsettled = queries.bind(first, scope);
+        Selection unsettled = queries.bind(first, inner);
         Selection base = named(unsettled);
         List<SqlType> types = Lists.map(base.values(), Expr::type);
         Rel scan = Rel.scan(new Plan.RecursiveScan(types), List.of(), context.ids);
         self = Selection.of(scan, Field.zip(Field.names(base.fields()), scan.columns()));
-        Selection step = queries.bind(union.operands().getLast(), scope);
+        Selection step = queries.bind(union.operands().getLast(), inner);
         if (selfReferences == 0) {
             return named(queries.combine(
                     union,
@@ -147,16 +147,21 @@ final class CommonTable {
         }
         Rel next = step.withValues(queries.cast(step.values(), types)).toRel(context);
         Rel rel = Recursion.of(base.toRel(context), next, !union.all(), context.ids);
+        List<Column> columns = rel.columns().subList(0, types.size());
         if (!union.all()) {
-            rel.columns().forEach(context::comparable);
+            columns.forEach(context::comparable);
         }
-        return Selection.of(rel, Field.zip(Field.names(base.fields()), rel.columns()));
+        return Selection.ordered(
+                rel,
+                Field.zip(Field.names(base.fields()), columns),
+                Orders.ascending(
+                        rel.columns().subList(types.size(), rel.columns().size())));
     }
 
     private Selection named(Selection selection) {
-        Selection cut = selection.settle(context).cut(context);
+        Selection cut = selection.settle(context).cutKeepingOrder(context);
         String owner = "WITH query \"" + definition.name() + "\"";
-        return Selection.of(cut.rel(), Field.rename(cut.fields(), definition.columns(), owner));
+        return Selection.ordered(cut.rel(), Field.rename(cut.fields(), definition.columns(), owner), cut.order());
     }
 
     private SqlException invalid(String problem) {

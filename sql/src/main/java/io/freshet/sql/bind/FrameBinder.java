@@ -3,6 +3,7 @@ package io.freshet.sql.bind;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.resolve.CastContext;
 import io.freshet.expr.resolve.Resolver;
@@ -13,6 +14,7 @@ import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.WindowSpec;
 import io.freshet.sql.ast.WindowSpec.Unit;
 import io.freshet.sql.bind.Windows.Window;
+import io.freshet.sql.rel.Conditions;
 import io.freshet.sql.rel.Lists;
 import io.freshet.sql.rel.Sort;
 import java.util.List;
@@ -47,24 +49,22 @@ final class FrameBinder {
         if (frame.unit() == Unit.GROUPS && order.isEmpty()) {
             throw new SqlException(SqlState.WINDOWING_ERROR, "GROUPS mode requires an ORDER BY clause");
         }
-        if (frame.unit() == Unit.RANGE
-                && (frame.start().offset() != null || frame.end().offset() != null)) {
-            if (order.size() != 1) {
-                throw new SqlException(
-                        SqlState.WINDOWING_ERROR,
-                        "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column");
-            }
-            order = List.of(order.getFirst().map(this::widen));
+        boolean byValue = frame.unit() == Unit.RANGE
+                && (frame.start().offset() != null || frame.end().offset() != null);
+        if (byValue && order.size() != 1) {
+            throw new SqlException(
+                    SqlState.WINDOWING_ERROR,
+                    "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column");
         }
         return new Framed(
-                new Window(partition, order),
+                new Window(partition, byValue ? List.of(order.getFirst().map(this::widen)) : order),
                 new Frame(
-                        edge(frame.unit(), frame.start(), order),
-                        edge(frame.unit(), frame.end(), order),
+                        edge(frame.unit(), frame.start(), order, true),
+                        edge(frame.unit(), frame.end(), order, false),
                         frame.exclusion()));
     }
 
-    private Edge edge(Unit unit, WindowSpec.Bound bound, List<Sort> order) {
+    private Edge edge(Unit unit, WindowSpec.Bound bound, List<Sort> order, boolean start) {
         Expression written = bound.offset();
         if (written == null && bound.edge() != WindowSpec.Edge.CURRENT_ROW) {
             return new Edge.Unbounded();
@@ -72,18 +72,44 @@ final class FrameBinder {
         boolean preceding = bound.edge() == WindowSpec.Edge.PRECEDING;
         if (written != null && unit == Unit.RANGE) {
             Sort sort = order.getFirst();
-            boolean time = sort.value().type().kind().category() != 'N';
-            Expr distance =
-                    offset(written, time ? SqlType.INTERVAL : sort.value().type());
             return new Edge.AtValue(
-                    resolver.operator(preceding == sort.descending() ? "+" : "-", sort.value(), distance));
+                    moved(sort.value(), written, preceding == sort.descending(), start != sort.descending()));
         }
-        long count = written == null
-                ? 0
-                : Math.min(offset(written, SqlType.INT8).value().word(), MAX_OFFSET);
+        long count = written == null ? 0 : Math.min(rowCount(written), MAX_OFFSET);
         return unit == Unit.ROWS
                 ? new Edge.Rows(preceding ? -count : count)
                 : new Edge.Peers(preceding ? -count : count);
+    }
+
+    private long rowCount(Expression written) {
+        return offset(resolver.assign(expressions.bind(written), SqlType.INT8, "frame offset"))
+                .value()
+                .word();
+    }
+
+    /** The order's value, moved by an offset to the frame's lower or upper bound. */
+    private Expr moved(Expr given, Expression written, boolean up, boolean lower) {
+        Expr value = widen(given);
+        SqlType type = given.type().kind().isInteger()
+                ? SqlType.INT8
+                : value.type().kind().category() == 'N' ? value.type() : SqlType.INTERVAL;
+        Expr amount = expressions.bind(written);
+        if (!Resolver.canCast(amount.type(), type, CastContext.IMPLICIT)) {
+            throw SqlException.unsupported(
+                    "RANGE with an offset of type " + amount.type() + " for type " + given.type());
+        }
+        Expr.Literal distance = offset(resolver.cast(amount, type, CastContext.IMPLICIT));
+        Expr moved = resolver.operator(up ? "+" : "-", value, distance);
+        if (!ValueType.of(type).format(distance.value()).equalsIgnoreCase("infinity")) {
+            return moved;
+        }
+        // Infinity less infinity has no value. PostgreSQL takes every number to be within such a bound.
+        return Conditions.choose(
+                resolver.operator("=", value, infinity(value, up)), infinity(value, lower), moved, moved.type());
+    }
+
+    private Expr infinity(Expr like, boolean negative) {
+        return resolver.cast(Exprs.unknown(negative ? "-infinity" : "infinity"), like.type(), CastContext.IMPLICIT);
     }
 
     /** The order's value in a type that also holds it plus or minus an offset. */
@@ -98,16 +124,19 @@ final class FrameBinder {
         return resolver.cast(value, type, CastContext.IMPLICIT);
     }
 
-    private Expr.Literal offset(Expression written, SqlType type) {
-        if (!(resolver.assign(expressions.bind(written), type, "frame offset") instanceof Expr.Literal offset)) {
+    private static Expr.Literal offset(Expr amount) {
+        if (!(amount instanceof Expr.Literal offset)) {
             throw SqlException.unsupported("a frame offset that is not constant");
         }
         if (offset.value().isNull()) {
             throw new SqlException(SqlState.NULL_VALUE_NOT_ALLOWED, "frame offset must not be null");
         }
-        ValueType values = ValueType.of(type);
-        if (values.compare(offset.value(), values.parse("0")) < 0) {
-            throw new SqlException(SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE, "frame offset must not be negative");
+        ValueType values = ValueType.of(offset.type());
+        if (values.compare(offset.value(), values.parse("0")) < 0
+                || values.format(offset.value()).equals("NaN")) {
+            throw new SqlException(
+                    SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE,
+                    "invalid preceding or following size in window function");
         }
         return offset;
     }

@@ -39,7 +39,10 @@ final class FromBinder {
 
     Input product(Input left, Input right) {
         Namespace names = left.names().plus(right.names());
-        return new Input(context.subqueries.join(JoinKind.INNER, left.rel(), right.rel(), Exprs.TRUE), names);
+        return new Input(
+                context.subqueries.join(JoinKind.INNER, left.rel(), right.rel(), Exprs.TRUE),
+                names,
+                Orders.ofJoin(left, right));
     }
 
     /** Binds an item. If it is LATERAL, it sees the names of the items {@code before} it. */
@@ -56,8 +59,8 @@ final class FromBinder {
 
     private Input own(Input input, From.@Nullable Alias alias) {
         scope.level().addInputs(input.rel());
-        context.rows.noteItem(input.rel());
-        return new Input(input.rel(), input.names().as(alias));
+        context.rows.noteItem(input);
+        return input.as(alias);
     }
 
     private Input relation(Name name, boolean only) {
@@ -66,9 +69,7 @@ final class FromBinder {
     }
 
     private Input derived(From.Derived derived, Scope visible) {
-        Selection selection = new QueryBinder(context).bind(derived.query(), visible);
-        Rel rel = selection.toRel(context);
-        return new Input(rel, new Namespace(List.of(), Field.zip(Field.names(selection.fields()), rel.columns())));
+        return new QueryBinder(context).bind(derived.query(), visible).toInput(context, null);
     }
 
     private Input join(From.Joined join, Namespace before) {
@@ -86,7 +87,10 @@ final class FromBinder {
         };
         Rel rel = join(join.keeps(), left.rel(), right.rel(), matching.condition);
         context.rows.noteJoin(join.keeps(), left.rel(), right.rel());
-        return new Input(rel, new Namespace(both.ranges(), matching.fields).as(join.alias()));
+        return new Input(
+                rel,
+                new Namespace(both.ranges(), matching.fields).as(join.alias()),
+                join.keeps() == From.Side.RIGHT ? Orders.ofJoin(right, left) : Orders.ofJoin(left, right));
     }
 
     private Rel join(From.Side keeps, Rel left, Rel right, Expr condition) {

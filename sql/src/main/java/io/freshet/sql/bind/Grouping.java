@@ -6,11 +6,13 @@ import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Expr.Column;
 import io.freshet.expr.Exprs;
+import io.freshet.expr.aggregate.AggregateKind;
 import io.freshet.plan.AggregateCall;
 import io.freshet.sql.rel.ColumnIds;
 import io.freshet.sql.rel.Extension;
 import io.freshet.sql.rel.Lists;
 import io.freshet.sql.rel.Rel;
+import io.freshet.sql.rel.Sort;
 import io.freshet.sql.rel.Subquery;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -115,7 +117,7 @@ final class Grouping {
     }
 
     /** The groups of the input: a column for each key, aggregate and call of GROUPING. */
-    Rel over(Rel input) {
+    Rel over(Rel input, List<Sort> arrival) {
         List<Expr> evaluated = new ArrayList<>(keys.keySet());
         for (Level.Aggregation aggregation : level.aggregates.keySet()) {
             evaluated.addAll(aggregation.call().arguments());
@@ -123,11 +125,18 @@ final class Grouping {
             aggregation.order().forEach(sort -> evaluated.add(sort.value()));
         }
         Extension extension = new Extension(context.subqueries.attach(input, evaluated), context.ids);
+        List<Sort> ties = Orders.then(
+                arrival,
+                Orders.liningUp(level.aggregates.keySet().stream()
+                        .map(Level.Aggregation::call)
+                        .filter(Grouping::listsEveryRow)
+                        .toList()));
         List<AggregateCall> calls = new ArrayList<>();
         for (Level.Aggregation aggregation : level.aggregates.keySet()) {
             AggregateCall c = aggregation.call();
+            List<Sort> order = listsEveryRow(c) ? Orders.then(aggregation.order(), ties) : aggregation.order();
             calls.add(new AggregateCall(
-                    c.kind(), c.arguments(), c.distinct(), c.filter(), extension.keys(aggregation.order()), c.type()));
+                    c.kind(), c.arguments(), c.distinct(), c.filter(), extension.keys(order), c.type()));
         }
         Rel rows = extension.rel();
         List<Column> columns = Stream.of(keys.values(), level.aggregates.values(), level.groupings.values())
@@ -135,6 +144,18 @@ final class Grouping {
                 .toList();
         List<Rel> branches = Lists.map(sets, set -> groups(rows, set, calls, columns));
         return branches.size() == 1 ? branches.getFirst() : Rel.union(branches, columns);
+    }
+
+    private static boolean listsEveryRow(AggregateCall call) {
+        return !call.distinct() && (call.kind() == AggregateKind.ARRAY_AGG || call.kind() == AggregateKind.STRING_AGG);
+    }
+
+    /** What is left of the input's order among the groups. With {@code whole}, no two groups of a set tie in it. */
+    List<Sort> orderAfter(List<Sort> arrival, boolean whole) {
+        List<Sort> kept = sets.size() > 1 ? List.of() : Orders.among(arrival, keys.keySet());
+        return Orders.then(
+                Lists.map(kept, sort -> sort.map(this::columnOf)),
+                whole ? Orders.ascending(Lists.map(List.copyOf(keys.values()), Orders::sortable)) : List.of());
     }
 
     private Rel groups(Rel rows, Set<Expr> set, List<AggregateCall> calls, List<Column> columns) {

@@ -4,14 +4,21 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.resolve.Resolver;
 import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.OrderItem;
+import io.freshet.sql.ast.Query;
 import io.freshet.sql.rel.Lists;
 import io.freshet.sql.rel.Sort;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /** A select list, as ORDER BY, GROUP BY and DISTINCT ON refer to it: by position, by name, or not at all. */
 final class OutputList {
@@ -38,22 +45,61 @@ final class OutputList {
 
     /** A bare name means an input column if there is one, unlike in ORDER BY. */
     Expr groupKey(Expression key) {
-        if (key instanceof Expression.ColumnName(List<String> qualifier, String name)
-                && qualifier.isEmpty()
-                && Namespace.find(scope.names().fields(), name) != null) {
-            return context.comparable(scope.column(qualifier, name));
-        }
-        return resolve(key, "GROUP BY");
+        return namesInput(key)
+                ? context.comparable(new ExpressionBinder(context, scope).bind(key))
+                : resolve(key, "GROUP BY");
     }
 
-    Expr resolve(Expression item, String clause) {
-        int place = switch (item) {
+    private boolean namesInput(Expression key) {
+        return key instanceof Expression.ColumnName(List<String> qualifier, String name)
+                && qualifier.isEmpty()
+                && Namespace.find(scope.names().fields(), name) != null;
+    }
+
+    /**
+     * Results that have one expression are different grouping columns if each is grouped by, so a grouping set may hold
+     * one without the other. This gives each but the first an expression of its own. A key that is written out means the first.
+     */
+    OutputList separateTwins(Query.GroupBy groupBy) {
+        List<Expr> values = Field.values(fields);
+        if (groupBy.sets().size() == 1 || Set.copyOf(values).size() == values.size()) {
+            return this;
+        }
+        BitSet grouped = new BitSet();
+        groupBy.sets().stream()
+                .flatMap(List::stream)
+                .distinct()
+                .mapToInt(key -> {
+                    int place = namesInput(key) ? -1 : placeOf(key, "GROUP BY");
+                    return place >= 0 ? place : values.indexOf(new ExpressionBinder(context, scope).bind(key));
+                })
+                .filter(place -> place >= 0)
+                .forEach(grouped::set);
+        Map<Expr, Integer> copies = new HashMap<>();
+        grouped.stream().forEach(place -> {
+            int nth = copies.merge(values.get(place), 1, Integer::sum);
+            if (nth > 1) {
+                Expr value = context.comparable(values.get(place));
+                List<Expr> padded = Lists.concat(List.of(value), Collections.nCopies(nth, Exprs.nullOf(value.type())));
+                fields.set(place, fields.get(place).with(new Expr.Coalesce(padded, value.type())));
+            }
+        });
+        return this;
+    }
+
+    /** The result that an item names or numbers, or -1. */
+    private int placeOf(Expression item, String clause) {
+        return switch (item) {
             case Expression.ColumnName(List<String> qualifier, String name)
             when qualifier.isEmpty() -> named(name, clause);
             case Expression.Numeral(String digits) -> numbered(digits, clause);
             case Expression.Text _, Expression.Null _, Expression.Truth _ -> throw notAnInteger(clause);
             default -> -1;
         };
+    }
+
+    Expr resolve(Expression item, String clause) {
+        int place = placeOf(item, clause);
         if (place < 0) {
             return context.comparable(new ExpressionBinder(context, scope).bind(item));
         }

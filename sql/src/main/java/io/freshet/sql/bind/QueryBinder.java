@@ -54,7 +54,7 @@ final class QueryBinder {
         Expr offset = count(query.offset(), "OFFSET", SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE, scope);
         Expr limit = count(query.limit(), "LIMIT", SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE, scope);
         Selection cut = new Selection(body.rel(), body.fields(), body.order(), offset, limit);
-        return query.withTies() ? cut.withTies(context) : cut;
+        return query.withTies() ? cut.withTies(query.order().size(), context) : cut;
     }
 
     private Expr count(@Nullable Expression written, String clause, SqlState ifNegative, Scope scope) {
@@ -89,7 +89,11 @@ final class QueryBinder {
             throw SqlException.unsupported("an expression in the ORDER BY of UNION, INTERSECT or EXCEPT");
         }
         return new Selection(
-                context.subqueries.attach(rows.rel(), keys), rows.fields(), order, rows.offset(), rows.limit());
+                context.subqueries.attach(rows.rel(), keys),
+                rows.fields(),
+                Orders.then(order, rows.order()),
+                rows.offset(),
+                rows.limit());
     }
 
     private Selection values(Query.Values values, Scope scope) {
@@ -103,10 +107,20 @@ final class QueryBinder {
             throw Parser.tooManyColumns("VALUES");
         }
         List<SqlType> types = commonTypes("VALUES", written);
-        Rel rel = rows(Lists.map(written, row -> cast(row, types)), types);
+        List<List<Expr>> rows = Lists.map(written, row -> cast(row, types));
+        Rel rel = rows.size() == 1
+                ? rows(rows, types)
+                : rows(
+                        IntStream.range(0, rows.size())
+                                .mapToObj(i -> Lists.append(rows.get(i), Exprs.int4(i)))
+                                .toList(),
+                        Lists.append(types, SqlType.INT4));
         List<String> names =
                 IntStream.rangeClosed(1, width).mapToObj(i -> "column" + i).toList();
-        return Selection.of(rel, Field.zip(names, rel.columns()));
+        return Selection.ordered(
+                rel,
+                Field.zip(names, rel.columns().subList(0, width)),
+                Orders.ascending(rel.columns().subList(width, rel.columns().size())));
     }
 
     /** A relation of these rows. One that uses a subquery or an outer column needs a branch of its own. */
@@ -158,13 +172,15 @@ final class QueryBinder {
     }
 
     Selection combine(Query.SetOperation operation, List<Selection> operands, List<SqlType> types) {
-        List<Rel> branches = Lists.map(
-                operands,
-                operand -> operand.withValues(cast(operand.values(), types)).toRel(context));
+        List<Selection> typed = Lists.map(operands, operand -> operand.withValues(cast(operand.values(), types)));
+        if (operation.operator() == Query.SetOperator.UNION && operation.all()) {
+            return Orders.oneAfterAnother(
+                    Lists.map(typed, operand -> operand.cutKeepingOrder(context)), types, context.ids);
+        }
+        List<Rel> branches = Lists.map(typed, operand -> operand.toRel(context));
         Rel rel;
         if (operation.operator() == Query.SetOperator.UNION) {
-            rel = Rel.union(branches, context.ids.fresh(types));
-            rel = operation.all() ? rel : rel.distinct();
+            rel = Rel.union(branches, context.ids.fresh(types)).distinct();
         } else {
             JoinKind kind = operation.operator() == Query.SetOperator.INTERSECT ? JoinKind.SEMI : JoinKind.ANTI;
             rel = branches.getFirst();
@@ -172,9 +188,7 @@ final class QueryBinder {
                 rel = SetOperations.match(kind, operation.all(), rel, next, context.ids);
             }
         }
-        if (operation.operator() != Query.SetOperator.UNION || !operation.all()) {
-            rel.columns().forEach(context::comparable);
-        }
+        rel.columns().forEach(context::comparable);
         List<Column> columns = rel.columns();
         return Selection.of(rel, Field.zip(Field.names(operands.getFirst().fields()), columns));
     }

@@ -16,6 +16,7 @@ import io.freshet.sql.rel.Lists;
 import io.freshet.sql.rel.Rel;
 import io.freshet.sql.rel.Sort;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,18 +31,22 @@ final class SelectBinder {
     private final Level level;
     private Rel rel;
 
-    private SelectBinder(Context context, Query.Select select, Scope scope, Rel from) {
+    /** The order in which the rows of {@link #rel} would come. */
+    private List<Sort> arrival;
+
+    private SelectBinder(Context context, Query.Select select, Scope scope, Input from) {
         this.context = context;
         this.select = select;
         this.scope = scope;
         this.level = scope.level();
-        this.rel = from;
+        this.rel = from.rel();
+        this.arrival = from.order();
     }
 
     static Selection bind(Context context, Query.Select select, List<OrderItem> order, Scope outer) {
         Scope scope = outer.nested(Clause.OUTPUT);
         Input from = new FromBinder(context, scope).bind(select.from());
-        return new SelectBinder(context, select, scope.seeing(from.names()), from.rel()).bind(order);
+        return new SelectBinder(context, select, scope.seeing(from.names()), from).bind(order);
     }
 
     private Selection bind(List<OrderItem> orderBy) {
@@ -54,6 +59,9 @@ final class SelectBinder {
         OutputList outputs = new OutputList(context, scope, expressions.fields(select.items()));
         rel = context.subqueries.filter(rel, expressions.condition(select.where(), Clause.WHERE));
         Expr having = expressions.condition(select.having(), Clause.HAVING);
+        if (select.groupBy() != null) {
+            level.within(Clause.GROUP_BY, () -> outputs.separateTwins(select.groupBy()));
+        }
         List<Sort> order = outputs.order(orderBy);
         List<Expr> distinctOn = Lists.map(select.distinctOn(), item -> outputs.resolve(item, "DISTINCT ON"));
         Grouping grouping = grouping(outputs);
@@ -73,17 +81,48 @@ final class SelectBinder {
                 Lists.concat(Lists.concat(Field.values(fields), distinctOn), Lists.map(order, Sort::value));
         Map<Expr, Column> sets = level.sets.take(context.subqueries.needs(results, Rel.UNIT), context);
         List<Expr> arrays = Lists.map(List.copyOf(sets.keySet()), regroup);
-        if (!sets.isEmpty() && !distinctOn.isEmpty()) {
-            throw SqlException.unsupported("a set-returning function beside DISTINCT ON");
-        }
+
         if (grouping != null) {
             // PostgreSQL doesn't look at the rows if no group can pass, so nothing in them can fail.
             boolean never = Conditions.forFilter(having, Rel.UNIT).equals(Exprs.FALSE);
-            rel = context.subqueries.filter(grouping.over(never ? rel.filter(Exprs.FALSE) : rel), having);
+            rel = context.subqueries.filter(grouping.over(never ? rel.filter(Exprs.FALSE) : rel, arrival), having);
+            arrival = grouping.orderAfter(arrival, !sets.isEmpty());
+        } else if (!sets.isEmpty()) {
+            arrival = Orders.rowByRow(new Input(rel, scope.names(), arrival));
         }
-        rel = windows.over(rel, Lists.concat(results, arrays), context);
-        rel = context.subqueries.attach(SetCalls.expand(rel, arrays, List.copyOf(sets.values()), context), results);
-        return select.distinct() ? distinct(fields, order) : firstOfEach(distinctOn, fields, order);
+        rel = windows.over(rel, Lists.concat(results, arrays), arrival, context);
+        arrival = Orders.then(windows.order(), arrival);
+        if (!distinctOn.isEmpty() && !sets.isEmpty() && !sortsByAny(sets.values(), distinctOn, order)) {
+            // PostgreSQL expands after it has sorted, unless it sorts by what the functions give.
+            Rel sortable = context.subqueries.attach(rel, Lists.concat(distinctOn, Lists.map(order, Sort::value)));
+            Selection firsts = firstOfEach(
+                    sortable,
+                    distinctOn,
+                    Lists.map(Lists.concat(results, arrays), value -> new Field("", value)),
+                    order);
+            rel = firsts.rel();
+            arrival = firsts.order();
+            expand(arrays, List.copyOf(sets.values()));
+            return Selection.ordered(context.subqueries.attach(rel, Field.values(fields)), fields, arrival);
+        }
+        expand(arrays, List.copyOf(sets.values()));
+        rel = context.subqueries.attach(rel, results);
+        return select.distinct() ? distinct(fields, order) : firstOfEach(rel, distinctOn, fields, order);
+    }
+
+    private boolean sortsByAny(Collection<Column> columns, List<Expr> distinctOn, List<Sort> order) {
+        return context.subqueries
+                .needs(Lists.concat(distinctOn, Lists.map(order, Sort::value)), rel)
+                .intersects(ColumnIds.usedBy(columns));
+    }
+
+    private void expand(List<Expr> arrays, List<Column> elements) {
+        rel = SetCalls.expand(
+                rel,
+                arrays,
+                elements,
+                context,
+                place -> arrival = Orders.then(arrival, Orders.ascending(List.of(place))));
     }
 
     private @Nullable Grouping grouping(OutputList outputs) {
@@ -106,7 +145,7 @@ final class SelectBinder {
         }
         // A set-returning function that is grouped by multiplies the rows before they are grouped.
         Map<Expr, Column> calls = level.sets.take(used, context);
-        rel = SetCalls.expand(rel, List.copyOf(calls.keySet()), List.copyOf(calls.values()), context);
+        expand(List.copyOf(calls.keySet()), List.copyOf(calls.values()));
         if (!calls.isEmpty()) {
             level.addInputs(rel.keep(List.copyOf(calls.values())));
         }
@@ -124,15 +163,15 @@ final class SelectBinder {
             }
             return columns.get(keys.indexOf(value));
         };
-        return ordered(
+        return Selection.ordered(
                 rel.aggregate(keys, List.of(), columns),
                 Lists.map(fields, field -> field.with(toColumn.apply(field.value()))),
-                Lists.map(order, sort -> sort.map(toColumn)));
+                Lists.map(Orders.then(order, Orders.among(arrival, keys)), sort -> sort.map(toColumn)));
     }
 
-    private Selection firstOfEach(List<Expr> distinctOn, List<Field> fields, List<Sort> order) {
+    private Selection firstOfEach(Rel rows, List<Expr> distinctOn, List<Field> fields, List<Sort> order) {
         if (distinctOn.isEmpty()) {
-            return ordered(rel, fields, order);
+            return Selection.ordered(rows, fields, Orders.then(order, arrival));
         }
         List<Expr> sorted = order.stream().map(Sort::value).distinct().toList();
         List<Expr> leading = sorted.stream().takeWhile(distinctOn::contains).toList();
@@ -141,18 +180,16 @@ final class SelectBinder {
                     SqlState.INVALID_COLUMN_REFERENCE,
                     "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
         }
-        Extension input = new Extension(rel, context.ids);
+        Extension input = new Extension(rows, context.ids);
         List<Column> partition = input.columns(distinctOn);
-        List<Sort> columnOrder = Lists.map(order, sort -> sort.map(input::column));
-        BitSet needed = ColumnIds.usedBy(
-                Lists.concat(Lists.concat(Field.values(fields), partition), Lists.map(columnOrder, Sort::value)));
+        List<Sort> byKeys =
+                Orders.then(Orders.then(order, Orders.among(arrival, distinctOn)), Orders.ascending(distinctOn));
+        List<Sort> columnOrder = Lists.map(Orders.then(byKeys, arrival), sort -> sort.map(input::column));
+        BitSet needed =
+                context.subqueries.needs(Lists.concat(Field.values(fields), Lists.map(columnOrder, Sort::value)), rows);
         List<SortKey> within = input.keys(columnOrder.stream()
                 .filter(sort -> !partition.contains(sort.value()))
                 .toList());
-        return ordered(input.rel().keep(needed).topK(partition, within, 0, 1, null), fields, columnOrder);
-    }
-
-    private static Selection ordered(Rel rel, List<Field> fields, List<Sort> order) {
-        return new Selection(rel, fields, order, Selection.NO_COUNT, Selection.NO_COUNT);
+        return Selection.ordered(input.rel().keep(needed).topK(partition, within, 0, 1, null), fields, columnOrder);
     }
 }

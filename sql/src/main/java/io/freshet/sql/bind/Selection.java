@@ -15,9 +15,11 @@ import io.freshet.sql.rel.Extension;
 import io.freshet.sql.rel.Lists;
 import io.freshet.sql.rel.Rel;
 import io.freshet.sql.rel.Sort;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A bound query whose last steps are still open: its results are expressions over {@code rel}, and its order and limit
@@ -31,6 +33,25 @@ record Selection(Rel rel, List<Field> fields, List<Sort> order, Expr offset, Exp
 
     static Selection of(Rel rel, List<Field> fields) {
         return new Selection(rel, fields, List.of(), NO_COUNT, NO_COUNT);
+    }
+
+    static Selection ordered(Rel rel, List<Field> fields, List<Sort> order) {
+        return new Selection(rel, fields, order, NO_COUNT, NO_COUNT);
+    }
+
+    /** The query as a FROM item: its results, and then what its order needs besides, under fresh columns. */
+    Input toInput(Context context, @Nullable String name) {
+        Selection cut = settle(context).cutKeepingOrder(context);
+        List<Expr> values = new ArrayList<>(cut.values());
+        cut.order.stream().map(Sort::value).filter(key -> !values.contains(key)).forEachOrdered(values::add);
+        List<Column> columns = context.ids.freshFor(values);
+        List<Field> named = Field.zip(Field.names(fields), columns.subList(0, fields.size()));
+        return new Input(
+                cut.rel.project(values, columns),
+                name == null
+                        ? new Namespace(List.of(), named)
+                        : Namespace.of(new Namespace.Range(null, name, named, List.of())),
+                Lists.map(cut.order, sort -> sort.map(key -> columns.get(values.indexOf(key)))));
     }
 
     Selection withValues(List<Expr> values) {
@@ -93,13 +114,14 @@ record Selection(Rel rel, List<Field> fields, List<Sort> order, Expr offset, Exp
         return context.subqueries.filter(rows.topK(List.of(), keys, 0, Plan.TopK.NO_LIMIT, number), wanted);
     }
 
-    /** FETCH ... WITH TIES: every row past the offset that sorts the same as one within the limit. */
-    Selection withTies(Context context) {
+    /** FETCH ... WITH TIES: every row past the offset that has the same first {@code written} keys as one within the limit. */
+    Selection withTies(int written, Context context) {
         Selection rest = new Selection(rel, fields, order, offset, NO_COUNT).cutKeepingOrder(context);
-        Selection top = new Selection(rel, List.of(), order, offset, limit).cutKeepingOrder(context);
+        Selection top =
+                new Selection(rel, List.of(), order.subList(0, written), offset, limit).cutKeepingOrder(context);
         List<Expr> topKeys = Lists.map(top.order, Sort::value);
         List<Column> copies = context.ids.freshFor(topKeys);
-        Expr ties = Exprs.and(Conditions.same(Lists.map(rest.order, Sort::value), copies));
+        Expr ties = Exprs.and(Conditions.same(Lists.map(rest.order.subList(0, written), Sort::value), copies));
         Rel rows = rest.rel.join(JoinKind.SEMI, top.rel.project(topKeys, copies), ties);
         return new Selection(rows, fields, rest.order, NO_COUNT, NO_COUNT);
     }

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -53,7 +54,7 @@ final class SetCalls {
     }
 
     /** Expands the calls in step, as PostgreSQL does, and those that take others' results after them. */
-    static Rel expand(Rel input, List<Expr> arrays, List<Column> columns, Context context) {
+    static Rel expand(Rel input, List<Expr> arrays, List<Column> columns, Context context, Consumer<Column> places) {
         if (arrays.isEmpty()) {
             return input;
         }
@@ -65,9 +66,11 @@ final class SetCalls {
         List<Integer> ready = waits.getOrDefault(false, List.of());
         List<Integer> later = waits.getOrDefault(true, List.of());
         List<Expr> first = Lists.map(ready, arrays::get);
+        Column place = context.ids.fresh(SqlType.INT8);
+        places.accept(place);
         Rel rows = context.subqueries
                 .attach(input, first)
-                .expand(first, Lists.append(Lists.map(ready, columns::get), context.ids.fresh(SqlType.INT8)));
-        return expand(rows, Lists.map(later, arrays::get), Lists.map(later, columns::get), context);
+                .expand(first, Lists.append(Lists.map(ready, columns::get), place));
+        return expand(rows, Lists.map(later, arrays::get), Lists.map(later, columns::get), context, places);
     }
 }

@@ -1,6 +1,7 @@
 package io.freshet.sql.bind;
 
 import io.freshet.core.SqlException;
+import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Expr.Column;
 import io.freshet.expr.Exprs;
@@ -14,8 +15,10 @@ import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.From;
 import io.freshet.sql.ast.Name;
 import io.freshet.sql.bound.SystemObjects;
+import io.freshet.sql.rel.Conditions;
 import io.freshet.sql.rel.Lists;
 import io.freshet.sql.rel.Rel;
+import io.freshet.sql.rel.Sort;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -52,7 +55,8 @@ final class TableFunctions {
         }
         List<SetFunctions.Output> outputs =
                 schema.equals(Relations.SYSTEM_SCHEMA) ? SetFunctions.outputs(name.name()) : List.of();
-        Rel rel = outputs.isEmpty() ? oneRow(call) : rows(call, outputs, expressions.bindAll(call.arguments()));
+        Selection rows = outputs.isEmpty() ? oneRow(call) : rows(call, outputs, expressions.bindAll(call.arguments()));
+        Rel rel = rows.rel();
         int width = rel.columns().size() - 1;
         // A function's one column takes the name of the table's alias.
         String usual =
@@ -62,12 +66,12 @@ final class TableFunctions {
                         ? Objects.requireNonNullElse(outputs.get(i).name(), usual)
                         : usual)
                 .toList();
-        Rel shown = call.withOrdinality() ? rel : rel.keep(rel.columns().subList(0, width));
-        if (shown.columns().size() == 1) {
-            context.rows.noteScalar(shown.columns().getFirst());
+        List<Column> shown = rel.columns().subList(0, call.withOrdinality() ? width + 1 : width);
+        if (shown.size() == 1) {
+            context.rows.noteScalar(shown.getFirst());
         }
-        List<Field> fields = Field.zip(Lists.append(names, "ordinality"), shown.columns());
-        return new Input(shown, Namespace.of(new Namespace.Range(null, name.name(), fields, List.of())));
+        List<Field> fields = Field.zip(Lists.append(names, "ordinality"), shown);
+        return new Input(rel, Namespace.of(new Namespace.Range(null, name.name(), fields, List.of())), rows.order());
     }
 
     /** The array of a set-returning function that has one column. */
@@ -85,15 +89,17 @@ final class TableFunctions {
     }
 
     /** Like {@link #rows}, for a function that gives one value. */
-    private Rel oneRow(From.TableFunction call) {
+    private Selection oneRow(From.TableFunction call) {
         Expr value = resolver.settle(
                 expressions.bind(new Expression.Call(call.name(), call.arguments(), Expression.CallOptions.NONE)));
-        return new QueryBinder(context)
-                .rows(List.of(List.of(value, Exprs.int8(1))), List.of(value.type(), SqlType.INT8));
+        return Selection.of(
+                new QueryBinder(context)
+                        .rows(List.of(List.of(value, Exprs.int8(1))), List.of(value.type(), SqlType.INT8)),
+                List.of());
     }
 
     /** The function's columns, and then each row's number. */
-    private Rel rows(From.TableFunction call, List<SetFunctions.Output> outputs, List<Expr> arguments) {
+    private Selection rows(From.TableFunction call, List<SetFunctions.Output> outputs, List<Expr> arguments) {
         String name = call.name().name();
         List<Expr> arrays = name.equals("unnest") && arguments.size() > 1
                 ? Lists.map(arguments, argument -> array(name, List.of(argument)))
@@ -107,17 +113,32 @@ final class TableFunctions {
         List<Column> columns = elements(arrays);
         List<Expr> values = Lists.map(
                 columns, column -> column.equals(columns.getFirst()) ? value(outputs.getFirst(), column) : column);
-        return input.expand(arrays, columns).project(values, context.ids.freshFor(values));
+        Rel rel = input.expand(arrays, columns).project(values, context.ids.freshFor(values));
+        return Selection.ordered(
+                rel, List.of(), Orders.ascending(List.of(rel.columns().getLast())));
     }
 
     /** A series of integers, which may be too long for one array. */
-    private Rel inBlocks(Rel input, List<Expr> given) {
+    private Selection inBlocks(Rel input, List<Expr> given) {
         List<Expr> arguments = given.size() == 3 ? given : Lists.append(given, Exprs.int4(1));
         List<Expr> ends = Lists.map(SetFunctions.SERIES_BLOCKS, part -> resolver.function(part, arguments));
         List<Column> block = elements(ends);
         List<Expr> series = List.of(array("generate_series", List.of(block.get(0), block.get(1), arguments.getLast())));
         List<Column> columns = elements(series);
-        return input.expand(ends, block).expand(series, columns).keep(columns);
+        Column value = columns.getFirst();
+        Rel rel = input.expand(ends, block).expand(series, columns);
+        if (arguments.getLast() instanceof Expr.Literal(Datum.Word(long step), SqlType _)) {
+            return Selection.ordered(rel.keep(columns), List.of(), List.of(new Sort(value, step < 0, false)));
+        }
+        // The complement reverses the order, and can't overflow.
+        Expr key = Conditions.choose(
+                resolver.operator("<", arguments.getLast(), Exprs.int4(0)),
+                resolver.operator("~", value),
+                value,
+                value.type());
+        List<Column> keyed = List.of(value, context.ids.fresh(value.type()));
+        return Selection.ordered(
+                rel.project(List.of(value, key), keyed), List.of(), Orders.ascending(keyed.subList(1, 2)));
     }
 
     private List<Column> elements(List<Expr> arrays) {

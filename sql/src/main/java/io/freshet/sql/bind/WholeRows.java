@@ -2,7 +2,6 @@ package io.freshet.sql.bind;
 
 import io.freshet.core.SqlException;
 import io.freshet.expr.Expr;
-import io.freshet.expr.Expr.Column;
 import io.freshet.expr.Exprs;
 import io.freshet.sql.ast.From;
 import io.freshet.sql.rel.ColumnIds;
@@ -19,7 +18,7 @@ import java.util.Set;
 /** What one statement needs to know of its FROM items to use their rows as values. */
 final class WholeRows {
     /** Each FROM item's columns, and those of them that are never NULL in it. */
-    private final Map<List<Column>, List<Column>> required = new HashMap<>();
+    private final Map<List<Expr>, List<Expr>> required = new HashMap<>();
 
     /** The columns that an outer join may fill with NULLs. */
     private final BitSet padded = new BitSet();
@@ -27,12 +26,11 @@ final class WholeRows {
     /** The results of functions in FROM that give one column, and so a value rather than a row. */
     private final Set<Expr> scalars = new HashSet<>();
 
-    void noteItem(Rel item) {
+    void noteItem(Input item) {
+        List<Expr> values = Field.values(item.names().fields());
         required.put(
-                item.columns(),
-                item.columns().stream()
-                        .filter(column -> !item.mayBeNull(column))
-                        .toList());
+                values,
+                values.stream().filter(value -> !item.rel().mayBeNull(value)).toList());
     }
 
     void noteJoin(From.Side keeps, Rel left, Rel right) {
@@ -61,14 +59,7 @@ final class WholeRows {
         if (!ColumnIds.usedBy(values).intersects(padded)) {
             return value;
         }
-        Expr witness = required
-                .getOrDefault(
-                        values.stream()
-                                .filter(Column.class::isInstance)
-                                .map(Column.class::cast)
-                                .toList(),
-                        List.of())
-                .stream()
+        Expr witness = required.getOrDefault(values, List.of()).stream()
                 .findFirst()
                 .orElseThrow(() -> SqlException.unsupported(
                         "a whole-row reference, across an outer join, to a row without a NOT NULL column"));

@@ -17,6 +17,7 @@ import io.freshet.sql.rel.Rel;
 import io.freshet.sql.rel.Sort;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -73,32 +74,59 @@ final class Windows {
     /** The windows to compute, and every expression that they evaluate. */
     record Computation(Map<Window, List<Result>> windows, List<Expr> inputs) {
         /** The input with each call's column, but of its own only those that the calls or later expressions need. */
-        Rel over(Rel input, List<Expr> later, Context context) {
+        Rel over(Rel input, List<Expr> later, List<Sort> arrival, Context context) {
             if (windows.isEmpty()) {
                 return input;
             }
             Rel rel = context.subqueries.attach(input, inputs);
-            rel = rel.keep(context.subqueries.needs(Lists.concat(inputs, later), rel));
+            rel = rel.keep(context.subqueries.needs(
+                    Lists.concat(Lists.concat(inputs, later), Lists.map(arrival, Sort::value)), rel));
             for (Map.Entry<Window, List<Result>> entry : windows.entrySet()) {
-                rel = compute(rel, entry.getKey(), entry.getValue(), context.ids);
+                rel = compute(rel, entry.getKey(), entry.getValue(), arrival, context.ids);
             }
             return rel;
         }
 
-        private static Rel compute(Rel input, Window window, List<Result> results, ColumnIds ids) {
+        /** The order that the windows leave the rows in. Of several, PostgreSQL computes the first one last. */
+        List<Sort> order() {
+            return windows.keySet().stream()
+                    .min(Comparator.comparing(window -> window.order.isEmpty()))
+                    .map(window -> Orders.then(Orders.ascending(window.partition), window.order))
+                    .orElse(List.of());
+        }
+
+        /** Whether the result can depend on the order of rows that tie. */
+        private static boolean tellsPeersApart(WindowCall call) {
+            return switch (call) {
+                case WindowCall.Rank _ -> call.equals(ROW_NUMBER);
+                case WindowCall.Pick _ -> true;
+                case WindowCall.Aggregated(AggregateCall aggregate, WindowCall.Frame frame) ->
+                    AggregateBinder.dependsOnOrder(aggregate.kind())
+                            || frame.start() instanceof WindowCall.Edge.Rows
+                            || frame.end() instanceof WindowCall.Edge.Rows;
+            };
+        }
+
+        private static Rel compute(Rel input, Window window, List<Result> results, List<Sort> arrival, ColumnIds ids) {
             Extension extension = new Extension(input, ids);
             List<Column> partition = extension.columns(window.partition);
             List<SortKey> order = extension.keys(window.order);
             List<WindowCall> calls = Lists.map(results, Result::call);
             List<Column> columns = Lists.map(results, Result::column);
-            Rel rel = extension.rel();
             if (calls.equals(List.of(ROW_NUMBER))) {
-                return rel.topK(partition, order, 0, Plan.TopK.NO_LIMIT, columns.getFirst());
+                List<SortKey> whole = extension.keys(Orders.then(window.order, arrival));
+                return extension.rel().topK(partition, whole, 0, Plan.TopK.NO_LIMIT, columns.getFirst());
             }
+            Rel rel = extension.rel();
             List<AggregateCall> totals =
                     calls.stream().flatMap(Computation::total).toList();
             if (totals.size() < calls.size()) {
-                return rel.window(partition, order, calls, columns);
+                // Ties break by the columns from left to right, which leaves the peers as they are.
+                List<Expr> ties = calls.stream().anyMatch(Computation::tellsPeersApart)
+                        ? Lists.map(arrival, Orders::asBytes)
+                        : List.of();
+                return rel.project(Lists.concat(ties, rel.columns()), Lists.concat(ids.freshFor(ties), rel.columns()))
+                        .window(partition, order, calls, columns);
             }
             // An aggregate of a whole partition needs no order: it is a GROUP BY, joined back.
             List<Column> keys = ids.freshFor(partition);

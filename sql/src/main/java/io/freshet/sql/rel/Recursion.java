@@ -1,18 +1,57 @@
 package io.freshet.sql.rel;
 
 import io.freshet.core.SqlException;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Expr.Column;
+import io.freshet.expr.Exprs;
+import io.freshet.expr.SqlType;
 import io.freshet.plan.JoinKind;
 import io.freshet.plan.Plan;
+import java.util.List;
 
 /** Builds a recursive query, if its step is one whose fixed point is what PostgreSQL's iteration gives. */
 public final class Recursion {
     private Recursion() {}
 
+    /** The query's rows. Unless they are {@code distinct}, each is followed by the number of the round that gave it. */
     public static Rel of(Rel base, Rel step, boolean distinct, ColumnIds ids) {
         if (scans(step) != 1) {
             throw SqlException.unsupported("this correlated subquery in the recursive term of WITH RECURSIVE");
         }
-        return Rel.of(new Step.Recursive(base, step, distinct), ids.freshFor(base.columns()));
+        if (distinct) {
+            return Rel.of(new Step.Recursive(base, step, true), ids.freshFor(base.columns()));
+        }
+        Column round = ids.fresh(SqlType.INT4);
+        Rel first = base.extend(List.of(Exprs.int4(0)), List.of(round));
+        Expr following = new Expr.Call("+", List.of(round, Exprs.int4(1)), SqlType.INT4);
+        Rel next = carrying(round, step)
+                .project(Lists.append(step.columns(), following), Lists.append(step.columns(), round));
+        return Rel.of(new Step.Recursive(first, next, false), ids.freshFor(first.columns()));
+    }
+
+    /** The tree with one more column, which it passes up from the recursive reference. */
+    private static Rel carrying(Column round, Rel rel) {
+        List<Column> columns = Lists.append(rel.columns(), round);
+        return switch (rel.step()) {
+            case Step _ when scans(rel) == 0 -> rel.extend(List.of(Exprs.int4(0)), List.of(round));
+            case Step.Filter(Rel input, Expr predicate) ->
+                carrying(round, input).filter(predicate);
+            case Step.Project(Rel input, List<Expr> values) ->
+                carrying(round, input).project(Lists.append(values, round), columns);
+            case Step.Expand(Rel input, List<Expr> arrays) ->
+                carrying(round, input).expand(arrays, rel.addedColumns());
+            case Step.Union(List<Rel> branches) ->
+                Rel.union(
+                        Lists.map(
+                                branches,
+                                branch -> carrying(round, branch).keep(Lists.append(branch.columns(), round))),
+                        columns);
+            case Step.Join(JoinKind kind, Rel left, Rel right, Expr condition) ->
+                scans(left) > 0
+                        ? carrying(round, left).join(kind, right, condition)
+                        : left.join(kind, carrying(round, right), condition);
+            default -> Rel.of(new Step.Leaf(new Plan.RecursiveScan(Lists.map(columns, Column::type))), columns);
+        };
     }
 
     /** Counts the recursive references, and checks that each operator above one treats its rows one by one. */

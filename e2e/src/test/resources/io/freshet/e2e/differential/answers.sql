@@ -1,0 +1,57 @@
+-- Queries that need no table. Each must give PostgreSQL's rows in PostgreSQL's order, or its SQLSTATE.
+
+-- The lists of a group line up
+SELECT array_agg(p) AS ps, array_agg(q) AS qs FROM (VALUES ('a', 2), ('b', 1)) v(p, q)
+SELECT string_agg(p, ','), json_agg(q), jsonb_object_agg(p, q), json_object_agg(p, q) FROM (VALUES ('b', 2), ('a', 3), ('b', 1)) v(p, q)
+
+-- An order reaches the query around it
+SELECT array_agg(n) FROM (SELECT n FROM generate_series(1, 4) n ORDER BY n DESC) s
+SELECT * FROM (SELECT n FROM generate_series(1, 9) n ORDER BY n DESC) s LIMIT 2
+SELECT ARRAY(SELECT upper(x) FROM unnest(ARRAY['z', 'm', 'a']) x)
+SELECT n FROM (SELECT * FROM (SELECT n FROM generate_series(1, 9) n ORDER BY n % 3, n DESC) a WHERE n <> 6) b OFFSET 1
+WITH s AS (SELECT n FROM generate_series(1, 5) n ORDER BY -n) SELECT n, row_number() OVER (), lag(n) OVER (), sum(n) OVER (ROWS 1 PRECEDING) FROM s
+WITH s AS (SELECT n FROM generate_series(1, 5) n ORDER BY -n LIMIT 4) SELECT string_agg(n::text, '<'), (SELECT n FROM s LIMIT 1) FROM s
+SELECT n, row_number() OVER () FROM unnest('{5,NULL,3,9}'::int[]) n
+SELECT DISTINCT ON (n % 2) n FROM (SELECT n FROM generate_series(1, 6) n ORDER BY n % 2, n DESC) s
+SELECT g, array_agg(n) FROM (SELECT n % 2 AS g, n FROM generate_series(1, 6) n ORDER BY 1 DESC, 2 DESC) s GROUP BY g ORDER BY g
+SELECT n, first_value(n) OVER w, array_agg(n) OVER w FROM (SELECT nullif(n, 2) n FROM generate_series(1, 4) n ORDER BY 1 DESC NULLS LAST) s WINDOW w AS ()
+SELECT generate_series(5, 1, -2), unnest(ARRAY['z', 'a'])
+SELECT * FROM generate_series(5, 1, -2)
+SELECT s, n FROM (VALUES (2), (-2)) v(s), generate_series(0, 2 * s, s) n
+SELECT k, x FROM (VALUES ('b', '{3,1}'::int[]), ('a', '{2,0}')) v(k, a) LEFT JOIN LATERAL unnest(a) x ON true
+SELECT k, unnest(a) FROM (VALUES ('b', '{3,1}'::int[]), ('a', '{2,0}')) v(k, a) LIMIT 3
+SELECT string_agg(key || value, '') FROM json_each_text('{"z": "1", "a": "2"}')
+SELECT jsonb_agg(e) FROM jsonb_array_elements('[3, "x", 1, null]') e WHERE e <> '1'
+SELECT string_agg(w, ' ') FROM regexp_split_to_table('the quick brown fox', ' ') w
+SELECT 3 UNION ALL SELECT 1 UNION ALL (SELECT n FROM generate_series(7, 9) n ORDER BY n DESC) UNION ALL VALUES (5), (4)
+SELECT array_agg(x) FROM (SELECT 'z' AS x UNION ALL SELECT 'a') s
+SELECT x FROM (SELECT 'z' AS x UNION ALL SELECT 'a') s LIMIT 1
+WITH RECURSIVE c(n) AS (SELECT 9 UNION ALL SELECT n - 2 FROM c WHERE n > 2) SELECT array_agg(n) FROM c
+SELECT n, rank() OVER (ORDER BY n DESC) FROM generate_series(1, 4) n LIMIT 2
+SELECT n % 3 FROM (SELECT n FROM generate_series(1, 7) n ORDER BY n DESC) s ORDER BY n % 3 FETCH FIRST 1 ROW WITH TIES
+SELECT DISTINCT ON (k) k, generate_series(1, n) FROM (VALUES (1, 2), (1, 3), (2, 1)) v(k, n) ORDER BY k, n DESC
+SELECT DISTINCT ON (g) k, generate_series(1, n) g FROM (VALUES (1, 2), (3, 3), (2, 1)) v(k, n) ORDER BY g, k
+
+-- Grouping columns that share an expression
+SELECT n AS p, n AS q FROM (VALUES (7)) v(n) GROUP BY p, CUBE (q) ORDER BY 2
+SELECT n AS p, n AS q, n AS r FROM (VALUES (7)) v(n) GROUP BY ROLLUP (1, 2, 3) ORDER BY 1, 2, 3
+SELECT n + 1 AS p, n + 1 AS q, count(*) FROM (VALUES (7)) v(n) GROUP BY GROUPING SETS ((n + 1), (q)) ORDER BY p
+SELECT n AS p, n AS q FROM (VALUES (7)) v(n) GROUP BY CUBE (q) ORDER BY 1
+
+-- Frames
+SELECT x, count(*) OVER (ORDER BY x RANGE BETWEEN 'inf' PRECEDING AND CURRENT ROW) FROM (VALUES (1::float8), ('inf')) v(x)
+SELECT x, count(*) OVER (ORDER BY x DESC RANGE BETWEEN 'inf' PRECEDING AND 'inf' PRECEDING) FROM (VALUES (1.0), ('inf'), ('-inf'), ('nan'), (NULL)) v(x)
+SELECT x, count(*) OVER (ORDER BY x RANGE BETWEEN 'infinity' FOLLOWING AND 'infinity' FOLLOWING) FROM (VALUES (date '2020-01-01'), ('infinity'), ('-infinity')) v(x)
+SELECT count(*) OVER (ORDER BY x RANGE 'NaN' PRECEDING) FROM (VALUES (1::float8)) v(x)
+SELECT count(*) OVER (ORDER BY x RANGE 1.5 PRECEDING) FROM (VALUES (1)) v(x)
+
+-- Joins that an OR narrows. Trying every pair would take hours.
+SELECT count(*) FROM generate_series(1, 10000) x JOIN generate_series(1, 10000) y ON x = 1 AND y = 2 OR x = 3 AND y < 5
+SELECT count(*) FROM generate_series(1, 200000) x, generate_series(1, 200000) y WHERE x % 100000 = 1 AND y = 2 OR x = 3 AND (y < 5 OR y = 9)
+
+-- Recursion
+WITH RECURSIVE c(n) AS (WITH seed AS (SELECT 5 AS n) SELECT n FROM seed UNION ALL SELECT n + 1 FROM c WHERE n < 7) SELECT * FROM c
+
+-- Time zones
+SELECT timestamptz '2027-01-15 12:00+00' AT TIME ZONE 'America/Vancouver' AS t
+SELECT timestamptz '1930-07-01 12:00+00' AT TIME ZONE 'Europe/Amsterdam', timestamptz '2300-07-01 12:00+00' AT TIME ZONE 'Australia/Sydney'
