@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class FaultInjector {
     private static final Logger LOG = LoggerFactory.getLogger(FaultInjector.class);
+    private static final int LONGEST_DELAY_MILLIS = 8000;
 
     /** The kinds of fault. */
     public enum Fault {
@@ -83,6 +84,23 @@ public final class FaultInjector {
                 badDisks.removeIf(this::hasRecovered);
                 strike(pick(kinds), sim.node(pick(victims)));
                 start(meanGap);
+            }
+        });
+    }
+
+    /** Also makes messages very late, this often on average: it holds up some of a node's links, or pauses it, for long. */
+    public void startDelays(Duration meanGap) {
+        sim.after(Duration.ofNanos(random.nextLong(2 * meanGap.toNanos())), () -> {
+            if (!stopped) {
+                SimNode node = sim.node(pick(victims));
+                Duration delay = Duration.ofMillis(random.nextInt(LONGEST_DELAY_MILLIS));
+                if (random.nextInt(4) == 0) {
+                    node.pause();
+                    undoAfter(delay, node::resume);
+                } else {
+                    undoAfter(delay, sim.network().holdUntilRun(node.name(), random.nextDouble()));
+                }
+                startDelays(meanGap);
             }
         });
     }
@@ -208,9 +226,13 @@ public final class FaultInjector {
 
     // Short faults hit the races, and long ones the timeouts.
     private void undoLater(Runnable repair) {
+        undoAfter(Duration.ofMillis(random.nextInt(random.nextBoolean() ? 100 : 2500)), repair);
+    }
+
+    private void undoAfter(Duration delay, Runnable repair) {
         Runnable once = () -> repair.run();
         repairs.add(once);
-        sim.after(Duration.ofMillis(random.nextInt(random.nextBoolean() ? 100 : 2500)), () -> {
+        sim.after(delay, () -> {
             if (repairs.remove(once)) {
                 once.run();
             }

@@ -24,6 +24,7 @@ final class Pipe {
     private @Nullable Pipe reverse;
     private @Nullable SimLink<?, ?> receiver;
     private long queuedBytes;
+    private int holds;
     private boolean full;
     private boolean opener;
     private boolean ended;
@@ -57,7 +58,21 @@ final class Pipe {
     }
 
     boolean isOpenedBetween(String node) {
-        return opener && (from.name().equals(node) || to.name().equals(node));
+        return opener && touches(node);
+    }
+
+    boolean touches(String node) {
+        return from.name().equals(node) || to.name().equals(node);
+    }
+
+    /** Delivers nothing until {@link #release}, as when one route is congested and others are not. */
+    void hold() {
+        holds++;
+    }
+
+    void release() {
+        holds--;
+        wake();
     }
 
     boolean isFull() {
@@ -155,7 +170,7 @@ final class Pipe {
 
     private boolean isStalled() {
         SimProcess process = to.process();
-        return !to.isPowered()
+        return holds > 0 || !to.isPowered()
                 || (process != null && process.isPaused())
                 || (receiver != null && receiver.isOpen() && !receiver.isReading())
                 || network.isCut(from, to);

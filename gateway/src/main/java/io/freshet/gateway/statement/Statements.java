@@ -1,5 +1,7 @@
 package io.freshet.gateway.statement;
 
+import java.util.random.RandomGenerator;
+import java.util.SplittableRandom;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.Allowance;
@@ -31,10 +33,11 @@ public final class Statements {
     /** Lower ids are kept for what is built in. */
     private static final long FIRST_ID = 1L << 32;
 
-    private static final SecureRandom IDS = new SecureRandom();
+    
 
     private final SystemObjects system;
     private final Meters meters;
+    private final RandomGenerator random;
     private final LinkedHashMap<Key, List<CachedStatement>> cache = new LinkedHashMap<>(16, 0.75f, true);
     private long weight;
 
@@ -44,7 +47,8 @@ public final class Statements {
         }
     }
 
-    public Statements(SystemObjects system, Meters meters) {
+    public Statements(SystemObjects system, Meters meters, RandomGenerator random) {
+ this.random = random;
         this.system = system;
         this.meters = meters;
     }
@@ -100,10 +104,12 @@ public final class Statements {
             transaction.user().checkSuperuser(catalog, "change the catalog");
         }
         meters.plans().increment();
+ // A generator of its own, since a long statement is planned off the loop.
+ RandomGenerator ids = new SplittableRandom(random.nextLong());
         Environment environment = new Environment(
                 catalog,
                 system,
-                () -> IDS.nextLong(FIRST_ID, Long.MAX_VALUE),
+                () -> ids.nextLong(FIRST_ID, Long.MAX_VALUE),
                 transaction.nowMicros(),
                 id -> transaction.user().mayUse(catalog, id),
                 null);

@@ -1,0 +1,176 @@
+package io.freshet.e2e.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
+import io.freshet.gateway.session.SqlServer;
+import io.freshet.sim.Simulation;
+import java.time.Duration;
+import io.freshet.core.Check;
+import org.jspecify.annotations.Nullable;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import org.postgresql.shaded.com.ongres.scram.client.ScramClient;
+import org.postgresql.shaded.com.ongres.scram.common.exception.ScramException;
+
+/**
+ * A client of the simulated gateways, which speaks the PostgreSQL protocol. It connects when it needs to, to any of
+ * them, and hangs up when it has lost patience.
+ */
+final class SqlClient {
+    static final String PASSWORD = "simulated";
+
+    /** The state of an answer that never came. */
+    static final String BROKEN = "broken";
+
+    private static final Duration WATCH_PERIOD = Duration.ofMillis(50);
+    private static final int PROTOCOL_VERSION = 3 << 16;
+    private static final int[] TIMEOUTS_MILLIS = {0, 0, 3, 100, 700};
+
+    /**
+     * What a query gave.
+     *
+     * @param state its SQLSTATE, or {@link #BROKEN}; null if it succeeded
+     * @param value the first column of its last row
+     */
+    record Answer(@Nullable String state, String message, @Nullable String value) {
+        boolean succeeded() {
+            return state == null;
+        }
+
+        boolean isUnknown() {
+            return "40003".equals(state) || BROKEN.equals(state);
+        }
+
+        /** How long afterwards the statement may still take its place in the log. */
+        Duration grace() {
+            return BROKEN.equals(state) ? Duration.ofSeconds(2) : Duration.ZERO;
+        }
+    }
+
+    private final Simulation sim;
+    private final SqlGateways gateways;
+    private @Nullable Connection connection;
+
+    SqlClient(Simulation sim, SqlGateways gateways) {
+        this.sim = sim;
+        this.gateways = gateways;
+    }
+
+    /** Sends a query, after logging in if there is no connection. */
+    void query(String sql, Consumer<Answer> callback) {
+        if (connection != null) {
+            connection.request(message('Q', sql + "\0"), callback);
+            return;
+        }
+        connection = new Connection(gateways.any());
+        connection.request(startup(), login -> {
+            if (login.succeeded()) {
+                query(sql, callback);
+            } else {
+                hangUp();
+                callback.accept(new Answer("08001", login.message(), null));
+            }
+        });
+    }
+
+    void hangUp() {
+        if (connection != null) {
+            connection.socket.close();
+            connection = null;
+        }
+    }
+
+    private byte[] startup() {
+        int timeout = TIMEOUTS_MILLIS[sim.random().nextInt(TIMEOUTS_MILLIS.length)];
+        byte[] fields = ("user\0freshet\0statement_timeout\0" + timeout + "\0\0").getBytes(UTF_8);
+        return ByteBuffer.allocate(8 + fields.length).putInt(8 + fields.length).putInt(PROTOCOL_VERSION).put(fields).array();
+    }
+
+    private static byte[] message(char type, String body) {
+        byte[] bytes = body.getBytes(ISO_8859_1);
+        return ByteBuffer.allocate(5 + bytes.length).put((byte) type).putInt(4 + bytes.length).put(bytes).array();
+    }
+
+    private final class Connection {
+        private final SqlServer server;
+        private final SqlSocket socket;
+        private final ScramClient scram = ScramClient.builder()
+                .advertisedMechanisms(List.of("SCRAM-SHA-256"))
+                .username("*")
+                .password(PASSWORD.toCharArray())
+                .build();
+        private @Nullable Consumer<Answer> waiting;
+        private Answer answer = new Answer(null, "", null);
+        private long requests;
+
+        Connection(SqlServer server) {
+            this.server = server;
+            this.socket = new SqlSocket(server, bytes -> sim.after(Duration.ZERO, () -> receive(bytes)));
+        }
+
+        void request(byte[] message, Consumer<Answer> callback) {
+            waiting = callback;
+            answer = new Answer(null, "", null);
+            socket.send(message);
+            int patienceMillis = sim.random().nextInt(3) == 0 ? sim.random().nextInt(1000) : 20_000;
+            watch(++requests, sim.elapsed().plusMillis(patienceMillis));
+        }
+
+        private void watch(long request, Duration deadline) {
+            sim.after(WATCH_PERIOD, () -> {
+                if (request != requests || waiting == null) {
+                    return;
+                }
+                if (gateways.isRunning(server) && sim.elapsed().compareTo(deadline) < 0) {
+                    watch(request, deadline);
+                } else {
+                    hangUp();
+                    answer = new Answer(BROKEN, "", null);
+                    finish();
+                }
+            });
+        }
+
+        private void receive(byte[] bytes) {
+            for (ByteBuffer in = ByteBuffer.wrap(bytes); in.hasRemaining() && equals(connection); ) {
+                char type = (char) in.get();
+                byte[] body = new byte[in.getInt() - Integer.BYTES];
+                in.get(body);
+                String text = new String(body, ISO_8859_1);
+                switch (type) {
+                    case 'R' -> authenticate(body[3], text.substring(4));
+                    case 'D' -> answer = new Answer(null, "", body[2] < 0 ? null : text.substring(6));
+                    case 'E' -> {
+                        int code = text.indexOf("\0C") + 2;
+                        answer = new Answer(text.substring(code, code + 5), text.replace('\0', ' '), answer.value());
+                    }
+                    case 'Z' -> finish();
+                    default -> {}
+                }
+            }
+        }
+
+        private void authenticate(int step, String challenge) {
+            try {
+                if (step == 10) {
+                    String first = scram.clientFirstMessage().toString();
+                    socket.send(message('p', "SCRAM-SHA-256\0\0\0\0" + (char) first.length() + first));
+                } else if (step == 11) {
+                    scram.serverFirstMessage(challenge);
+                    socket.send(message('p', scram.clientFinalMessage().toString()));
+                }
+            } catch (ScramException e) {
+                throw new AssertionError(e);
+            }
+        }
+
+        private void finish() {
+            Consumer<Answer> callback = Check.notNull(waiting, "a request");
+            waiting = null;
+            assertThat(answer.state()).as(answer.message()).isNotEqualTo("XX000");
+            callback.accept(answer);
+        }
+    }
+}

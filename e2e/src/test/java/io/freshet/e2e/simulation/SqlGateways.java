@@ -1,0 +1,67 @@
+package io.freshet.e2e.simulation;
+
+import java.util.Map;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import io.freshet.gateway.session.SqlServer;
+import io.freshet.sim.Simulation;
+import io.freshet.gateway.session.CancelKeys;
+import io.freshet.plan.Catalog;
+import io.freshet.runtime.Env;
+import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import io.freshet.gateway.limit.Throttle;
+import java.util.Comparator;
+import io.freshet.gateway.auth.Users;
+import io.freshet.gateway.subscribe.Feeds;
+import io.freshet.gateway.cluster.Meters;
+import io.freshet.gateway.cluster.Cluster;
+/** The production SQL server, on each of a scenario's gateways and after each of their restarts. */
+final class SqlGateways {
+    private static final Users USERS = new Users(SqlClient.PASSWORD, "simulated");
+
+    private final Simulation sim;
+    private final Map<String, SqlServer> servers = new TreeMap<>();
+
+    SqlGateways(Scenario scenario) {
+        this.sim = scenario.sim;
+        scenario.addClients(this::serve);
+    }
+
+    SqlServer any() {
+        return List.copyOf(servers.values()).get(sim.random().nextInt(servers.size()));
+    }
+
+    boolean isRunning(SqlServer server) {
+        String name = server.cluster().env().self().name();
+        return sim.node(name).isRunning() && server.equals(servers.get(name));
+    }
+
+    private void serve(Clients gateway) {
+        Env env = gateway.env;
+        Throttle throttle = new Throttle(env, gateway.controller(), gateway.mirror);
+        Cluster cluster = new Cluster(env, gateway.controller(), gateway.mirror, Meters.in(env.metrics()), throttle);
+        servers.put(env.self().name(), new SqlServer(cluster, new Feeds(cluster), USERS, new CancelKeys(), Optional.empty()));
+    }
+
+    /** Sends a statement until it succeeds, and gives its value. */
+    @Nullable String run(String sql) {
+        List<SqlClient.Answer> answers = new ArrayList<>();
+        while (answers.size() < 50) {
+            SqlClient client = new SqlClient(sim, this);
+            answers.add(sim.await(done -> client.query(sql, done)));
+            client.hangUp();
+            if (answers.getLast().succeeded()) {
+                return answers.getLast().value();
+            }
+        }
+        throw new AssertionError(sql + " gave " + answers);
+    }
+
+    /** The newest catalog that any gateway has. */
+    Catalog catalog() {
+        return servers.values().stream().map(server -> server.cluster().catalog()).max(Comparator.comparingLong(Catalog::version)).orElseThrow();
+    }
+
+}

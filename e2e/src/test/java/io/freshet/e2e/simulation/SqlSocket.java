@@ -1,0 +1,67 @@
+package io.freshet.e2e.simulation;
+
+import io.freshet.gateway.session.SqlServer;
+import java.io.ByteArrayOutputStream;
+import io.freshet.runtime.Env;
+import org.jspecify.annotations.Nullable;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.buffer.ByteBuf;
+import java.util.function.Consumer;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.embedded.EmbeddedChannel;
+
+/**
+ * A client's socket to a simulated gateway. As in a kernel, what the client sends waits here while the gateway is
+ * paused, and a close arrives right behind the last bytes.
+ */
+final class SqlSocket {
+    private final Env gateway;
+    private final SqlServer server;
+    private final Consumer<byte[]> receiver;
+    private final ByteArrayOutputStream unread = new ByteArrayOutputStream();
+    private @Nullable EmbeddedChannel channel;
+    private boolean closedByClient;
+
+    SqlSocket(SqlServer server, Consumer<byte[]> receiver) {
+        this.gateway = server.cluster().env();
+        this.server = server;
+        this.receiver = receiver;
+    }
+
+    void send(byte[] bytes) {
+        unread.writeBytes(bytes);
+        gateway.execute(this::poll);
+    }
+
+    void close() {
+        closedByClient = true;
+        gateway.execute(this::poll);
+    }
+
+    private void poll() {
+        if (channel == null) {
+            channel = new EmbeddedChannel(new Sender());
+            server.serve(channel);
+        }
+        if (unread.size() > 0 && channel.isOpen()) {
+            channel.writeInbound(Unpooled.wrappedBuffer(unread.toByteArray()));
+            unread.reset();
+        }
+        if (closedByClient) {
+            var _ = channel.close();
+        }
+    }
+
+    private final class Sender extends ChannelOutboundHandlerAdapter {
+        @Override
+        public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+            ByteBuf bytes = (ByteBuf) message;
+            receiver.accept(ByteBufUtil.getBytes(bytes));
+            bytes.release();
+            promise.trySuccess();
+        }
+    }
+}
