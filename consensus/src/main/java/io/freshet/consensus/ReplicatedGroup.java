@@ -1,13 +1,16 @@
 package io.freshet.consensus;
 
+import io.freshet.consensus.client.WriterLink;
 import io.freshet.consensus.member.Member;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.net.Calls;
+import io.freshet.runtime.net.Link;
 import io.freshet.runtime.net.Network;
 import io.freshet.runtime.net.Outcome;
 import io.freshet.runtime.net.Protocol;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * This node's membership of a replicated group.
@@ -64,7 +67,12 @@ public interface ReplicatedGroup<R> {
      * Serves {@link io.freshet.consensus.client.LeaderLink}s. Sessions are accepted only while this member leads. When
      * it stops, they are all closed and their listeners told. Heartbeats and redirects are taken care of.
      */
-    <Q, A> void serve(Protocol<Q, A> protocol, Network.Acceptor<Q, A> acceptor);
+    default <Q, A> void serve(Protocol<Q, A> protocol, Network.Acceptor<Q, A> acceptor) {
+        serveWriters(protocol, acceptor::accept);
+    }
+
+    /** Like {@link #serve}, for {@link io.freshet.consensus.client.LeaderWriter}s. */
+    <Q, A> void serveWriters(Protocol<Q, A> protocol, Function<WriterLink<A>, Link.Listener<Q>> acceptor);
 
     /**
      * Serves {@link io.freshet.consensus.client.LeaderClient}s. The handler is called only while this member leads.

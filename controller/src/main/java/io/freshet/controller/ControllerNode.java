@@ -7,6 +7,7 @@ import io.freshet.consensus.StateMachine;
 import io.freshet.controller.ControllerState.Command;
 import io.freshet.controller.ControllerState.Effect;
 import io.freshet.controller.moments.VoterClocks;
+import io.freshet.controller.protocol.CatalogWrites;
 import io.freshet.controller.protocol.ControllerCalls;
 import io.freshet.controller.protocol.Schedule;
 import io.freshet.controller.protocol.Watch;
@@ -28,17 +29,16 @@ public final class ControllerNode implements Node {
     private final VoterClocks clocks;
     private final ReplicatedGroup<Effect> group;
     private @Nullable Leadership leadership;
-    /** The controller's monotonic clock less this node's. Each leader carries it on from the last logged moment. */
-    private long tickOffsetMicros;
 
     private ControllerNode(Env env, FollowedProbes followed) {
         this.followed = followed;
         this.env = env;
         this.state = new ControllerState(env.config().foundingSources(), env.current()::adopt);
         this.clocks = new VoterClocks(env);
-        this.tickOffsetMicros = -env.nanoTime() / 1000;
+
         this.group = ReplicatedGroup.start(env, new Machine());
         group.serveCalls(ControllerCalls.PROTOCOL, (request, reply) -> leader().answer(request, reply));
+        group.serveWriters(CatalogWrites.PROTOCOL, link -> leader().acceptWriter(link));
         group.serve(Watch.PROTOCOL, link -> leader().watchers().accept(link));
         group.serve(Schedule.PROTOCOL, link -> leader().schedules().accept(link));
         group.serve(Work.PROTOCOL, link -> leader().dispatcher().accept(link));
@@ -70,12 +70,7 @@ public final class ControllerNode implements Node {
     }
 
     private long tickMicros() {
-        return tickOffsetMicros + env.nanoTime() / 1000;
-    }
-
-    /** Moves the clock past every logged moment, so that a moment with a later tick was taken by this leader. */
-    private void followTick() {
-        tickOffsetMicros += Math.max(state.moments().latestTickMicros() - tickMicros(), 0);
+        return clocks.leadersTickMicros(state.moments());
     }
 
     private final class Machine implements StateMachine<Effect> {
@@ -85,7 +80,7 @@ public final class ControllerNode implements Node {
             if (leadership != null) {
                 leadership.applied(effect);
             } else if (effect instanceof Effect.MomentAdded(Moment moment)) {
-                tickOffsetMicros = moment.tickMicros() - env.nanoTime() / 1000;
+                clocks.ticks().passed(moment.tickMicros());
             }
             return effect;
         }
@@ -102,7 +97,8 @@ public final class ControllerNode implements Node {
 
         @Override
         public void onLeadershipGained(long term) {
-            followTick();
+            // So that a moment with a later tick than any logged one was taken by this leader.
+            clocks.ticks().passed(state.moments().latestTickMicros());
             leadership = new Leadership(env, group, state, clocks, ControllerNode.this::tickMicros, followed);
         }
 

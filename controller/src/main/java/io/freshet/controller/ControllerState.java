@@ -2,8 +2,11 @@ package io.freshet.controller;
 
 import io.freshet.consensus.Checkpoint;
 import io.freshet.consensus.Restore;
+import io.freshet.consensus.write.TransactionId;
 import io.freshet.controller.moments.MomentLog;
 import io.freshet.controller.placement.Placement;
+import io.freshet.controller.protocol.CatalogWrites;
+import io.freshet.controller.protocol.ControllerCalls;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
@@ -16,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What the controller's voters agree on: the catalog, the log of moments, the placement and the membership. */
 final class ControllerState {
@@ -26,6 +30,14 @@ final class ControllerState {
         record AddMoment(Frontier frontier, long timeMicros, long tickMicros) implements Command {}
 
         record ChangeCatalog(List<CatalogChange> changes) implements Command {}
+
+        /** A client's change, which is made at most once however often it is logged. */
+        record WriteCatalog(long writer, CatalogWrites.Change change) implements Command {}
+
+        record Decide(TransactionId transaction) implements Command {}
+
+        /** @param first the series to start from, if none has been given out */
+        record NewSeries(long first) implements Command {}
 
         record Place(Placement.Change change) implements Command {}
 
@@ -44,6 +56,11 @@ final class ControllerState {
 
         record CatalogRefused(SqlError error) implements Effect {}
 
+        /** A client's change left the catalog as it was. */
+        record Answered(CatalogWrites.Reply reply) implements Effect {}
+
+        record Told(ControllerCalls.Reply reply) implements Effect {}
+
         record Placed() implements Effect {}
 
         record MembershipSet() implements Effect {}
@@ -53,7 +70,12 @@ final class ControllerState {
     private sealed interface Image {
         Codec<Image> CODEC = Codec.of(Image.class);
 
-        record V1(Catalog.Snapshot catalog, MomentLog.Image moments, Placement placement, Membership membership)
+        record V1(
+                Catalog.Snapshot catalog,
+                MomentLog.Image moments,
+                Placement placement,
+                Membership membership,
+                CatalogReceipts.@Nullable Image receipts)
                 implements Image {}
     }
 
@@ -61,6 +83,7 @@ final class ControllerState {
     private Catalog catalog;
     private MomentLog moments = new MomentLog();
     private Placement placement = Placement.EMPTY;
+    private CatalogReceipts receipts = new CatalogReceipts(null);
 
     /** Until the first change, the cluster file says who the members are. */
     private Membership membership = Membership.NONE;
@@ -92,6 +115,11 @@ final class ControllerState {
                 new Effect.MomentAdded(
                         moments.append(withoutDropped(add.frontier()), add.timeMicros(), add.tickMicros()));
             case Command.ChangeCatalog change -> changeCatalog(change.changes());
+            case Command.WriteCatalog write -> write(write.writer(), write.change());
+            case Command.Decide decide ->
+                new Effect.Told(new ControllerCalls.Decided(receipts.decide(decide.transaction(), catalog)));
+            case Command.NewSeries series ->
+                new Effect.Told(new ControllerCalls.Series(receipts.newSeries(series.first())));
             case Command.SetMembership set -> {
                 membership = set.membership().epoch() > membership.epoch() ? set.membership() : membership;
                 onMembership.accept(membership);
@@ -103,6 +131,20 @@ final class ControllerState {
                 yield new Effect.Placed();
             }
         };
+    }
+
+    private Effect write(long writer, CatalogWrites.Change change) {
+        CatalogWrites.Reply instead = receipts.answerInstead(writer, change);
+        if (instead != null) {
+            return new Effect.Answered(instead);
+        }
+        Effect effect = change.changes().isEmpty()
+                ? new Effect.Answered(new CatalogWrites.Changed(change.stamp().id(), catalog.version()))
+                : changeCatalog(change.changes());
+        if (!(effect instanceof Effect.CatalogRefused)) {
+            receipts.issue(writer, change, catalog.version());
+        }
+        return effect;
     }
 
     private CatalogChange switchHere(List<Long> drafts) {
@@ -139,8 +181,8 @@ final class ControllerState {
     }
 
     Checkpoint checkpoint() {
-        return Checkpoint.of(
-                Image.CODEC.encode(new Image.V1(catalog.snapshot(), moments.image(), placement, membership)));
+        return Checkpoint.of(Image.CODEC.encode(
+                new Image.V1(catalog.snapshot(), moments.image(), placement, membership, receipts.image())));
     }
 
     Restore restore() {
@@ -150,6 +192,7 @@ final class ControllerState {
                     catalog = Catalog.of(image.catalog());
                     moments = new MomentLog(image.moments());
                     placement = image.placement();
+                    receipts = new CatalogReceipts(image.receipts());
                     membership = image.membership();
                     onMembership.accept(membership);
                 }

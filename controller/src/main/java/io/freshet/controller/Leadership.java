@@ -1,6 +1,7 @@
 package io.freshet.controller;
 
 import io.freshet.consensus.ReplicatedGroup;
+import io.freshet.consensus.client.WriterLink;
 import io.freshet.controller.ControllerState.Command;
 import io.freshet.controller.ControllerState.Effect;
 import io.freshet.controller.moments.MomentFinder;
@@ -13,6 +14,7 @@ import io.freshet.controller.placement.Succession;
 import io.freshet.controller.placement.TableSizes;
 import io.freshet.controller.placement.Workers;
 import io.freshet.controller.protocol.Cadence;
+import io.freshet.controller.protocol.CatalogWrites;
 import io.freshet.controller.protocol.ControllerCalls;
 import io.freshet.controller.protocol.ControllerCalls.Reply;
 import io.freshet.core.Check;
@@ -24,14 +26,17 @@ import io.freshet.runtime.Timer;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.net.Calls;
+import io.freshet.runtime.net.Link;
 import io.freshet.runtime.net.Outcome;
 import io.freshet.source.SourceProbe;
 import io.freshet.store.StoreAdmin;
 import io.freshet.store.ViewRef;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -46,6 +51,8 @@ import org.slf4j.LoggerFactory;
  */
 final class Leadership {
     private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
+    private static final long SERIES_EPOCH_SECONDS =
+            Instant.parse("2025-01-01T00:00:00Z").getEpochSecond();
     private static final Duration TICK = Duration.ofMillis(50);
     /** A bigger cluster is reconciled less often, so that doing so never takes much of the leader's loop. */
     private static final int SIZE_A_TICK = 2500;
@@ -155,15 +162,15 @@ final class Leadership {
                 dispatcher.dispatch(groups(), state.catalog(), state.moments().lastSeq());
             }
             case Effect.MembershipSet _ -> watchers.membershipChanged();
-            case Effect.CatalogRefused _ -> {}
+            case Effect.CatalogRefused _, Effect.Answered _, Effect.Told _ -> {}
         }
     }
 
     /** A request that this leadership can't finish goes unanswered. Its session ends, and the client asks again. */
     void answer(ControllerCalls.Request request, Calls.Responder<Reply> reply) {
         switch (request) {
-            case ControllerCalls.ChangeCatalog change ->
-                propose(new Command.ChangeCatalog(change.changes()), effect -> catalogChanged(effect, reply));
+            case ControllerCalls.NewSeries _ -> tell(new Command.NewSeries(firstSeries()), reply);
+            case ControllerCalls.Decide decide -> tell(new Command.Decide(decide.transaction()), reply);
             case ControllerCalls.ChangeMembership change -> admissions.change(change.change(), reply);
             case ControllerCalls.GetCatalogVersion _ ->
                 confirmed(() -> reply.accept(
@@ -179,6 +186,19 @@ final class Leadership {
                             moment, state.catalog().version()));
                 });
         }
+    }
+
+    Link.Listener<CatalogWrites.Change> acceptWriter(WriterLink<CatalogWrites.Reply> link) {
+        return new CatalogWriterSession(
+                link,
+                change -> propose(new Command.WriteCatalog(link.writer(), change), effect -> {
+                    CatalogWrites.Reply reply = replyTo(change.stamp().id(), effect);
+                    if (reply instanceof CatalogWrites.Changed changed) {
+                        whenUsable(change.changes(), changed.version(), () -> link.send(reply));
+                    } else {
+                        link.send(reply);
+                    }
+                }));
     }
 
     void close() {
@@ -208,31 +228,45 @@ final class Leadership {
         }
     }
 
-    private void catalogChanged(Effect effect, Consumer<Reply> reply) {
-        if (effect instanceof Effect.CatalogRefused refused) {
-            reply.accept(new ControllerCalls.Rejected(refused.error()));
-        } else if (effect instanceof Effect.CatalogChanged(List<CatalogChange> changes, long version)) {
-            List<ViewDef> created = changes.stream()
-                    .<ViewDef>mapMulti((change, views) -> {
-                        if (change instanceof CatalogChange.CreateView(ViewDef view)) {
-                            views.accept(view);
-                        } else if (change instanceof CatalogChange.ReplaceView) {
-                            state.catalog().replacements().drafts().forEach(views);
-                        }
-                    })
-                    .toList();
-            Runnable answer = () -> reply.accept(new ControllerCalls.CatalogVersion(version));
-            // A stale plan of an altered table doesn't fail, so nothing else would make another gateway catch up.
-            Runnable done = changes.stream().anyMatch(CatalogChange.AlterTable.class::isInstance)
-                    ? () -> watchers.spread().whenEverywhere(version, answer)
-                    : answer;
-            if (created.isEmpty()) {
-                done.run();
-                return;
-            }
-            sizes.refresh();
-            awaitBirth(created, done);
+    private void tell(Command command, Consumer<Reply> reply) {
+        propose(command, effect -> reply.accept(((Effect.Told) effect).reply()));
+    }
+
+    /** Series start from the time, so that a cluster made from a backup doesn't give out its original's ids again. */
+    private long firstSeries() {
+        return Math.clamp(
+                TimeUnit.MICROSECONDS.toSeconds(env.wallMicros()) - SERIES_EPOCH_SECONDS, 1, Integer.MAX_VALUE / 2);
+    }
+
+    private static CatalogWrites.Reply replyTo(long request, Effect effect) {
+        return switch (effect) {
+            case Effect.CatalogChanged changed -> new CatalogWrites.Changed(request, changed.version());
+            case Effect.CatalogRefused refused -> new CatalogWrites.Refused(request, refused.error());
+            default -> ((Effect.Answered) effect).reply();
+        };
+    }
+
+    /** Calls back once the client may be told of these changes. */
+    private void whenUsable(List<CatalogChange> changes, long version, Runnable answer) {
+        List<ViewDef> created = changes.stream()
+                .<ViewDef>mapMulti((change, views) -> {
+                    if (change instanceof CatalogChange.CreateView(ViewDef view)) {
+                        views.accept(view);
+                    } else if (change instanceof CatalogChange.ReplaceView) {
+                        state.catalog().replacements().drafts().forEach(views);
+                    }
+                })
+                .toList();
+        // A stale plan of an altered table doesn't fail, so nothing else would make another gateway catch up.
+        Runnable done = changes.stream().anyMatch(CatalogChange.AlterTable.class::isInstance)
+                ? () -> watchers.spread().whenEverywhere(version, answer)
+                : answer;
+        if (created.isEmpty()) {
+            done.run();
+            return;
         }
+        sizes.refresh();
+        awaitBirth(created, done);
     }
 
     /** Keeps views from being placed until there is a moment that holds every commit made before now. */

@@ -4,6 +4,7 @@ import io.freshet.controller.client.ControllerClient;
 import io.freshet.gateway.auth.Users;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.cluster.Meters;
+import io.freshet.gateway.cluster.TransactionIds;
 import io.freshet.gateway.console.Exhibitor;
 import io.freshet.gateway.http.HttpServer;
 import io.freshet.gateway.limit.Throttle;
@@ -42,8 +43,9 @@ public final class GatewayNode implements Node {
         meters = Meters.in(env.metrics());
         Throttle throttle = new Throttle(env, controller, mirror);
 
+        TransactionIds ids = new TransactionIds(env, controller);
         NettyEnv watching = env.fork("monitor");
-        Monitor monitor = new Monitor(new Cluster(watching, controller, mirror, meters, throttle));
+        Monitor monitor = new Monitor(new Cluster(watching, controller, mirror, meters, throttle, ids));
         Exhibitor exhibitor = new Exhibitor(watching);
         Users users =
                 new Users(env.config().setting("password", ""), env.config().secret());
@@ -53,7 +55,7 @@ public final class GatewayNode implements Node {
         List<Listener.Server> http = new ArrayList<>();
         for (int i = 1; i <= loopCount(env); i++) {
             NettyEnv loop = env.fork("clients-" + i);
-            Cluster cluster = new Cluster(loop, controller, mirror, meters, throttle);
+            Cluster cluster = new Cluster(loop, controller, mirror, meters, throttle, ids);
             Feeds feeds = new Feeds(cluster);
             sql.add(new Listener.Server(loop, new SqlServer(cluster, feeds, users, cancelKeys, tls)::serve));
             HttpServer web = new HttpServer(cluster, feeds, users, monitor, metrics, exhibitor);

@@ -170,7 +170,8 @@ final class Pipe {
 
     private boolean isStalled() {
         SimProcess process = to.process();
-        return holds > 0 || !to.isPowered()
+        return holds > 0
+                || !to.isPowered()
                 || (process != null && process.isPaused())
                 || (receiver != null && receiver.isOpen() && !receiver.isReading())
                 || network.isCut(from, to);

@@ -95,7 +95,9 @@ public final class SimNetwork {
 
     /** Stops each direction of each of a node's present links with the given chance, and returns what lets them go on. */
     Runnable holdUntilRun(String node, double chance) {
-        List<Pipe> held = pipes.stream().filter(pipe -> pipe.touches(node) && random.nextDouble() < chance).toList();
+        List<Pipe> held = pipes.stream()
+                .filter(pipe -> pipe.touches(node) && random.nextDouble() < chance)
+                .toList();
         held.forEach(Pipe::hold);
         return () -> held.forEach(Pipe::release);
     }

@@ -1,7 +1,11 @@
 package io.freshet.source;
 
+import io.freshet.consensus.write.Fate;
+import io.freshet.consensus.write.TransactionId;
 import io.freshet.runtime.Env;
 import io.freshet.source.client.PrimaryWriter;
+import java.time.Duration;
+import java.util.function.Consumer;
 
 /**
  * Runs serializable transactions on a source's primary. It finds the primary by itself and rides out a failover: what
@@ -15,6 +19,12 @@ public interface SourceWriter {
 
     /** Starts a transaction. This costs no round trip, so an autocommitted statement is {@code begin().commit(...)}. */
     Transaction begin();
+
+    /**
+     * Tells whether the source has committed a transaction. If it has not, it never will. The answer is
+     * {@link Fate#UNDECIDED} if no primary gives one in time.
+     */
+    void decide(TransactionId transaction, Duration timeout, Consumer<Fate> callback);
 
     /** Disconnects for good. No callback runs after this. */
     void close();

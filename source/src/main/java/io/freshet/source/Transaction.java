@@ -1,5 +1,7 @@
 package io.freshet.source;
 
+import io.freshet.consensus.write.TransactionId;
+import io.freshet.core.SqlError;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -11,8 +13,9 @@ import java.util.function.Consumer;
  * in memory, so a bulk sender keeps only a few unanswered.
  *
  * <p>The error is 40001 only if another transaction changed what this one has already been told, and never for a
- * transaction that is one call to {@link #commit}. It is 57P03 if no primary could be reached for ten seconds, and
- * 40003 if that happened to a commit that may have been executed. After any error but 40003, nothing was committed.
+ * transaction that is one call to {@link #commit}. It is 57P03 if no primary could be reached for ten seconds, or
+ * none for almost two during the commit. It is 40003 if the commit may have been executed: then it is ahead of every
+ * later write in the log, or never lands. After any other error nothing was committed.
  */
 public interface Transaction {
     /** Runs the operations in one round trip, and keeps the transaction open. */
@@ -20,6 +23,12 @@ public interface Transaction {
 
     /** Runs the last operations, if there are any, and commits, all in one round trip. */
     void commit(List<Operation> operations, Consumer<TransactionResult> callback);
+
+    /** Has the commit logged under this id, even if it changes nothing. Call it just before {@link #commit}. */
+    void identify(TransactionId id);
+
+    /** Stops waiting for a commit, unless it has been answered. Within two seconds it gets its answer after all, or this error, or 40003. */
+    void cancel(SqlError reason);
 
     /** About the memory that it holds in order to be run again, after a conflict, a failover or a partial rollback. */
     long historyBytes();

@@ -167,6 +167,7 @@ class RandomFaultsTest {
             private final Transaction transaction;
             private final Finished record;
             private final boolean interactive;
+            private Duration commitSent = Duration.ofDays(1);
 
             Session(SourceWriter writer, List<Ledger.Step> steps, boolean interactive) {
                 this.writer = writer;
@@ -184,6 +185,7 @@ class RandomFaultsTest {
                 boolean commits = !interactive || rest.isEmpty();
                 Consumer<TransactionResult> next = result -> sim.after(Duration.ZERO, () -> onResult(result, commits));
                 if (commits) {
+                    commitSent = sim.elapsed();
                     transaction.commit(rest, next);
                 } else {
                     transaction.execute(rest.subList(0, 1), next);
@@ -220,6 +222,12 @@ class RandomFaultsTest {
             }
 
             private void onFailed(TransactionResult.Failed failed) {
+                // Only a commit that was out of touch for a whole lease may be given up. It must then take no position.
+                if (SimulatedSource.state(failed).equals("57P03")) {
+                    assertThat(failed.error().message()).startsWith("contact with");
+                    assertThat(sim.elapsed().minus(commitSent)).isGreaterThan(Duration.ofSeconds(1));
+                    return;
+                }
                 if (interactive) {
                     assertThat(SimulatedSource.state(failed)).isIn("23505", "40001");
                     return;

@@ -5,11 +5,8 @@ import static io.freshet.source.SimulatedSource.position;
 import static io.freshet.source.SimulatedSource.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.consensus.client.LeaderLink;
-import io.freshet.plan.TableDef;
 import io.freshet.sim.SimNode;
 import io.freshet.sim.Simulation;
-import io.freshet.source.wire.WriterProtocol;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -171,43 +168,6 @@ class TransactionsTest {
             sim.runUntil(() -> !results.isEmpty());
             assertThat(source.select(READ + 1)).containsExactly("1,1," + round);
         }
-    }
-
-    @Test
-    void aCopyThatIsDelayedPastItsWritersNextSessionNeverRuns() {
-        TableDef table = source.sql.table("accounts");
-        WriterProtocol.Step step = new WriterProtocol.Step(
-                WriterProtocol.NO_SLOT, new WriterProtocol.DropTemplate(table), new byte[0], 0, null, null, null);
-        for (boolean greetsFirst : List.of(true, false)) {
-            long writer = greetsFirst ? 1 : 2;
-            LeaderLink<WriterProtocol.Request, WriterProtocol.Reply> older = openSession();
-            LeaderLink<WriterProtocol.Request, WriterProtocol.Reply> newer = openSession();
-            if (greetsFirst) {
-                older.send(new WriterProtocol.Hello(writer, 1));
-                sim.runFor(Duration.ofMillis(5));
-            }
-            newer.send(new WriterProtocol.Hello(writer, 2));
-            sim.runFor(Duration.ofMillis(5));
-            if (!greetsFirst) {
-                older.send(new WriterProtocol.Hello(writer, 1));
-            }
-            older.send(new WriterProtocol.Run(0, 0, 0, List.of(step), WriterProtocol.Then.COMMIT, 0, false));
-            sim.runFor(Duration.ofSeconds(1));
-            assertThat(source.head()).isEqualTo(1);
-        }
-    }
-
-    private LeaderLink<WriterProtocol.Request, WriterProtocol.Reply> openSession() {
-        LeaderLink<WriterProtocol.Request, WriterProtocol.Reply> link = new LeaderLink<>(
-                source.client, SimulatedSource.VOTERS, WriterProtocol.PROTOCOL, new LeaderLink.Listener<>() {
-                    @Override
-                    public void onConnected(String leader) {}
-
-                    @Override
-                    public void onMessage(WriterProtocol.Reply reply) {}
-                });
-        sim.runUntil(link::isResponsive);
-        return link;
     }
 
     @Test

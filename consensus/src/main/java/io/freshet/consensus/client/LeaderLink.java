@@ -36,6 +36,9 @@ public final class LeaderLink<Q, R> {
 
         /** The session was full or silent, and can be written to again. */
         default void onWritable() {}
+
+        /** The leader's clock has been read. Only a {@link LeaderWriter}'s session hears of that. */
+        default void onReading(long leaderNanos) {}
     }
 
     private final Env env;
@@ -79,6 +82,13 @@ public final class LeaderLink<Q, R> {
         }
         session.link.send(new SessionFrame.Data(protocol.requests().encode(message)));
         return true;
+    }
+
+    /** Sends a frame in the current session, if there is one. */
+    void sendFrame(SessionFrame frame) {
+        if (session != null) {
+            session.link.send(frame);
+        }
     }
 
     /** The member that the current session is with, or null between sessions. */
@@ -198,7 +208,12 @@ public final class LeaderLink<Q, R> {
         public void onMessage(SessionFrame frame) {
             switch (frame) {
                 case SessionFrame.Welcome welcome -> welcomed(this, welcome.term());
-                case SessionFrame.Heartbeat _, SessionFrame.Relax _ -> heard();
+                case SessionFrame.Heartbeat _, SessionFrame.Relax _, SessionFrame.Identify _, SessionFrame.Renew _ ->
+                    heard();
+                case SessionFrame.Reading reading -> {
+                    heard();
+                    listener.onReading(reading.nanos());
+                }
                 case SessionFrame.Data data -> {
                     heard();
                     if (!closed) {

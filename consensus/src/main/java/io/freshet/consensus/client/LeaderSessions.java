@@ -1,12 +1,15 @@
 package io.freshet.consensus.client;
 
+import io.freshet.core.Check;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.net.Link;
-import io.freshet.runtime.net.Network;
 import io.freshet.runtime.net.Protocol;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A member's side of its {@link LeaderLink}s. Links wait until the member leads, and close when it stops. */
@@ -15,6 +18,7 @@ public final class LeaderSessions {
 
     private final Env env;
     private final Set<Session<?, ?>> sessions = new LinkedHashSet<>();
+    private final Map<Long, Session<?, ?>> latestOfWriter = new HashMap<>();
     private long term = NOT_LEADING;
 
     /** The sessions of a member that does not lead yet. */
@@ -24,7 +28,7 @@ public final class LeaderSessions {
     }
 
     /** Hands the sessions of this protocol to the acceptor. */
-    public <Q, R> void serve(Protocol<Q, R> protocol, Network.Acceptor<Q, R> acceptor) {
+    public <Q, R> void serve(Protocol<Q, R> protocol, Function<WriterLink<R>, Link.Listener<Q>> acceptor) {
         env.network().serve(SessionFrame.carrying(protocol), link -> {
             Session<Q, R> session = new Session<>(link, protocol, acceptor);
             sessions.add(session);
@@ -44,22 +48,23 @@ public final class LeaderSessions {
     /** The member no longer leads: ends every session. */
     public void closeAll() {
         term = NOT_LEADING;
-        for (Session<?, ?> session : List.copyOf(sessions)) {
-            session.link.close();
-            session.onClosed();
-        }
+        latestOfWriter.clear();
+        List.copyOf(sessions).forEach(Session::end);
     }
 
-    private final class Session<Q, R> implements Link<R>, Link.Listener<SessionFrame> {
+    private final class Session<Q, R> implements WriterLink<R>, Link.Listener<SessionFrame> {
         private final Link<SessionFrame> link;
         private final Protocol<Q, R> protocol;
-        private final Network.Acceptor<Q, R> acceptor;
+        private final Function<WriterLink<R>, Link.Listener<Q>> acceptor;
+        private final WriteLease lease = new WriteLease(env, this::updateReading);
+        private SessionFrame.@Nullable Identify identity;
+        private boolean reading = true;
         private Link.@Nullable Listener<Q> listener;
         private int slowness = 1;
         /** The beats that have passed since this end last sent anything. */
         private int quietBeats;
 
-        Session(Link<SessionFrame> link, Protocol<Q, R> protocol, Network.Acceptor<Q, R> acceptor) {
+        Session(Link<SessionFrame> link, Protocol<Q, R> protocol, Function<WriterLink<R>, Link.Listener<Q>> acceptor) {
             this.link = link;
             this.protocol = protocol;
             this.acceptor = acceptor;
@@ -67,11 +72,21 @@ public final class LeaderSessions {
 
         void begin() {
             link.send(new SessionFrame.Welcome(term));
-            listener = acceptor.accept(this);
+            listener = acceptor.apply(this);
+        }
+
+        void end() {
+            link.close();
+            onClosed();
         }
 
         void beat() {
-            if (listener != null && quietBeats >= slowness && link.isWritable()) {
+            if (identity != null) {
+                // A link that is kept full by big answers gets its readings too, or its commits would lapse.
+                if (link.isWritable() || quietBeats == 0) {
+                    link.send(new SessionFrame.Reading(env.nanoTime()));
+                }
+            } else if (listener != null && quietBeats >= slowness && link.isWritable()) {
                 link.send(new SessionFrame.Heartbeat());
                 quietBeats = 0;
             }
@@ -84,7 +99,44 @@ public final class LeaderSessions {
                 listener.onMessage(protocol.requests().decode(data.body()));
             } else if (frame instanceof SessionFrame.Relax relax) {
                 slowness = relax.slowness();
+            } else if (frame instanceof SessionFrame.Renew renew) {
+                lease.renew(renew.nanos());
+            } else if (frame instanceof SessionFrame.Identify identify) {
+                register(identify);
             }
+        }
+
+        private void register(SessionFrame.Identify identify) {
+            identity = identify;
+            Session<?, ?> other = latestOfWriter.get(identify.writer());
+            if (other != null && other.identity().session() > identify.session()) {
+                end();
+                return;
+            }
+            if (other != null) {
+                other.end();
+            }
+            latestOfWriter.put(identify.writer(), this);
+            link.send(new SessionFrame.Reading(env.nanoTime()));
+        }
+
+        private SessionFrame.Identify identity() {
+            return Check.notNull(identity, "the writer's identity");
+        }
+
+        @Override
+        public long writer() {
+            return identity().writer();
+        }
+
+        @Override
+        public boolean isLeased() {
+            return lease.isHeld();
+        }
+
+        @Override
+        public boolean awaitLease(Runnable retry) {
+            return lease.await(retry);
         }
 
         @Override
@@ -123,8 +175,14 @@ public final class LeaderSessions {
         }
 
         @Override
-        public void setReading(boolean reading) {
-            link.setReading(reading);
+        public void setReading(boolean wanted) {
+            reading = wanted;
+            updateReading();
+        }
+
+        /** A renewal may be behind requests that there is no room for, and the commit that needs it may be why. */
+        private void updateReading() {
+            link.setReading(reading || lease.isAwaited());
         }
 
         @Override

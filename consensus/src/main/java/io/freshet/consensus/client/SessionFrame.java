@@ -20,6 +20,15 @@ sealed interface SessionFrame {
     /** The client needs only one heartbeat in this many. */
     record Relax(int slowness) implements SessionFrame {}
 
+    /** Starts a writer's session, and ends its earlier ones, so that nothing still on its way in them can run later. */
+    record Identify(long writer, long session) implements SessionFrame {}
+
+    /** The leader's monotonic clock, which a writer gets with every beat. */
+    record Reading(long nanos) implements SessionFrame {}
+
+    /** The writer has had this {@link Reading}, and still wants every commit that it has not taken back. */
+    record Renew(long nanos) implements SessionFrame {}
+
     /** The protocol of the links that carry sessions of another. */
     static Protocol<SessionFrame, SessionFrame> carrying(Protocol<?, ?> protocol) {
         return Protocol.of(protocol.name() + "/leader", protocol.version(), SessionFrame.class, SessionFrame.class);

@@ -4,6 +4,7 @@ import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.consensus.StateMachine;
 import io.freshet.consensus.client.GoOnWithout;
 import io.freshet.consensus.client.LeaderSessions;
+import io.freshet.consensus.client.WriterLink;
 import io.freshet.consensus.raft.RaftEngine;
 import io.freshet.consensus.raft.RaftMessage;
 import io.freshet.consensus.storage.CheckpointLog;
@@ -13,11 +14,12 @@ import io.freshet.core.Check;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.net.Calls;
-import io.freshet.runtime.net.Network;
+import io.freshet.runtime.net.Link;
 import io.freshet.runtime.net.Outcome;
 import io.freshet.runtime.net.Protocol;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -136,7 +138,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
     }
 
     @Override
-    public <Q, A> void serve(Protocol<Q, A> protocol, Network.Acceptor<Q, A> acceptor) {
+    public <Q, A> void serveWriters(Protocol<Q, A> protocol, Function<WriterLink<A>, Link.Listener<Q>> acceptor) {
         sessions.serve(protocol, acceptor);
     }
 

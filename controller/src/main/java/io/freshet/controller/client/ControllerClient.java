@@ -2,6 +2,8 @@ package io.freshet.controller.client;
 
 import io.freshet.consensus.client.LeaderClient;
 import io.freshet.consensus.client.LeaderLink;
+import io.freshet.consensus.write.Fate;
+import io.freshet.consensus.write.TransactionId;
 import io.freshet.controller.load.RunLoad;
 import io.freshet.controller.load.ViewLoad;
 import io.freshet.controller.protocol.ControllerCalls;
@@ -40,6 +42,7 @@ public final class ControllerClient {
     private final LeaderClient<Request, Reply> calls;
     private final LeaderLink<Watch.Request, Watch.Event> watch;
     private final LagClock clock;
+    private @Nullable CatalogWriter writer;
     private volatile Map<Long, ViewLoad> viewLoads = Map.of();
     private volatile Frontier heads = Frontier.EMPTY;
     private volatile Map<Long, Watch.Group> groupOfView = Map.of();
@@ -66,15 +69,40 @@ public final class ControllerClient {
 
     /** Gives a catalog with every change that was committed before this call. It fails with 57P03 if cut off. */
     public CompletableFuture<Catalog> refreshCatalog() {
-        return call(new ControllerCalls.GetCatalogVersion(), READ_TIMEOUT, this::awaitCatalog);
+        return call(
+                new ControllerCalls.GetCatalogVersion(),
+                READ_TIMEOUT,
+                (reply, result) -> cache.whenAt(((ControllerCalls.CatalogVersion) reply).version(), result::complete));
     }
 
-    /**
-     * Commits the changes atomically, and gives a catalog that has them. A new view will hold every commit that was
-     * acknowledged before this call, if its sources can be reached. It fails with 40003 if the outcome is unknown.
-     */
+    /** Gives a catalog of this version or a later one, whenever the controller sends it. */
+    public CompletableFuture<Catalog> catalogAt(long version) {
+        CompletableFuture<Catalog> result = new CompletableFuture<>();
+        env.execute(() -> cache.whenAt(version, result::complete));
+        return result;
+    }
+
+    /** Does as {@link CatalogWriter#commit} for a caller that never gives up, and gives a catalog that has the changes. */
     public CompletableFuture<Catalog> changeCatalog(List<CatalogChange> changes) {
-        return call(new ControllerCalls.ChangeCatalog(changes), CHANGE_TIMEOUT, this::awaitCatalog);
+        return CompletableFuture.supplyAsync(() -> writer().commit(changes, null), env)
+                .thenCompose(CatalogWriter.Commit::version)
+                .thenCompose(this::catalogAt);
+    }
+
+    /** Gives a series of transaction ids that nobody else has had. It fails with 57P03 if cut off. */
+    public CompletableFuture<Long> newSeries() {
+        return call(
+                new ControllerCalls.NewSeries(),
+                READ_TIMEOUT,
+                (reply, result) -> result.complete(((ControllerCalls.Series) reply).number()));
+    }
+
+    /** Tells whether a transaction has changed the catalog. If it has not, it never will. It fails with 57P03 if cut off. */
+    public CompletableFuture<Fate> decide(TransactionId transaction, Duration timeout) {
+        return call(
+                new ControllerCalls.Decide(transaction),
+                timeout,
+                (reply, result) -> result.complete(((ControllerCalls.Decided) reply).fate()));
     }
 
     /**
@@ -149,17 +177,16 @@ public final class ControllerClient {
         return group != null && group.settled();
     }
 
+    private CatalogWriter writer() {
+        if (writer == null) {
+            writer = new CatalogWriter(env);
+        }
+        return writer;
+    }
+
     private void adopt(Catalog catalog) {
         cache.replace(catalog);
         watch.send(new Watch.Seen(catalog.version()));
-    }
-
-    private void awaitCatalog(Reply reply, CompletableFuture<Catalog> result) {
-        if (reply instanceof ControllerCalls.Rejected rejected) {
-            result.completeExceptionally(rejected.error().toException());
-        } else {
-            cache.whenAt(((ControllerCalls.CatalogVersion) reply).version(), result::complete);
-        }
     }
 
     private <T> CompletableFuture<T> call(
@@ -168,11 +195,7 @@ public final class ControllerClient {
         env.execute(() -> calls.callIdempotent(request, timeout, outcome -> {
             switch (outcome) {
                 case Outcome.Done<Reply>(Reply reply) -> onReply.accept(reply, result);
-                case Outcome.Unknown<Reply>(String reason)
-                when request instanceof ControllerCalls.ChangeCatalog ->
-                    result.completeExceptionally(new SqlException(
-                            SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                            "the catalog may or may not have been changed: " + reason));
+
                 case Outcome.Unknown<Reply>(String reason) -> result.completeExceptionally(unreachable(reason));
                 case Outcome.NotExecuted<Reply>(String reason) -> result.completeExceptionally(unreachable(reason));
             }

@@ -14,23 +14,28 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The median of the voters' wall clocks. A moment's time never goes back, so one clock that ran wild could otherwise
- * throw it into the future for good.
+ * throw it into the future for good. The voters also keep each other's {@link TickClock}s.
  */
 public final class VoterClocks {
-    private static final Protocol<Ask, Reading> PROTOCOL = Protocol.of("controller/clock", 1, Ask.class, Reading.class);
+    private static final Protocol<Ask, Reading> PROTOCOL = Protocol.of("controller/clock", 2, Ask.class, Reading.class);
     private static final Duration PERIOD = Duration.ofSeconds(1);
     private static final Duration RETRY = Duration.ofMillis(100);
 
     private record Ask() {}
 
-    private record Reading(long wallMicros) {}
+    private record Reading(long wallMicros, @Nullable Long tickMicros) {}
 
     private final Env env;
+    private final TickClock ticks;
     private final List<Peer> peers = new ArrayList<>();
 
     public VoterClocks(Env env) {
         this.env = env;
-        Calls.serve(env.network(), PROTOCOL, (_, reply) -> reply.accept(new Reading(env.wallMicros())));
+        this.ticks = new TickClock(env);
+        Calls.serve(
+                env.network(),
+                PROTOCOL,
+                (_, reply) -> reply.accept(new Reading(env.wallMicros(), ticks.isSet() ? ticks.micros() : null)));
         for (String voter : env.config().names(Role.CONTROLLER)) {
             if (!voter.equals(env.self().name())) {
                 Peer peer = new Peer(new CallClient<>(env, voter, PROTOCOL));
@@ -38,6 +43,23 @@ public final class VoterClocks {
                 peer.ask();
             }
         }
+    }
+
+    public TickClock ticks() {
+        return ticks;
+    }
+
+    /**
+     * The monotonic clock, for a leader. If no voter has kept it going, as when all have restarted, only the wall
+     * clocks can tell how long ago the last moment was.
+     */
+    public long leadersTickMicros(MomentLog log) {
+        if (!ticks.isSet()) {
+            medianMicros()
+                    .ifPresent(now ->
+                            ticks.set(log.latestTickMicros() + (log.lastSeq() == 0 ? 0 : now - log.timeMicros())));
+        }
+        return ticks.micros();
     }
 
     /** The time now, once a majority of the clocks has been read. Of two middle readings it is the earlier. */
@@ -67,6 +89,9 @@ public final class VoterClocks {
             client.call(new Ask(), PERIOD, outcome -> {
                 if (outcome instanceof Outcome.Done<Reading>(Reading reading)) {
                     offsetMicros = reading.wallMicros() - env.nanoTime() / 1000;
+                    if (reading.tickMicros() != null) {
+                        ticks.set(reading.tickMicros());
+                    }
                     env.schedule(PERIOD, this::ask);
                 } else {
                     // A link can stay silent for good, so the next call makes a new one.

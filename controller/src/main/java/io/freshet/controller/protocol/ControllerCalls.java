@@ -1,23 +1,27 @@
 package io.freshet.controller.protocol;
 
+import io.freshet.consensus.write.Fate;
+import io.freshet.consensus.write.TransactionId;
 import io.freshet.controller.load.RunLoad;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
-import io.freshet.plan.CatalogChange;
 import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.net.Protocol;
 import java.util.List;
 
 /** A gateway's questions to the controller's leader. Each is safe to ask twice. */
 public final class ControllerCalls {
-    public static final Protocol<Request, Reply> PROTOCOL = Protocol.of("controller", 1, Request.class, Reply.class);
+    public static final Protocol<Request, Reply> PROTOCOL = Protocol.of("controller", 2, Request.class, Reply.class);
 
     private ControllerCalls() {}
 
     public sealed interface Request {}
 
-    /** Applies all the changes or none. Answered with {@link CatalogVersion} or {@link Rejected}. */
-    public record ChangeCatalog(List<CatalogChange> changes) implements Request {}
+    /** Asks for a {@link Series} of transaction ids that nobody else has had. */
+    public record NewSeries() implements Request {}
+
+    /** Asks for the {@link Decided} fate of a transaction, which can't change the catalog afterwards if it has not yet. */
+    public record Decide(TransactionId transaction) implements Request {}
 
     /** Asks for a {@link CatalogVersion} that is confirmed with the quorum. */
     public record GetCatalogVersion() implements Request {}
@@ -35,6 +39,10 @@ public final class ControllerCalls {
 
     /** Every run, with the oldest groups first. */
     public record Load(List<RunLoad> runs) implements Reply {}
+
+    public record Series(long number) implements Reply {}
+
+    public record Decided(Fate fate) implements Reply {}
 
     public record Members(Membership membership) implements Reply {}
 

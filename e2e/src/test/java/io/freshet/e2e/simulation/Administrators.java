@@ -1,14 +1,15 @@
 package io.freshet.e2e.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.List;
+
+import io.freshet.e2e.simulation.SqlClient.Answer;
+import io.freshet.plan.Catalog;
 import io.freshet.sim.Simulation;
 import java.time.Duration;
-import io.freshet.plan.Catalog;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
-import io.freshet.e2e.simulation.SqlClient.Answer;
+import java.util.List;
 import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * SQL clients that make roles, grants, tables and views, each once, and others that remove whatever they see. So
@@ -19,11 +20,24 @@ final class Administrators {
     private static final int REMOVERS = 3;
 
     private enum Kind {
-        ROLE("CREATE ROLE %s", "REVOKE ALL ON a.t FROM %1$s; DROP ROLE %1$s", (catalog, name) -> catalog.roles().find(name).isPresent()),
-        GRANT("CREATE ROLE %1$s; GRANT SELECT ON a.t TO %1$s", "REVOKE SELECT ON a.t FROM %s",
-                (catalog, name) -> catalog.roles().find(name).filter(role -> !role.grants().isEmpty()).isPresent()),
-        TABLE("CREATE TABLE b.%s (id int PRIMARY KEY)", "DROP TABLE b.%s", (catalog, name) -> catalog.table("b", name).isPresent()),
-        VIEW("CREATE MATERIALIZED VIEW %s AS SELECT count(*) FROM a.t", "DROP MATERIALIZED VIEW %s", (catalog, name) -> catalog.view(name).isPresent());
+        ROLE(
+                "CREATE ROLE %s",
+                "REVOKE ALL ON a.t FROM %1$s; DROP ROLE %1$s",
+                (catalog, name) -> catalog.roles().find(name).isPresent()),
+        GRANT(
+                "CREATE ROLE %1$s; GRANT SELECT ON a.t TO %1$s",
+                "REVOKE SELECT ON a.t FROM %s",
+                (catalog, name) -> catalog.roles()
+                        .find(name)
+                        .filter(role -> !role.grants().isEmpty())
+                        .isPresent()),
+        TABLE(
+                "CREATE TABLE b.%s (id int PRIMARY KEY)",
+                "DROP TABLE b.%s", (catalog, name) -> catalog.table("b", name).isPresent()),
+        VIEW(
+                "CREATE MATERIALIZED VIEW %s AS SELECT count(*) FROM a.t",
+                "DROP MATERIALIZED VIEW %s",
+                (catalog, name) -> catalog.view(name).isPresent());
 
         final String make;
         final String remove;
@@ -41,8 +55,16 @@ final class Administrators {
     private static final class Thing {
         final Kind kind;
         final String name;
-        @Nullable Answer made;
-        @Nullable Answer removed;
+
+        @Nullable
+        Answer made;
+
+        @Nullable
+        Answer removed;
+
+        @Nullable
+        String transaction;
+
         Duration settled = Duration.ZERO;
         boolean seen;
         boolean removing;
@@ -93,8 +115,15 @@ final class Administrators {
             if (!thing.made.isUnknown()) {
                 assertThat(thing.seen).as("%s was made", thing).isEqualTo(thing.made.succeeded());
             }
+            if (thing.transaction != null) {
+                assertThat(gateways.run("SELECT pg_xact_status('" + thing.transaction + "')"))
+                        .as("the status of %s", thing)
+                        .isEqualTo(thing.seen ? "committed" : "aborted");
+            }
             if (thing.removed != null && !thing.removed.isUnknown()) {
-                assertThat(thing.isIn(gateways.catalog())).as("%s is left", thing).isEqualTo(!thing.removed.succeeded());
+                assertThat(thing.isIn(gateways.catalog()))
+                        .as("%s is left", thing)
+                        .isEqualTo(!thing.removed.succeeded());
             }
         }
     }
@@ -103,7 +132,9 @@ final class Administrators {
         Catalog catalog = gateways.catalog();
         for (Thing thing : things) {
             if (!thing.seen && thing.isIn(catalog)) {
-                assertThat(thing.overtaken).as("%s landed after a later change", thing).isFalse();
+                assertThat(thing.overtaken)
+                        .as("%s landed after a later change", thing)
+                        .isFalse();
                 thing.seen = true;
             }
         }
@@ -114,7 +145,9 @@ final class Administrators {
         Thing thing = new Thing(kind, "thing_" + things.size());
         Duration sent = sim.elapsed();
         things.add(thing);
-        client.query(kind.make.formatted(thing.name), answer -> {
+        String prelude = sim.random().nextInt(3) == 0 ? "SELECT pg_current_xact_id(); " : "";
+        client.query(prelude + kind.make.formatted(thing.name), answer -> {
+            thing.transaction = answer.value();
             thing.made = answer;
             thing.settled = sim.elapsed().plus(answer.grace());
             observe();
@@ -129,7 +162,10 @@ final class Administrators {
 
     private void remove(SqlClient client) {
         observe();
-        Thing thing = things.reversed().stream().filter(each -> each.seen && !each.removing).findFirst().orElse(null);
+        Thing thing = things.reversed().stream()
+                .filter(each -> each.seen && !each.removing)
+                .findFirst()
+                .orElse(null);
         if (thing == null) {
             soon(20, () -> remove(client));
             return;

@@ -7,6 +7,8 @@ import io.freshet.mirror.ViewRows;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ViewDef;
+import io.freshet.runtime.config.Role;
+import io.freshet.sim.SimNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -15,6 +17,8 @@ import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** {@code -Dsimulation.first=N -Dsimulation.seeds=M} runs other seeds, or more. */
 class ClusterSimulationTest {
@@ -104,6 +108,31 @@ class ClusterSimulationTest {
         CompletableFuture<ViewRows> first = scenario.clients().read(view, Frontier.EMPTY);
         scenario.sim.runUntil(() -> created.isDone() && first.isDone());
         assertThat(first.join().moment().frontier()).matches(frontier -> frontier.covers(before), "covers " + before);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, kill", "2, kill", "3, kill", "1, pause", "2, pause", "3, pause"})
+    void lagIncludesTheTimeThatTheControllerWasAway(long seed, String fault) {
+        Scenario scenario = new Scenario(seed, 1);
+        scenario.sim.runUntil(scenario::isSettled);
+        scenario.lagReplicas(Duration.ofHours(1));
+        List<SimNode> voters = scenario.sim.config().names(Role.CONTROLLER).stream()
+                .map(scenario.sim::node)
+                .toList();
+        SimNode leader = scenario.sim.node(scenario.controllerLeader());
+        boolean killed = fault.equals("kill");
+        // Paused followers wake to find the last moments waiting, long after those were taken.
+        voters.stream()
+                .filter(voter -> killed || !voter.equals(leader))
+                .forEach(killed ? SimNode::kill : SimNode::pause);
+        scenario.sim.runFor(Duration.ofSeconds(20));
+        leader.pause();
+        voters.stream()
+                .filter(voter -> killed || !voter.equals(leader))
+                .forEach(killed ? SimNode::restart : SimNode::resume);
+        scenario.sim.runFor(Duration.ofSeconds(5));
+        assertThat(scenario.clients().controller().isConnected()).isTrue();
+        assertThat(scenario.worstLagMillis()).isBetween(24_900L, 25_500L);
     }
 
     @Test

@@ -1,15 +1,14 @@
 package io.freshet.e2e.simulation;
 
-import java.util.Map;
-import java.util.List;
 import io.freshet.runtime.config.NodeSpec;
-import io.freshet.sim.Simulation;
-import java.util.stream.LongStream;
-import java.time.Duration;
-import java.util.stream.Collectors;
 import io.freshet.sim.FaultInjector;
+import io.freshet.sim.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import io.freshet.sim.FaultInjector.Fault;
 
 /**
  * Promise 8, as SQL clients see it through the gateways' own sessions and transactions.
@@ -20,7 +19,9 @@ class SessionsSimulationTest {
 
     private static LongStream seeds() {
         long first = Long.getLong("sessions.first", 1);
-        return LongStream.range(first, first + Long.getLong("sessions.seeds", 4L * Runtime.getRuntime().availableProcessors()));
+        return LongStream.range(
+                first,
+                first + Long.getLong("sessions.seeds", 4L * Runtime.getRuntime().availableProcessors()));
     }
 
     @Test
@@ -48,7 +49,8 @@ class SessionsSimulationTest {
         scenario.loaded = false;
         sim.runFor(Duration.ofSeconds(1));
         List<String> nodes = sim.config().nodes().stream().map(NodeSpec::name).toList();
-        Map<Boolean, List<String>> struck = nodes.stream().collect(Collectors.partitioningBy(name -> name.matches(victims)));
+        Map<Boolean, List<String>> struck =
+                nodes.stream().collect(Collectors.partitioningBy(name -> name.matches(victims)));
         FaultInjector faults = new FaultInjector(sim, struck.get(true), struck.get(false));
         faults.start(Duration.ofMillis(sim.random().nextInt(200, 900)));
         faults.startDelays(Duration.ofMillis(sim.random().nextInt(500, 3000)));

@@ -1,16 +1,17 @@
 package io.freshet.e2e.simulation;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.List;
+
+import io.freshet.core.Check;
 import io.freshet.gateway.session.SqlServer;
 import io.freshet.sim.Simulation;
-import java.time.Duration;
-import io.freshet.core.Check;
-import org.jspecify.annotations.Nullable;
 import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.shaded.com.ongres.scram.client.ScramClient;
 import org.postgresql.shaded.com.ongres.scram.common.exception.ScramException;
 
@@ -34,7 +35,10 @@ final class SqlClient {
      * @param state its SQLSTATE, or {@link #BROKEN}; null if it succeeded
      * @param value the first column of its last row
      */
-    record Answer(@Nullable String state, String message, @Nullable String value) {
+    record Answer(
+            @Nullable String state,
+            String message,
+            @Nullable String value) {
         boolean succeeded() {
             return state == null;
         }
@@ -85,12 +89,20 @@ final class SqlClient {
     private byte[] startup() {
         int timeout = TIMEOUTS_MILLIS[sim.random().nextInt(TIMEOUTS_MILLIS.length)];
         byte[] fields = ("user\0freshet\0statement_timeout\0" + timeout + "\0\0").getBytes(UTF_8);
-        return ByteBuffer.allocate(8 + fields.length).putInt(8 + fields.length).putInt(PROTOCOL_VERSION).put(fields).array();
+        return ByteBuffer.allocate(8 + fields.length)
+                .putInt(8 + fields.length)
+                .putInt(PROTOCOL_VERSION)
+                .put(fields)
+                .array();
     }
 
     private static byte[] message(char type, String body) {
         byte[] bytes = body.getBytes(ISO_8859_1);
-        return ByteBuffer.allocate(5 + bytes.length).put((byte) type).putInt(4 + bytes.length).put(bytes).array();
+        return ByteBuffer.allocate(5 + bytes.length)
+                .put((byte) type)
+                .putInt(4 + bytes.length)
+                .put(bytes)
+                .array();
     }
 
     private final class Connection {

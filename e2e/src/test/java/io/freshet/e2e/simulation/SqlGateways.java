@@ -1,22 +1,24 @@
 package io.freshet.e2e.simulation;
 
-import java.util.Map;
-import java.util.List;
-import java.util.Optional;
-import java.util.TreeMap;
-import io.freshet.gateway.session.SqlServer;
-import io.freshet.sim.Simulation;
+import io.freshet.gateway.auth.Users;
+import io.freshet.gateway.cluster.Cluster;
+import io.freshet.gateway.cluster.Meters;
+import io.freshet.gateway.cluster.TransactionIds;
+import io.freshet.gateway.limit.Throttle;
 import io.freshet.gateway.session.CancelKeys;
+import io.freshet.gateway.session.SqlServer;
+import io.freshet.gateway.subscribe.Feeds;
 import io.freshet.plan.Catalog;
 import io.freshet.runtime.Env;
-import org.jspecify.annotations.Nullable;
+import io.freshet.sim.Simulation;
 import java.util.ArrayList;
-import io.freshet.gateway.limit.Throttle;
 import java.util.Comparator;
-import io.freshet.gateway.auth.Users;
-import io.freshet.gateway.subscribe.Feeds;
-import io.freshet.gateway.cluster.Meters;
-import io.freshet.gateway.cluster.Cluster;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
 /** The production SQL server, on each of a scenario's gateways and after each of their restarts. */
 final class SqlGateways {
     private static final Users USERS = new Users(SqlClient.PASSWORD, "simulated");
@@ -41,12 +43,21 @@ final class SqlGateways {
     private void serve(Clients gateway) {
         Env env = gateway.env;
         Throttle throttle = new Throttle(env, gateway.controller(), gateway.mirror);
-        Cluster cluster = new Cluster(env, gateway.controller(), gateway.mirror, Meters.in(env.metrics()), throttle);
-        servers.put(env.self().name(), new SqlServer(cluster, new Feeds(cluster), USERS, new CancelKeys(), Optional.empty()));
+        Cluster cluster = new Cluster(
+                env,
+                gateway.controller(),
+                gateway.mirror,
+                Meters.in(env.metrics()),
+                throttle,
+                new TransactionIds(env, gateway.controller()));
+        servers.put(
+                env.self().name(),
+                new SqlServer(cluster, new Feeds(cluster), USERS, new CancelKeys(), Optional.empty()));
     }
 
     /** Sends a statement until it succeeds, and gives its value. */
-    @Nullable String run(String sql) {
+    @Nullable
+    String run(String sql) {
         List<SqlClient.Answer> answers = new ArrayList<>();
         while (answers.size() < 50) {
             SqlClient client = new SqlClient(sim, this);
@@ -61,7 +72,9 @@ final class SqlGateways {
 
     /** The newest catalog that any gateway has. */
     Catalog catalog() {
-        return servers.values().stream().map(server -> server.cluster().catalog()).max(Comparator.comparingLong(Catalog::version)).orElseThrow();
+        return servers.values().stream()
+                .map(server -> server.cluster().catalog())
+                .max(Comparator.comparingLong(Catalog::version))
+                .orElseThrow();
     }
-
 }

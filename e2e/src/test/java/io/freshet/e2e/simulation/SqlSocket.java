@@ -1,17 +1,17 @@
 package io.freshet.e2e.simulation;
 
 import io.freshet.gateway.session.SqlServer;
-import java.io.ByteArrayOutputStream;
 import io.freshet.runtime.Env;
-import org.jspecify.annotations.Nullable;
-import io.netty.channel.ChannelHandlerContext;
 import io.netty.buffer.ByteBuf;
-import java.util.function.Consumer;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.io.ByteArrayOutputStream;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client's socket to a simulated gateway. As in a kernel, what the client sends waits here while the gateway is

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,8 @@ public final class Job {
     private volatile @Nullable SqlError cancelled;
     private final Claim memory = new Claim();
     private long turnStart;
+    private final List<Consumer<SqlError>> commits = new ArrayList<>(0);
+    private boolean committed;
 
     public Job(Env env) {
         this.env = env;
@@ -78,6 +81,20 @@ public final class Job {
         return env.nanoTime() - turnStart > TURN_NANOS ? sleep(Duration.ZERO) : Futures.done();
     }
 
+    /** Has a cancellation passed on to a commit, which can't just be left: its caller waits until it has been stopped. */
+    public void onCancel(Consumer<SqlError> stop) {
+        commits.add(stop);
+    }
+
+    /** Notes that the job has committed a change, so that no later failure may pass for a rollback. */
+    public void markCommitted() {
+        committed = true;
+    }
+
+    public boolean hasCommitted() {
+        return committed;
+    }
+
     /** Throws if the job has been cancelled. */
     public void checkpoint() {
         SqlError reason = cancelled;
@@ -96,6 +113,7 @@ public final class Job {
                     wait.completeExceptionally(reason.toException());
                 }
             }
+            commits.forEach(stop -> stop.accept(reason));
         }
     }
 }

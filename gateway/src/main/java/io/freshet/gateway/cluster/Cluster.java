@@ -1,5 +1,6 @@
 package io.freshet.gateway.cluster;
 
+import io.freshet.controller.client.CatalogWriter;
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
@@ -48,14 +49,23 @@ public final class Cluster {
     private final Mirror mirror;
     private final Meters meters;
     private final Throttle throttle;
+    private final TransactionIds transactionIds;
     private final FailingRows failingRows = new FailingRows(this);
     private final long maxConnections;
     private final long historyBase;
     private final Map<String, SourceWriter> writers = new HashMap<>();
     private final Map<String, SourceProbe> probes = new HashMap<>();
     private final Map<Long, CaptureClient> captures = new HashMap<>();
+    private @Nullable CatalogWriter catalogWriter;
 
-    public Cluster(Env env, ControllerClient controller, Mirror mirror, Meters meters, Throttle throttle) {
+    public Cluster(
+            Env env,
+            ControllerClient controller,
+            Mirror mirror,
+            Meters meters,
+            Throttle throttle,
+            TransactionIds transactionIds) {
+        this.transactionIds = transactionIds;
         this.env = env;
         this.controller = controller;
         this.mirror = mirror;
@@ -121,6 +131,18 @@ public final class Cluster {
 
     public SourceWriter writer(String source) {
         return writers.computeIfAbsent(source, name -> SourceWriter.connect(env, name));
+    }
+
+    /** This loop has its own, so that a change is sent only if this loop's sockets show its client to be there. */
+    public CatalogWriter catalogWriter() {
+        if (catalogWriter == null) {
+            catalogWriter = new CatalogWriter(env);
+        }
+        return catalogWriter;
+    }
+
+    public TransactionIds transactionIds() {
+        return transactionIds;
     }
 
     public Pace pace(String source) {

@@ -14,6 +14,7 @@ import io.freshet.gateway.wire.Backend;
 import io.freshet.gateway.wire.Frontend;
 import io.freshet.runtime.Timer;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.time.Duration;
@@ -30,6 +31,7 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
 
     private final Session session;
     private final CancelKeys.Key key;
+    private final ChannelFuture closed;
     private final SimpleProtocol simple;
     private final ExtendedProtocol extended;
 
@@ -48,6 +50,7 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
         simple = new SimpleProtocol(session, runner);
         extended = new ExtendedProtocol(session, runner);
         life = new Job(server.cluster().env());
+        closed = channel.closeFuture();
     }
 
     void start() {
@@ -55,6 +58,7 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
         Backend.backendKey(session.output.buffer(), key.processId(), key.secret());
         session.readyForQuery();
         var _ = Futures.repeat(this::next).whenComplete((_, failure) -> end(failure));
+        var _ = closed.addListener(_ -> onClosed());
     }
 
     private CompletableFuture<Boolean> next() {
@@ -162,10 +166,10 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
         session.output.writabilityChanged();
     }
 
-    @Override
-    public void channelInactive(ChannelHandlerContext context) {
+    /** This can't wait for {@code channelInactive}, which comes after the turn in which writes are passed on. */
+    private void onClosed() {
         gone = true;
         life.cancel(DISCONNECTED);
-        session.cancel(DISCONNECTED);
+        session.end(DISCONNECTED);
     }
 }

@@ -1,6 +1,7 @@
 package io.freshet.gateway.session;
 
 import io.freshet.core.SqlError;
+import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
@@ -35,6 +36,7 @@ final class Session {
     final Caller caller;
 
     private @Nullable Job running;
+    private @Nullable SqlError ended;
 
     Session(SqlServer server, Inbox inbox, Output output, User user, Settings settings, int processId) {
         this.server = server;
@@ -43,8 +45,7 @@ final class Session {
         this.output = output;
         this.settings = settings;
         this.transactions = new Transactions(cluster, user, settings, output, portals::endTransaction);
-        this.caller = new Caller(
-                cluster, user, settings, processId, () -> transactions.current().catalog());
+        this.caller = new Caller(cluster, user, settings, processId, transactions::current);
     }
 
     /** Runs one statement or message as a job, which the client can cancel and {@code statement_timeout} limits. */
@@ -52,7 +53,12 @@ final class Session {
         Job job = new Job(cluster.env());
         long timeout = settings.statementTimeoutMillis();
         running = job;
-        CompletableFuture<T> result = Futures.attempt(() -> work.apply(job));
+        if (ended != null) {
+            job.cancel(ended);
+        }
+        CompletableFuture<T> result = Futures.attempt(() -> work.apply(job))
+                .exceptionallyCompose(
+                        failure -> CompletableFuture.failedFuture(job.hasCommitted() ? afterCommit(failure) : failure));
         if (result.isDone()) {
             finish(job);
             return result;
@@ -66,6 +72,14 @@ final class Session {
         });
     }
 
+    /** Any other error would tell the client that nothing was committed. */
+    private static SqlException afterCommit(Throwable failure) {
+        return new SqlException(
+                SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                "the transaction was committed, but its statement then failed: "
+                        + Futures.toError(failure).message());
+    }
+
     /** A statement that fails may leave other waits of its own behind. */
     private void finish(Job job) {
         running = null;
@@ -77,6 +91,12 @@ final class Session {
         if (running != null) {
             running.cancel(reason);
         }
+    }
+
+    /** Cancels what is running, and all that would run after it. */
+    void end(SqlError reason) {
+        ended = reason;
+        cancel(reason);
     }
 
     /** Fails if the block has failed, unless the statement can end that. */

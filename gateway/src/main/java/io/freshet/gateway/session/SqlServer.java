@@ -19,7 +19,14 @@ public record SqlServer(
         CancelKeys cancelKeys,
         Optional<ClientTls> tls) {
     public SqlServer(Cluster cluster, Feeds feeds, Users users, CancelKeys cancelKeys, Optional<ClientTls> tls) {
-        this(cluster, feeds, new Statements(SystemCatalog.OBJECTS, cluster.meters(), cluster.env().random()), users, cancelKeys, tls);
+        this(
+                cluster,
+                feeds,
+                new Statements(
+                        SystemCatalog.OBJECTS, cluster.meters(), cluster.env().random()),
+                users,
+                cancelKeys,
+                tls);
     }
 
     /** Takes a new connection. */

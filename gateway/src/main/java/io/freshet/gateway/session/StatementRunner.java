@@ -109,11 +109,14 @@ final class StatementRunner {
                             && planned.prepared().sessionCalls().isEmpty()) {
                         return run(job, planned, given);
                     }
+                    Supplier<CompletableFuture<Result>> run = () -> SystemFunctions.answer(
+                                    session.caller, job, planned.prepared().sessionCalls(), given)
+                            .thenCompose(bindings -> run(job, planned, bindings));
                     return session.transactions
                             .settle(job)
-                            .thenCompose(_ -> SystemFunctions.answer(
-                                    session.caller, job, planned.prepared().sessionCalls(), given))
-                            .thenCompose(bindings -> run(job, planned, bindings));
+                            .thenCompose(_ -> planned.prepared().statement() instanceof Bound.ModifyEach
+                                    ? session.transactions.withoutConflict(job, run)
+                                    : run.get());
                 });
     }
 

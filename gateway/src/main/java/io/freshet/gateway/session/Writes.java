@@ -76,10 +76,7 @@ final class Writes {
     }
 
     CompletableFuture<Result> modifyEach(Job job, Bound.ModifyEach modify, Planned planned, Bindings bindings) {
-        return session.transactions.withoutConflict(job, () -> writeEach(job, modify, planned, bindings));
-    }
 
-    private CompletableFuture<Result> writeEach(Job job, Bound.ModifyEach modify, Planned planned, Bindings bindings) {
         Write write = modify.write();
         SourceWork source = session.transactions.current().write(write.table(), command(write));
         int width = modify.rows().columns().size();

@@ -1,7 +1,5 @@
 package io.freshet.gateway.statement;
 
-import java.util.random.RandomGenerator;
-import java.util.SplittableRandom;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.Allowance;
@@ -13,10 +11,11 @@ import io.freshet.plan.Catalog;
 import io.freshet.sql.Sql;
 import io.freshet.sql.bound.Environment;
 import io.freshet.sql.bound.SystemObjects;
-import java.security.SecureRandom;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 
 /** Parses and plans for one loop, and remembers the texts that were used most recently. */
 public final class Statements {
@@ -33,8 +32,6 @@ public final class Statements {
     /** Lower ids are kept for what is built in. */
     private static final long FIRST_ID = 1L << 32;
 
-    
-
     private final SystemObjects system;
     private final Meters meters;
     private final RandomGenerator random;
@@ -48,7 +45,7 @@ public final class Statements {
     }
 
     public Statements(SystemObjects system, Meters meters, RandomGenerator random) {
- this.random = random;
+        this.random = random;
         this.system = system;
         this.meters = meters;
     }
@@ -104,8 +101,8 @@ public final class Statements {
             transaction.user().checkSuperuser(catalog, "change the catalog");
         }
         meters.plans().increment();
- // A generator of its own, since a long statement is planned off the loop.
- RandomGenerator ids = new SplittableRandom(random.nextLong());
+        // A generator of its own, since a long statement is planned off the loop.
+        RandomGenerator ids = new SplittableRandom(random.nextLong());
         Environment environment = new Environment(
                 catalog,
                 system,

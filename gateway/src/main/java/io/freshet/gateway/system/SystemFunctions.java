@@ -37,7 +37,7 @@ public final class SystemFunctions {
     private record Function(SessionFunction signature, Body body) {}
 
     @FunctionalInterface
-    private interface Body {
+    interface Body {
         CompletableFuture<Datum> call(Caller caller, Job job, List<Datum> arguments);
     }
 
@@ -78,7 +78,8 @@ public final class SystemFunctions {
             return setting(caller, arguments.get(0), false);
         });
         CatalogFunctions.defineAll();
-        FUNCTIONS.put("pg_sleep/1", new Function(new SessionFunction(List.of(FLOAT8), TEXT), SystemFunctions::sleep));
+        TransactionFunctions.defineAll();
+        defineWaiting("pg_sleep", List.of(FLOAT8), TEXT, SystemFunctions::sleep);
     }
 
     private SystemFunctions() {}
@@ -88,12 +89,16 @@ public final class SystemFunctions {
             List<SqlType> parameters,
             SqlType result,
             BiFunction<Caller, List<Datum>, @Nullable Object> body) {
-        FUNCTIONS.put(
-                name + "/" + parameters.size(),
-                new Function(
-                        new SessionFunction(parameters, result),
-                        (caller, _, arguments) -> CompletableFuture.completedFuture(
-                                SystemRelation.datum(body.apply(caller, arguments)))));
+        defineWaiting(
+                name,
+                parameters,
+                result,
+                (caller, _, arguments) ->
+                        CompletableFuture.completedFuture(SystemRelation.datum(body.apply(caller, arguments))));
+    }
+
+    static void defineWaiting(String name, List<SqlType> parameters, SqlType result, Body body) {
+        FUNCTIONS.put(name + "/" + parameters.size(), new Function(new SessionFunction(parameters, result), body));
     }
 
     static Optional<SessionFunction> signature(String schema, String name, int arguments) {

@@ -1,5 +1,6 @@
 package io.freshet.gateway.transaction;
 
+import io.freshet.consensus.client.LeaderWriter;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -76,14 +77,14 @@ final class AlteredTables {
         CatalogChange undo = new CatalogChange.AlterTable(table.withoutColumn(place));
         return hasRow(job, table, isNull)
                 .thenCompose(found -> found
-                        ? job.await(cluster.controller().changeCatalog(List.of(undo)))
+                        ? Definitions.changeCatalog(cluster, job, List.of(undo), null)
                                 .thenCompose(_ -> Definitions.tell(
                                         cluster, job, table, new Operation.Alter(table.withoutColumn(place))))
                                 .thenApply(_ -> true)
                         : CompletableFuture.completedFuture(false))
                 .handle((undone, failure) -> {
                     if (failure != null) {
-                        throw SourceWork.unknown(Futures.toError(failure)).toException();
+                        throw LeaderWriter.unknown(Futures.toError(failure)).toException();
                     }
                     if (undone) {
                         throw containsNulls(

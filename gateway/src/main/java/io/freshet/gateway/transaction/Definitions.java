@@ -1,5 +1,8 @@
 package io.freshet.gateway.transaction;
 
+import io.freshet.consensus.client.LeaderWriter;
+import io.freshet.consensus.write.TransactionId;
+import io.freshet.controller.client.CatalogWriter;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Done;
@@ -11,15 +14,21 @@ import io.freshet.plan.CatalogChange;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.source.Operation;
+import io.freshet.source.SourceWriter;
+import io.freshet.source.TransactionResult;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The DDL of one transaction, laid over the cluster's catalog until it commits. */
 public final class Definitions {
     private static final Duration POLL_PERIOD = Duration.ofMillis(5);
+
+    /** A slow failover makes a commit lapse, and this one is safe to repeat. */
+    private static final int TELLING_ATTEMPTS = 2;
 
     private final Cluster cluster;
     private final List<CatalogChange> changes = new ArrayList<>();
@@ -105,9 +114,9 @@ public final class Definitions {
         return base.view(view.name()).filter(named -> named.id() == view.id()).isPresent();
     }
 
-    CompletableFuture<Done> commit(Job job) {
+    CompletableFuture<Done> commit(Job job, @Nullable TransactionId id) {
         return altered.check(job)
-                .thenCompose(_ -> changeCatalog(cluster, job, changes))
+                .thenCompose(_ -> changeCatalog(cluster, job, changes, id))
                 // This frees a dropped table's rows, and makes its source refuse a gateway that still has the old
                 // catalog.
                 .thenCompose(_ -> Futures.all(droppedTables.stream()
@@ -119,15 +128,18 @@ public final class Definitions {
                         job, changes.stream().allMatch(CatalogChange.ReplaceView.class::isInstance)));
     }
 
-    /** Commits changes. If the client stops waiting, it is told that the outcome is unknown. */
-    public static CompletableFuture<Catalog> changeCatalog(Cluster cluster, Job job, List<CatalogChange> changes) {
+    /** Commits changes, under the transaction's id if it has one, and gives a catalog that has them. */
+    public static CompletableFuture<Catalog> changeCatalog(
+            Cluster cluster, Job job, List<CatalogChange> changes, @Nullable TransactionId id) {
         job.checkpoint();
-        return job.await(cluster.controller().changeCatalog(List.copyOf(changes)))
-                .exceptionally(failure -> {
-                    throw Futures.hasState(failure, SqlState.QUERY_CANCELED)
-                            ? SourceWork.unknown(Futures.toError(failure)).toException()
-                            : Futures.toError(failure).toException();
-                });
+        CatalogWriter.Commit commit = cluster.catalogWriter().commit(changes, id);
+        job.onCancel(commit::cancel);
+        return commit.version()
+                .thenCompose(version -> Futures.attempt(
+                                () -> job.await(cluster.controller().catalogAt(version)))
+                        .exceptionally(failure -> {
+                            throw LeaderWriter.unknown(Futures.toError(failure)).toException();
+                        }));
     }
 
     /**
@@ -149,7 +161,17 @@ public final class Definitions {
      */
     static CompletableFuture<Done> tell(Cluster cluster, Job job, TableDef table, Operation news) {
         CompletableFuture<Done> told = new CompletableFuture<>();
-        cluster.writer(table.source()).begin().commit(List.of(news), _ -> told.complete(Done.DONE));
+        tell(cluster.writer(table.source()), news, TELLING_ATTEMPTS, told);
         return Futures.attempt(() -> job.await(told)).exceptionally(_ -> Done.DONE);
+    }
+
+    private static void tell(SourceWriter source, Operation news, int attempts, CompletableFuture<Done> told) {
+        source.begin().commit(List.of(news), result -> {
+            if (attempts > 1 && result instanceof TransactionResult.Failed) {
+                tell(source, news, attempts - 1, told);
+            } else {
+                told.complete(Done.DONE);
+            }
+        });
     }
 }

@@ -1,5 +1,6 @@
 package io.freshet.gateway.transaction;
 
+import io.freshet.consensus.client.LeaderWriter;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -69,7 +70,7 @@ final class ReplacedViews {
                 .handleAsync(
                         (_, _) -> {
                             if (isPending()) {
-                                throw SourceWork.unknown(reason).toException();
+                                throw LeaderWriter.unknown(reason).toException();
                             }
                             return Done.DONE;
                         },

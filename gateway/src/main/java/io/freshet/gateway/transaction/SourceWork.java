@@ -1,5 +1,6 @@
 package io.freshet.gateway.transaction;
 
+import io.freshet.consensus.write.TransactionId;
 import io.freshet.core.Check;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
@@ -43,7 +44,7 @@ public final class SourceWork {
     /** The rows that the writes answered so far have changed. */
     private long changedRows;
 
-    private boolean statementFailed;
+    private @Nullable SqlError statementFailure;
     private boolean hidesRows;
 
     /** The answer to one statement's operations, which belongs at {@code offset} in the output. */
@@ -135,10 +136,14 @@ public final class SourceWork {
      * Commits, and gives the position.
      *
      * @param implicit whether the last statement's reply also stands for the commit
+     * @param id what the commit is logged under, if anything
      */
-    CompletableFuture<Long> commit(Job job, boolean implicit) {
+    CompletableFuture<Long> commit(Job job, boolean implicit, @Nullable TransactionId id) {
         if (target == null) {
             return CompletableFuture.completedFuture(TransactionResult.NO_POSITION);
+        }
+        if (id != null) {
+            transaction(target).identify(id);
         }
         Pace pace = cluster.pace(target);
         long expected = changedRows + queued.size();
@@ -163,7 +168,14 @@ public final class SourceWork {
 
     /** Whether the last failure was a queued statement's, so that a COMMIT behind it counts as never run. */
     boolean statementFailed() {
-        return statementFailed;
+        return statementFailure != null;
+    }
+
+    /** Throws a queued statement's error again, if there has been one. */
+    void checkStatements() {
+        if (statementFailure != null) {
+            throw statementFailure.toException();
+        }
     }
 
     /** Where each source's part stands. Nothing may be queued or under way. */
@@ -174,7 +186,7 @@ public final class SourceWork {
     }
 
     void rollBackTo(Map<String, Long> marks) {
-        statementFailed = false;
+        statementFailure = null;
         open.forEach((source, transaction) -> {
             if (!transaction.rollBackTo(marks.getOrDefault(source, 0L))) {
                 throw new SqlException(
@@ -201,22 +213,18 @@ public final class SourceWork {
     private static CompletableFuture<TransactionResult> call(
             Job job, io.freshet.source.Transaction transaction, List<Operation> operations, boolean commit) {
         return Futures.<TransactionResult>attempt(() -> {
-                    CompletableFuture<TransactionResult> answer = job.newWait();
+                    job.checkpoint();
+                    // A block may go on from a savepoint, so only a commit is stopped along with its job.
+                    CompletableFuture<TransactionResult> answer = commit ? new CompletableFuture<>() : job.newWait();
                     if (commit) {
                         transaction.commit(operations, answer::complete);
+                        job.onCancel(transaction::cancel);
                     } else {
                         transaction.execute(operations, answer::complete);
                     }
                     return answer;
                 })
-                .exceptionally(failure -> {
-                    SqlError reason = Futures.toError(failure);
-                    // Reads are committed only when they are a transaction of their own.
-                    boolean onlyReads = !operations.isEmpty() && operations.getFirst() instanceof Operation.Read;
-                    // Without a commit there is nothing to give up yet: the block may go on from a savepoint.
-                    boolean harmless = !commit || transaction.abandon() || onlyReads;
-                    return new TransactionResult.Failed(List.of(), harmless ? reason : unknown(reason));
-                });
+                .exceptionally(failure -> new TransactionResult.Failed(List.of(), Futures.toError(failure)));
     }
 
     /** A call of this transaction, whose rows and memory are counted. */
@@ -248,12 +256,6 @@ public final class SourceWork {
         return result;
     }
 
-    static SqlError unknown(SqlError reason) {
-        return new SqlError(
-                SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                "the transaction may or may not have committed: " + reason.message());
-    }
-
     private static List<Effect> effects(TransactionResult result) {
         return switch (result) {
             case TransactionResult.Done done -> done.effects();
@@ -270,7 +272,9 @@ public final class SourceWork {
         switch (result) {
             case TransactionResult.Done done -> splice(due, done.effects());
             case TransactionResult.Failed(List<Effect> effects, SqlError error) -> {
-                statementFailed = effects.size() < operations && error.state() != SqlState.STATEMENT_COMPLETION_UNKNOWN;
+                statementFailure = effects.size() < operations && error.state() != SqlState.STATEMENT_COMPLETION_UNKNOWN
+                        ? error
+                        : null;
                 int shown = Math.min(effects.size(), Math.max(0, operations - (lastReplyMeansCommitted ? 1 : 0)));
                 splice(due, effects.subList(0, shown));
                 throw error.toException();

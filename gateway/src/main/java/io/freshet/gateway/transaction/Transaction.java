@@ -1,5 +1,7 @@
 package io.freshet.gateway.transaction;
 
+import io.freshet.consensus.write.Fate;
+import io.freshet.consensus.write.TransactionId;
 import io.freshet.core.Check;
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlException;
@@ -10,6 +12,7 @@ import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
+import io.freshet.gateway.cluster.TransactionIds.Standing;
 import io.freshet.gateway.net.Output;
 import io.freshet.gateway.query.ReadScope;
 import io.freshet.gateway.query.Snapshot;
@@ -25,11 +28,15 @@ import io.freshet.sql.ast.Command.TransactionModes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One transaction of a session: a block from BEGIN on, or the statements up to the end of a query or a Sync. */
 public final class Transaction implements ReadScope {
+    private static final Standing COMMITTED = new Standing.Known(Fate.COMMITTED);
+    private static final Standing ABORTED = new Standing.Known(Fate.ABORTED);
+
     private final Cluster cluster;
     private final User user;
     private final Settings settings;
@@ -42,6 +49,8 @@ public final class Transaction implements ReadScope {
     private int statements;
     private boolean endsAfterStatement;
     private boolean wroteExistingTable;
+    private @Nullable TransactionId id;
+    private Standing standing = ABORTED;
     private @Nullable Snapshot snapshot;
     private @Nullable Definitions definitions;
 
@@ -64,6 +73,17 @@ public final class Transaction implements ReadScope {
     /** The value of {@code now()}. */
     public long nowMicros() {
         return nowMicros;
+    }
+
+    /** The id that clients can ask for its fate by. It gets one when it is first asked. */
+    public CompletableFuture<TransactionId> id(Job job) {
+        return id != null
+                ? CompletableFuture.completedFuture(id)
+                : cluster.transactionIds().begin(job).thenApply(given -> id = given);
+    }
+
+    public Optional<TransactionId> assignedId() {
+        return Optional.ofNullable(id);
     }
 
     public boolean isExplicit() {
@@ -223,18 +243,45 @@ public final class Transaction implements ReadScope {
         return sources;
     }
 
+    /** The last log that it commits to records its id. That is the controller's, unless it only writes rows. */
     CompletableFuture<Done> commit(Job job) {
-        return sources.commit(job, !explicit).thenCompose(position -> {
-            if (position != TransactionResult.NO_POSITION) {
-                settings.record(Setting.LAST_COMMIT, Check.notNull(sources.target(), "the source") + ":" + position);
-            }
-            return definitions == null ? Futures.done() : definitions.commit(job);
-        });
+        String source = definitions == null ? sources.target() : null;
+        return sources.commit(job, !explicit, source == null ? null : id)
+                .thenCompose(position -> {
+                    if (position != TransactionResult.NO_POSITION) {
+                        settings.record(
+                                Setting.LAST_COMMIT, Check.notNull(sources.target(), "the source") + ":" + position);
+                    }
+                    return source == null ? commitAtController(job) : Futures.done();
+                })
+                .whenComplete((_, failure) -> {
+                    if (failure == null && (source != null || definitions != null)) {
+                        job.markCommitted();
+                    }
+                    if (failure == null) {
+                        standing = COMMITTED;
+                    } else if (source != null && Futures.hasState(failure, SqlState.STATEMENT_COMPLETION_UNKNOWN)) {
+                        standing = new Standing.AtSource(source);
+                    }
+                });
+    }
+
+    private CompletableFuture<Done> commitAtController(Job job) {
+        if (definitions == null && id == null) {
+            return Futures.done();
+        }
+        standing = new Standing.AtController();
+        return definitions == null
+                ? Definitions.changeCatalog(cluster, job, List.of(), id).thenApply(_ -> Done.DONE)
+                : definitions.commit(job, id);
     }
 
     /** Lets go of everything. What has not committed never will. */
     void close() {
         sources.abandon();
+        if (id != null) {
+            cluster.transactionIds().end(id, standing);
+        }
         if (snapshot != null) {
             snapshot.close();
         }

@@ -81,6 +81,13 @@ public final class Transactions {
         return current != null && current.sources().hasQueued();
     }
 
+    /** Throws again if a queued write has failed, so that running a later statement once more can't hide that. */
+    public void checkQueuedWrites() {
+        if (current != null) {
+            current.sources().checkStatements();
+        }
+    }
+
     /** Runs the queued writes, and writes their replies. */
     public CompletableFuture<Done> settle(Job job) {
         return current == null ? Futures.done() : current.sources().settle(job);

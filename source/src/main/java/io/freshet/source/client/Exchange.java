@@ -1,45 +1,75 @@
 package io.freshet.source.client;
 
+import io.freshet.consensus.client.WriteRequest;
+import io.freshet.consensus.write.Stamp;
+import io.freshet.core.SqlError;
 import io.freshet.source.TransactionResult;
 import io.freshet.source.wire.WriterProtocol;
 import java.util.ArrayList;
 import java.util.List;
 
-/** One request of a transaction, from when it is made until it is answered, over any number of sessions. */
-final class Exchange {
-    final long id;
-    final RemoteTransaction transaction;
+/** One request of a transaction. */
+final class Exchange extends WriteRequest<WriterProtocol.Request, WriterProtocol.Reply> {
     final long firstStep;
     final List<Recorded> steps;
     final WriterProtocol.Then then;
-    int ticksWithoutPrimary;
-    private final List<WriterProtocol.Rows> earlyRows = new ArrayList<>(0);
-    private boolean sent;
 
-    Exchange(long id, RemoteTransaction transaction, long firstStep, List<Recorded> steps, WriterProtocol.Then then) {
-        this.id = id;
+    private final RemoteTransaction transaction;
+    private final StatementSlots slots;
+    private final List<WriterProtocol.Rows> earlyRows = new ArrayList<>(0);
+
+    Exchange(
+            RemoteTransaction transaction,
+            StatementSlots slots,
+            long firstStep,
+            List<Recorded> steps,
+            WriterProtocol.Then then) {
         this.transaction = transaction;
+        this.slots = slots;
         this.firstStep = firstStep;
         this.steps = steps;
         this.then = then;
     }
 
-    boolean mayHaveCommitted() {
-        return sent && then == WriterProtocol.Then.COMMIT && transaction.hasWrites();
+    @Override
+    protected boolean commits() {
+        return then == WriterProtocol.Then.COMMIT && transaction.hasWrites();
     }
 
-    void onSent() {
-        sent = true;
-        earlyRows.clear();
+    @Override
+    protected WriterProtocol.Request message(Stamp stamp) {
+        List<WriterProtocol.Step> encoded = new ArrayList<>(steps.size());
+        if (stamp.attempt() != Stamp.Attempt.INQUIRY) {
+            earlyRows.clear();
+            for (Recorded step : steps) {
+                encoded.add(slots.encode(step));
+            }
+        }
+        return new WriterProtocol.Run(
+                stamp, transaction.number(), firstStep, encoded, then, commits() ? transaction.id() : null);
     }
 
-    void add(WriterProtocol.Rows rows) {
-        earlyRows.add(rows);
+    @Override
+    protected void onReply(WriterProtocol.Reply reply) {
+        switch (reply) {
+            case WriterProtocol.Rows rows -> earlyRows.add(rows);
+            case WriterProtocol.Done done ->
+                transaction.onDone(this, withRows(done.effects()), done.position(), done.kept());
+            case WriterProtocol.Failed failed -> transaction.onFailed(withRows(failed.effects()), failed.error());
+            case WriterProtocol.Lost lost -> transaction.onLost(lost.error());
+            case WriterProtocol.NotCommitted _, WriterProtocol.Decided _ ->
+                throw new IllegalStateException("a run was answered with " + reply);
+        }
+    }
+
+    @Override
+    protected void onFailure(SqlError error) {
+        transaction.onUnanswered(error);
     }
 
     /** The effects, with the rows that came ahead of them. */
-    List<TransactionResult.Effect> withRows(List<TransactionResult.Effect> effects) {
-        if (earlyRows.isEmpty()) {
+    private List<TransactionResult.Effect> withRows(List<TransactionResult.Effect> effects) {
+        if (earlyRows.isEmpty() || effects.isEmpty()) {
             return effects;
         }
         List<TransactionResult.Effect> whole = effects.stream()

@@ -1,6 +1,10 @@
 package io.freshet.source.client;
 
-import io.freshet.consensus.client.LeaderLink;
+import io.freshet.consensus.client.LeaderWriter;
+import io.freshet.consensus.client.WriteRequest;
+import io.freshet.consensus.write.Fate;
+import io.freshet.consensus.write.Stamp;
+import io.freshet.consensus.write.TransactionId;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.runtime.Env;
@@ -8,42 +12,28 @@ import io.freshet.runtime.Timer;
 import io.freshet.source.SourceWriter;
 import io.freshet.source.Transaction;
 import io.freshet.source.wire.WriterProtocol;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 
-/**
- * Keeps a session with the primary, and sends every unanswered request again in the next one. The primary logs a receipt
- * with each commit, so a request that was already committed is answered rather than run twice.
- */
+/** Runs transactions over a {@link LeaderWriter}'s sessions with the primary. */
 public final class PrimaryWriter implements SourceWriter {
-    private static final Duration TICK = Duration.ofMillis(250);
-    /** Ticks are counted rather than time, so that a pause of this process is not blamed on the source. */
-    private static final int PATIENCE_TICKS = 40;
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
 
     private final Env env;
-    private final String source;
-    private final long writerId;
-    private final LeaderLink<WriterProtocol.Request, WriterProtocol.Reply> link;
-    private final Timer ticker;
     private final StatementSlots slots = new StatementSlots();
-    /** In the order of their ids. */
-    private final Long2ObjectLinkedOpenHashMap<Exchange> unanswered = new Long2ObjectLinkedOpenHashMap<>();
-
-    private final Deque<Exchange> unsent = new ArrayDeque<>();
-    private long sessions;
-    private long nextId;
-    private boolean closed;
+    private final LeaderWriter<WriterProtocol.Request, WriterProtocol.Reply> primary;
+    private long nextNumber;
 
     public PrimaryWriter(Env env, String source) {
         this.env = env;
-        this.source = source;
-        this.writerId = env.random().nextLong();
-        this.link = new LeaderLink<>(env, env.config().sourceVoters(source), WriterProtocol.PROTOCOL, new Session());
-        this.ticker = env.every(TICK, this::giveUpIfUnreachable);
+        this.primary = new LeaderWriter<>(
+                env,
+                env.config().sourceVoters(source),
+                WriterProtocol.PROTOCOL,
+                "the primary of source \"" + source + "\"",
+                PATIENCE,
+                slots::clear);
     }
 
     @Override
@@ -52,120 +42,79 @@ public final class PrimaryWriter implements SourceWriter {
     }
 
     @Override
+    public void decide(TransactionId transaction, Duration timeout, Consumer<Fate> callback) {
+        primary.send(new Question(transaction, timeout, callback));
+    }
+
+    @Override
     public void close() {
-        closed = true;
-        link.close();
-        ticker.cancel();
-        unanswered.clear();
-        unsent.clear();
+        primary.close();
     }
 
     long newNumber() {
-        return nextId++;
+        return nextNumber++;
     }
 
     /** Runs the task on the loop, unless the writer is closed first. */
     void later(Runnable task) {
         env.execute(() -> {
-            if (!closed) {
+            if (!primary.isClosed()) {
                 task.run();
             }
         });
     }
 
     Exchange send(RemoteTransaction transaction, long firstStep, List<Recorded> steps, WriterProtocol.Then then) {
-        Exchange exchange = new Exchange(nextId++, transaction, firstStep, steps, then);
-        unanswered.put(exchange.id, exchange);
-        unsent.add(exchange);
-        sendWaiting();
+        Exchange exchange = new Exchange(transaction, slots, firstStep, steps, then);
+        primary.send(exchange);
         return exchange;
+    }
+
+    void cancel(Exchange exchange, SqlError reason) {
+        primary.cancel(exchange, reason);
     }
 
     /** Neither sends the request again nor passes on its answer. */
     void withdraw(Exchange exchange) {
-        unanswered.remove(exchange.id);
-        unsent.remove(exchange);
+        primary.drop(exchange);
     }
 
     /** Tells the primary to drop a transaction. Without a session there is nothing to drop. */
     void forget(long transaction) {
-        link.send(new WriterProtocol.Forget(transaction));
+        primary.tell(new WriterProtocol.Forget(transaction));
     }
 
-    private void sendWaiting() {
-        while (!unsent.isEmpty() && link.isWritable()) {
-            Exchange exchange = unsent.removeFirst();
-            List<WriterProtocol.Step> steps = new ArrayList<>(exchange.steps.size());
-            for (Recorded step : exchange.steps) {
-                steps.add(slots.encode(step));
-            }
-            link.send(new WriterProtocol.Run(
-                    exchange.id,
-                    exchange.transaction.number(),
-                    exchange.firstStep,
-                    steps,
-                    exchange.then,
-                    unanswered.firstLongKey(),
-                    exchange.mayHaveCommitted()));
-            exchange.onSent();
-        }
-    }
+    private final class Question extends WriteRequest<WriterProtocol.Request, WriterProtocol.Reply> {
+        private final TransactionId transaction;
+        private final Consumer<Fate> callback;
+        private final Timer timer;
 
-    private void giveUpIfUnreachable() {
-        if (link.isResponsive()) {
-            return;
-        }
-        for (Exchange exchange : List.copyOf(unanswered.values())) {
-            if (++exchange.ticksWithoutPrimary >= PATIENCE_TICKS && unanswered.containsKey(exchange.id)) {
-                withdraw(exchange);
-                forget(exchange.transaction.number());
-                exchange.transaction.onFailed(List.of(), unreachable(exchange));
-            }
-        }
-    }
-
-    private SqlError unreachable(Exchange exchange) {
-        return exchange.mayHaveCommitted()
-                ? new SqlError(
-                        SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                        "lost the primary of source \"" + source + "\": it is unknown whether the commit took effect")
-                : new SqlError(
-                        SqlState.CANNOT_CONNECT_NOW,
-                        "no primary of source \"" + source + "\" can be reached",
-                        "Nothing was committed. The source needs two of its three voters.");
-    }
-
-    private final class Session implements LeaderLink.Listener<WriterProtocol.Reply> {
-        @Override
-        public void onConnected(String leader) {
-            link.send(new WriterProtocol.Hello(writerId, ++sessions));
-            slots.clear();
-            unsent.clear();
-            unsent.addAll(unanswered.values());
-            sendWaiting();
+        Question(TransactionId transaction, Duration timeout, Consumer<Fate> callback) {
+            this.transaction = transaction;
+            this.callback = callback;
+            this.timer = env.schedule(
+                    timeout, () -> primary.cancel(this, new SqlError(SqlState.CANNOT_CONNECT_NOW, "no answer")));
         }
 
         @Override
-        public void onWritable() {
-            sendWaiting();
+        protected boolean commits() {
+            return false;
         }
 
         @Override
-        public void onMessage(WriterProtocol.Reply reply) {
-            Exchange exchange =
-                    reply instanceof WriterProtocol.Rows ? unanswered.get(reply.id()) : unanswered.remove(reply.id());
-            if (exchange == null) {
-                return;
-            }
-            switch (reply) {
-                case WriterProtocol.Rows rows -> exchange.add(rows);
-                case WriterProtocol.Done done ->
-                    exchange.transaction.onDone(
-                            exchange, exchange.withRows(done.effects()), done.position(), done.kept());
-                case WriterProtocol.Failed failed ->
-                    exchange.transaction.onFailed(exchange.withRows(failed.effects()), failed.error());
-                case WriterProtocol.Lost lost -> exchange.transaction.onLost(lost.error());
-            }
+        protected WriterProtocol.Request message(Stamp stamp) {
+            return new WriterProtocol.Decide(stamp.id(), transaction);
+        }
+
+        @Override
+        protected void onReply(WriterProtocol.Reply reply) {
+            timer.cancel();
+            callback.accept(((WriterProtocol.Decided) reply).fate());
+        }
+
+        @Override
+        protected void onFailure(SqlError error) {
+            callback.accept(Fate.UNDECIDED);
         }
     }
 }

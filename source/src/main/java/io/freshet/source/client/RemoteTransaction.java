@@ -1,5 +1,6 @@
 package io.freshet.source.client;
 
+import io.freshet.consensus.write.TransactionId;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.source.Operation;
@@ -49,6 +50,7 @@ final class RemoteTransaction implements Transaction {
     /** How many operations the primary's workspace holds. */
     private long keptSteps;
 
+    private @Nullable TransactionId id;
     private @Nullable Exchange inFlight;
     private int callsInFlight;
     private int reruns;
@@ -68,6 +70,27 @@ final class RemoteTransaction implements Transaction {
 
     boolean hasWrites() {
         return hasWrites;
+    }
+
+    @Nullable
+    TransactionId id() {
+        return id;
+    }
+
+    @Override
+    public void identify(TransactionId known) {
+        id = known;
+        hasWrites = true;
+    }
+
+    @Override
+    public void cancel(SqlError reason) {
+        if (inFlight != null) {
+            writer.cancel(inFlight, reason);
+        } else if (!calls.isEmpty()) {
+            dropWorkspace();
+            failLater(reason);
+        }
     }
 
     @Override
@@ -193,6 +216,17 @@ final class RemoteTransaction implements Transaction {
         }
     }
 
+    /** The request was given up on. */
+    void onUnanswered(SqlError error) {
+        dropWorkspace();
+        onFailed(List.of(), error);
+    }
+
+    private void dropWorkspace() {
+        writer.forget(number);
+        keptSteps = 0;
+    }
+
     /** Nothing ran, because the primary no longer has the workspace. */
     void onLost(SqlError reason) {
         if (forgottenSteps > 0 || ++reruns > MAX_RERUNS) {
@@ -231,8 +265,7 @@ final class RemoteTransaction implements Transaction {
     /** Its last answer vouched for all the earlier ones, so there is nothing left to check. */
     private void endReadOnly(Call commit) {
         if (keptSteps > 0) {
-            writer.forget(number);
-            keptSteps = 0;
+            dropWorkspace();
         }
         writer.later(() -> answer(commit, new TransactionResult.Done(List.of(), TransactionResult.NO_POSITION)));
     }

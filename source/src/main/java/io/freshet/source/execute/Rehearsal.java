@@ -1,5 +1,6 @@
 package io.freshet.source.execute;
 
+import io.freshet.consensus.write.Stamp;
 import io.freshet.core.Check;
 import io.freshet.core.codec.Codec;
 import io.freshet.core.row.RowBuilder;
@@ -67,8 +68,8 @@ public final class Rehearsal {
             steps.add(new WriterProtocol.Step(steps.size(), template, parameters, 0, null, null, null));
         }
         Codec<WriterProtocol.Request> codec = WriterProtocol.PROTOCOL.requests();
-        return (WriterProtocol.Run) codec.decode(
-                codec.encode(new WriterProtocol.Run(0, 0, 0, steps, WriterProtocol.Then.COMMIT, 0, false)));
+        return (WriterProtocol.Run) codec.decode(codec.encode(new WriterProtocol.Run(
+                new Stamp(0, 0, Stamp.Attempt.FIRST), 0, 0, steps, WriterProtocol.Then.COMMIT, null)));
     }
 
     private static List<Write> writes() {

@@ -1,5 +1,6 @@
 package io.freshet.source.log;
 
+import io.freshet.consensus.write.TransactionId;
 import io.freshet.expr.SqlType;
 import io.freshet.plan.Padding;
 import io.freshet.plan.TableDef;
@@ -53,6 +54,12 @@ public sealed interface LogEntry {
     /** Every voter keeps this index from now on, so that the next primary has it too. */
     record Index(long tableId, IndexedColumn column) implements LogEntry {}
 
+    /** Commits a transaction that has an id and changed nothing, so it takes no position. */
+    record EmptyCommit(Receipt receipt) implements LogEntry {}
+
+    /** The transaction with this id can't commit from now on, unless it has. */
+    record Bar(TransactionId transaction) implements LogEntry {}
+
     /** A column that has an index. */
     record IndexedColumn(int column, SqlType type, Padding padding) {}
 
@@ -61,7 +68,8 @@ public sealed interface LogEntry {
         return switch (this) {
             case Commits commits -> new Commits(commits.ends(), commits.changes(), List.of());
             case Seal seal -> new Seal(seal.firstPiece(), List.of());
-            case Piece _, Discard _, Define _, Retire _, Index _, SparseCommits _, SparseSeal _ -> this;
+            case Piece _, Discard _, Define _, Retire _, Index _, SparseCommits _, SparseSeal _, EmptyCommit _, Bar _ ->
+                this;
         };
     }
 
@@ -72,7 +80,7 @@ public sealed interface LogEntry {
             case Seal _ -> before + 1;
             case SparseCommits commits -> commits.head();
             case SparseSeal seal -> seal.position();
-            case Piece _, Discard _, Define _, Retire _, Index _ -> before;
+            case Piece _, Discard _, Define _, Retire _, Index _, EmptyCommit _, Bar _ -> before;
         };
     }
 }

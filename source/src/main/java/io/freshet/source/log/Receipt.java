@@ -1,5 +1,6 @@
 package io.freshet.source.log;
 
+import io.freshet.consensus.write.TransactionId;
 import io.freshet.source.TransactionResult;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,9 +10,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param answeredBelow the writer will never again ask about a request with a lower number
  * @param effects what the request's operations did, or null if that was too big to keep
+ * @param known the id that the client knows the transaction by, if it has asked for one
  */
 public record Receipt(
         long writer,
         long request,
         long answeredBelow,
-        @Nullable List<TransactionResult.Effect> effects) {}
+        @Nullable List<TransactionResult.Effect> effects,
+        @Nullable TransactionId known) {}

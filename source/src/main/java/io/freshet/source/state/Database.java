@@ -2,6 +2,7 @@ package io.freshet.source.state;
 
 import io.freshet.core.Check;
 import io.freshet.core.storage.Slice;
+import io.freshet.source.TransactionResult;
 import io.freshet.source.log.Changes;
 import io.freshet.source.log.CommittedEntry;
 import io.freshet.source.log.LogEntry;
@@ -102,6 +103,9 @@ public final class Database {
                 publishStaged(seal.firstPiece());
                 issue(seal.receipts());
             }
+            case LogEntry.EmptyCommit commit ->
+                addReceipt(new Receipts.Issued(commit.receipt(), TransactionResult.NO_POSITION));
+            case LogEntry.Bar bar -> receipts.fates().bar(bar.transaction());
             case LogEntry.SparseCommits _ -> {}
             case LogEntry.SparseSeal seal -> publishStaged(seal.firstPiece());
             case LogEntry.Discard _ -> discardStaged();
@@ -133,7 +137,7 @@ public final class Database {
         }
     }
 
-    void addReceipt(Receipts.Issued issued) {
+    private void addReceipt(Receipts.Issued issued) {
         if (use == Use.VOTER) {
             receipts.add(issued);
         }

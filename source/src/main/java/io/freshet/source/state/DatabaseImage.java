@@ -51,7 +51,8 @@ public final class DatabaseImage implements Checkpoint {
                 tables,
                 database.firstPiece(),
                 staged,
-                database.receipts().all()));
+                database.receipts().all(),
+                database.receipts().fates().image()));
     }
 
     public LogPoint point() {

@@ -44,7 +44,9 @@ public final class DatabaseLoader {
         Database database = new Database(use, header.point());
         loaded = database;
         database.firstPiece = header.firstPiece();
-        header.receipts().forEach(database::addReceipt);
+        if (use == Database.Use.VOTER) {
+            database.receipts().load(header.receipts(), header.fates());
+        }
         for (ImagePiece.TableHeader described : header.tables()) {
             Table table = database.table(described.id());
             if (described.definition() != null) {

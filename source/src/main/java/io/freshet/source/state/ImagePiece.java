@@ -1,5 +1,6 @@
 package io.freshet.source.state;
 
+import io.freshet.consensus.write.Fates;
 import io.freshet.core.codec.Codec;
 import io.freshet.plan.TableDef;
 import io.freshet.source.log.LogEntry;
@@ -20,7 +21,8 @@ sealed interface ImagePiece {
             List<TableHeader> tables,
             long firstPiece,
             List<StagedHeader> staged,
-            List<Receipts.Issued> receipts)
+            List<Receipts.Issued> receipts,
+            Fates.@Nullable Image fates)
             implements ImagePiece {}
 
     /** Entries of a table, or of the overlay that is staged for it: a key and a value each, as byte strings. */

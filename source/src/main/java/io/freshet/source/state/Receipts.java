@@ -1,54 +1,55 @@
 package io.freshet.source.state;
 
+import io.freshet.consensus.write.Fates;
+import io.freshet.consensus.write.ReceiptBook;
 import io.freshet.source.log.Receipt;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The commits that their writers may still ask about. With them a request that is sent twice takes effect once. */
+/** What a source remembers of its commits: receipts for their writers, and the fates of transactions that have ids. */
 public final class Receipts {
-    /** There is a writer for each gateway loop and each of its restarts. The longest silent ones are forgotten. */
-    private static final int MAX_WRITERS = 16_384;
-
     /** A receipt, and the position that its transaction took. */
     public record Issued(Receipt receipt, long position) {}
 
-    private final Long2ObjectLinkedOpenHashMap<Long2ObjectLinkedOpenHashMap<Issued>> byWriter =
-            new Long2ObjectLinkedOpenHashMap<>();
+    private final ReceiptBook<Issued> book = new ReceiptBook<>();
+    private final Fates fates = new Fates();
 
     /** The request's receipt. Without one the request was not committed, if {@link #isComplete} for the writer. */
     public @Nullable Issued find(long writer, long request) {
-        Long2ObjectMap<Issued> issued = byWriter.get(writer);
-        return issued == null ? null : issued.get(request);
+        return book.find(writer, request);
     }
 
     /** False if the writer's receipts may have been forgotten. */
     public boolean isComplete(long writer) {
-        return byWriter.containsKey(writer) || byWriter.size() < MAX_WRITERS;
+        return book.isComplete(writer);
     }
 
+    public Fates fates() {
+        return fates;
+    }
+
+    /** Takes in a commit from the log. */
     void add(Issued added) {
-        Receipt receipt = added.receipt();
-        Long2ObjectLinkedOpenHashMap<Issued> issued = byWriter.getAndMoveToLast(receipt.writer());
-        if (issued == null) {
-            if (byWriter.size() == MAX_WRITERS) {
-                byWriter.removeFirst();
-            }
-            issued = new Long2ObjectLinkedOpenHashMap<>();
-            byWriter.put(receipt.writer(), issued);
+        keep(added);
+        if (added.receipt().known() != null) {
+            fates.commit(added.receipt().known());
         }
-        while (!issued.isEmpty() && issued.firstLongKey() < receipt.answeredBelow()) {
-            issued.removeFirst();
-        }
-        issued.put(receipt.request(), added);
     }
 
-    /** In an order in which adding them rebuilds this. */
+    /** Takes in what an image has saved. One from before transactions had ids has no fates. */
+    void load(List<Issued> all, Fates.@Nullable Image saved) {
+        all.forEach(this::keep);
+        if (saved != null) {
+            fates.load(saved);
+        }
+    }
+
     List<Issued> all() {
-        List<Issued> all = new ArrayList<>();
-        byWriter.values().forEach(issued -> all.addAll(issued.values()));
-        return all;
+        return book.all();
+    }
+
+    private void keep(Issued issued) {
+        Receipt receipt = issued.receipt();
+        book.add(receipt.writer(), receipt.request(), receipt.answeredBelow(), issued);
     }
 }

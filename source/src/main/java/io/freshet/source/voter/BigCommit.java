@@ -23,6 +23,7 @@ final class BigCommit {
 
     private final ExecutionContext context;
     private final Proposer proposer;
+    private final Committer committer;
     private final KeptWorkspaces kept;
     private final Submission submission;
     private final Job job;
@@ -34,10 +35,12 @@ final class BigCommit {
     private int proposed;
     private int inFlight;
     private boolean sealing;
+    private boolean awaitingLease;
 
     BigCommit(
             ExecutionContext context,
             Proposer proposer,
+            Committer committer,
             KeptWorkspaces kept,
             Submission submission,
             Job job,
@@ -45,6 +48,7 @@ final class BigCommit {
             Runnable onEnded) {
         this.context = context;
         this.proposer = proposer;
+        this.committer = committer;
         this.kept = kept;
         this.headAtStart = proposer.head();
         this.submission = submission;
@@ -58,9 +62,9 @@ final class BigCommit {
         return sealing;
     }
 
-    /** Whether {@link #advance} can do anything now. If not, it waits for the disks. */
+    /** Whether {@link #advance} can do anything now. If not, it waits for the disks, or for its writer's lease. */
     boolean hasWork() {
-        return !sealing && inFlight < (changes.hasMore() || piece.length() > 0 ? window() : 1);
+        return !sealing && !awaitingLease && inFlight < (changes.hasMore() || piece.length() > 0 ? window() : 1);
     }
 
     void advance(Turn turn) {
@@ -69,10 +73,25 @@ final class BigCommit {
             changes.nextPage(this::add);
         } else if (piece.length() > 0) {
             proposePiece();
+        } else {
+            finish();
+        }
+    }
+
+    private void finish() {
+        Clearance.Verdict verdict = committer.clear(submission, () -> {
+            awaitingLease = false;
+            onWorkToDo.run();
+        });
+        if (verdict == Clearance.Verdict.PENDING) {
+            awaitingLease = true;
+        } else if (verdict == Clearance.Verdict.REFUSED) {
+            discard();
+            onEnded.run();
         } else if (proposed > 0) {
             seal();
         } else {
-            proposer.whenAcknowledged(() -> submission.succeed(job.effects(), TransactionResult.NO_POSITION, false));
+            committer.commitNothing(submission, job);
             onEnded.run();
         }
     }

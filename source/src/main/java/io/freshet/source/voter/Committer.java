@@ -1,5 +1,6 @@
 package io.freshet.source.voter;
 
+import io.freshet.consensus.write.TransactionId;
 import io.freshet.core.SqlError;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Slice;
@@ -25,6 +26,7 @@ final class Committer {
     private final Acknowledgements acknowledgements;
     private final KeptWorkspaces kept;
     private final Capacity capacity;
+    private final Clearance clearance;
     private final RowBuilder changes = new RowBuilder();
 
     /** The definitions that this leadership has proposed. */
@@ -43,7 +45,9 @@ final class Committer {
             ExecutionContext context,
             Proposer proposer,
             Acknowledgements acknowledgements,
-            KeptWorkspaces kept) {
+            KeptWorkspaces kept,
+            Clearance clearance) {
+        this.clearance = clearance;
         this.context = context;
         this.proposer = proposer;
         this.acknowledgements = acknowledgements;
@@ -87,7 +91,7 @@ final class Committer {
             net.nextPage((table, key, oldRow, newRow) -> Changes.append(changes, table, key, oldRow, newRow));
         }
         if (changes.length() == 0) {
-            answerCommitted(submission, job, TransactionResult.NO_POSITION);
+            commitNothing(submission, job);
             return true;
         }
         if (!guard.allows(new Changes(changes.data(), 0, changes.length()))) {
@@ -99,7 +103,23 @@ final class Committer {
         return true;
     }
 
-    void answerCommitted(Submission submission, Job job, long position) {
+    /** Asks whether a commit may take its place now. It is the caller's last step before it gives it one. */
+    Clearance.Verdict clear(Submission submission, Runnable retry) {
+        return clearance.check(submission, retry);
+    }
+
+    /** Ends a transaction that changed nothing. It needs an entry only if its fate may be asked for. */
+    void commitNothing(Submission submission, Job job) {
+        TransactionId known = submission.run().known();
+        Runnable answer = () -> answerCommitted(submission, job, TransactionResult.NO_POSITION);
+        if (known == null) {
+            answer.run();
+        } else {
+            clearance.log(known, new LogEntry.EmptyCommit(submission.receipt(job.effects())), answer);
+        }
+    }
+
+    private void answerCommitted(Submission submission, Job job, long position) {
         List<TransactionResult.Effect> effects = job.effects();
         proposer.whenAcknowledged(() -> submission.succeed(effects, position, false));
     }

@@ -17,10 +17,10 @@ final class KeptWorkspaces {
             "could not serialize access because the source's primary changed",
             "The transaction was rolled back. It might succeed if retried.");
 
-    private final Map<Submission.TransactionId, Workspace> valid = new LinkedHashMap<>();
-    private final Map<Submission.TransactionId, SqlError> spoiled = new LinkedHashMap<>();
+    private final Map<Submission.Owner, Workspace> valid = new LinkedHashMap<>();
+    private final Map<Submission.Owner, SqlError> spoiled = new LinkedHashMap<>();
 
-    void keep(Submission.TransactionId transaction, Workspace workspace) {
+    void keep(Submission.Owner transaction, Workspace workspace) {
         valid.put(transaction, workspace);
     }
 
@@ -30,16 +30,16 @@ final class KeptWorkspaces {
 
     /** Hands back the workspace, if it is still valid. */
     @Nullable
-    Workspace take(Submission.TransactionId transaction) {
+    Workspace take(Submission.Owner transaction) {
         return valid.remove(transaction);
     }
 
     /** Says, once, why there was no workspace to take. */
-    SqlError takeReason(Submission.TransactionId transaction) {
+    SqlError takeReason(Submission.Owner transaction) {
         return Objects.requireNonNullElse(spoiled.remove(transaction), PRIMARY_CHANGED);
     }
 
-    void spoil(Submission.TransactionId transaction, SqlError reason) {
+    void spoil(Submission.Owner transaction, SqlError reason) {
         spoiled.put(transaction, reason);
     }
 
@@ -56,7 +56,7 @@ final class KeptWorkspaces {
         }
     }
 
-    void forget(Predicate<Submission.TransactionId> which) {
+    void forget(Predicate<Submission.Owner> which) {
         valid.keySet().removeIf(which);
         spoiled.keySet().removeIf(which);
     }

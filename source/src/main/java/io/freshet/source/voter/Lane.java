@@ -40,6 +40,9 @@ final class Lane implements Committer.Guard {
         /** Set if a commit touched the workspace while the job only read an image. */
         boolean spoiled;
 
+        /** Set once the job has run, while its commit waits for the writer's lease. */
+        boolean awaitingLease;
+
         Current(Submission submission, Job job) {
             this.submission = submission;
             this.job = job;
@@ -92,7 +95,7 @@ final class Lane implements Committer.Guard {
         return true;
     }
 
-    void forget(Predicate<Submission.TransactionId> which) {
+    void forget(Predicate<Submission.Owner> which) {
         queue.removeIf(submission -> which.test(submission.transaction()));
         if (current != null && which.test(current.submission.transaction()) && !isSealing()) {
             if (current.bigCommit != null) {
@@ -132,11 +135,14 @@ final class Lane implements Committer.Guard {
     }
 
     private boolean hasWork() {
-        return current == null ? !queue.isEmpty() : current.bigCommit == null || current.bigCommit.hasWork();
+        if (current == null) {
+            return !queue.isEmpty();
+        }
+        return current.bigCommit == null ? !current.awaitingLease : current.bigCommit.hasWork();
     }
 
     private void start(Submission submission) {
-        Submission.TransactionId transaction = submission.transaction();
+        Submission.Owner transaction = submission.transaction();
         Workspace workspace = submission.run().firstStep() == 0 ? new Workspace(context, true) : kept.take(transaction);
         if (workspace == null) {
             WriterProtocol.Lost lost = new WriterProtocol.Lost(submission.run().id(), kept.takeReason(transaction));
@@ -160,11 +166,25 @@ final class Lane implements Committer.Guard {
             committer.answerOpen(submission, job, true);
             endJob();
         } else if (job.workspace().isSmall()) {
-            committer.commit(submission, job, Committer.Guard.NONE);
-            endJob();
+            commitSmall(finished);
         } else {
             committer.defineTables(job.workspace());
-            finished.bigCommit = new BigCommit(context, proposer, kept, submission, job, this::wake, this::endJob);
+            finished.bigCommit =
+                    new BigCommit(context, proposer, committer, kept, submission, job, this::wake, this::endJob);
+        }
+    }
+
+    private void commitSmall(Current finished) {
+        if (!finished.equals(current)) {
+            return;
+        }
+        Clearance.Verdict verdict = committer.clear(finished.submission, () -> commitSmall(finished));
+        finished.awaitingLease = verdict == Clearance.Verdict.PENDING;
+        if (verdict == Clearance.Verdict.GRANTED) {
+            committer.commit(finished.submission, finished.job, Committer.Guard.NONE);
+        }
+        if (!finished.awaitingLease) {
+            endJob();
         }
     }
 

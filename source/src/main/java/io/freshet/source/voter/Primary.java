@@ -1,6 +1,7 @@
 package io.freshet.source.voter;
 
 import io.freshet.consensus.ReplicatedGroup;
+import io.freshet.consensus.client.WriterLink;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.net.Link;
 import io.freshet.source.SourceProbe;
@@ -13,7 +14,6 @@ import io.freshet.source.state.Table;
 import io.freshet.source.wire.FeedProtocol;
 import io.freshet.source.wire.ProbeProtocol;
 import io.freshet.source.wire.WriterProtocol;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -27,7 +27,7 @@ final class Primary {
     private final Acknowledgements acknowledgements;
     private final Proposer proposer;
     private final Scheduler scheduler;
-    private final Map<Long, WriterSession> latestSessions = new HashMap<>();
+
     private final Feeds feeds;
     private final TimeSlice slice;
 
@@ -51,8 +51,8 @@ final class Primary {
         return acknowledgements.acknowledged();
     }
 
-    Link.Listener<WriterProtocol.Request> acceptWriter(Link<WriterProtocol.Reply> link) {
-        return new WriterSession(link, scheduler, slice, latestSessions);
+    Link.Listener<WriterProtocol.Request> acceptWriter(WriterLink<WriterProtocol.Reply> link) {
+        return new WriterSession(link, scheduler, slice);
     }
 
     Link.Listener<ProbeProtocol.Request> acceptProbe(Link<ProbeProtocol.Reply> link) {

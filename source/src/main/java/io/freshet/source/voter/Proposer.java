@@ -104,6 +104,12 @@ final class Proposer {
         }
     }
 
+    /** Proposes an entry that takes no position, behind every transaction so far. */
+    void proposeLast(LogEntry entry, Runnable onCommitted) {
+        flush();
+        propose(entry, onCommitted);
+    }
+
     /**
      * Proposes a seal after every transaction so far. Its changes reach the tables only when it is committed, so no
      * transaction may run until {@code onCommitted} has.
@@ -111,8 +117,7 @@ final class Proposer {
      * @param answer gets its position, once that may be acknowledged
      */
     void seal(LogEntry.Seal seal, Runnable onCommitted, LongConsumer answer) {
-        flush();
-        propose(seal, () -> {
+        proposeLast(seal, () -> {
             long position = ++head;
             acknowledgements.await(position, 0, () -> answer.accept(position));
             onCommitted.run();

@@ -1,5 +1,8 @@
 package io.freshet.source.voter;
 
+import io.freshet.consensus.write.Fate;
+import io.freshet.consensus.write.Stamp;
+import io.freshet.consensus.write.TransactionId;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.plan.TableDef;
@@ -16,7 +19,11 @@ import io.freshet.source.state.Receipts;
 import io.freshet.source.wire.WriterProtocol;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -38,10 +45,18 @@ final class Scheduler {
     private final ExecutionContext context;
     private final Proposer proposer;
     private final KeptWorkspaces kept = new KeptWorkspaces();
+    private final Clearance clearance;
     private final Committer committer;
     private final Lane lane;
     private final TimeSlice slice;
     private List<Submission> parked = new ArrayList<>();
+
+    /** Repeats and inquiries, until whatever an earlier copy did here has been committed. */
+    private final Set<Submission> repeats = Collections.newSetFromMap(new IdentityHashMap<>());
+
+    /** One object, so that a session waits with it once however many of its commits are parked. */
+    private final Runnable retryParked = this::runParked;
+
     private boolean awaitingDisks;
     private boolean awaitingTurn;
 
@@ -58,22 +73,38 @@ final class Scheduler {
         this.env = env;
         this.proposer = proposer;
         this.slice = slice;
-        this.committer = new Committer(env, context, proposer, acknowledgements, kept);
+        this.clearance = new Clearance(database, proposer, this::runParked);
+        this.committer = new Committer(env, context, proposer, acknowledgements, kept, clearance);
         this.lane = new Lane(env, context, proposer, committer, kept, this::runParked);
     }
 
     void submit(Submission submission) {
-        if (submission.run().repeat()) {
-            // If an earlier session's copy ran here, its receipt exists once everything so far is committed.
-            proposer.whenAcknowledged(() -> run(submission));
+        Stamp stamp = submission.run().stamp();
+        if (stamp.attempt() == Stamp.Attempt.INQUIRY) {
+            forget(submission.transaction()::equals);
+        }
+        if (stamp.mayHaveReceipt()) {
+            repeats.add(submission);
+            proposer.whenAcknowledged(() -> {
+                if (repeats.remove(submission)) {
+                    run(submission);
+                }
+            });
         } else {
             run(submission);
         }
     }
 
+    void decide(TransactionId transaction, Consumer<Fate> answer) {
+        clearance.decide(transaction, answer);
+    }
+
     /** Drops whatever waits, runs or is kept for these transactions. A commit that has been proposed goes ahead. */
-    void forget(Predicate<Submission.TransactionId> which) {
-        parked.removeIf(submission -> which.test(submission.transaction()));
+    void forget(Predicate<Submission.Owner> which) {
+        Predicate<Submission> dropped = submission -> which.test(submission.transaction());
+        parked.removeIf(dropped);
+        repeats.removeIf(dropped);
+
         kept.forget(which);
         lane.forget(which);
     }
@@ -96,7 +127,7 @@ final class Scheduler {
         if (submission.session().isClosed()) {
             return;
         }
-        if (lane.isSealing()) {
+        if (lane.isSealing() || clearance.isDeciding(submission)) {
             parked.add(submission);
         } else if (proposer.isBacklogged()) {
             parked.add(submission);
@@ -104,7 +135,7 @@ final class Scheduler {
         } else if (slice.isSpent()) {
             parked.add(submission);
             awaitTurn();
-        } else if (!submission.run().repeat() || !answerFromReceipt(submission)) {
+        } else if (!submission.run().stamp().mayHaveReceipt() || !answerFromReceipt(submission)) {
             followCatalog(submission);
             if (submission.run().firstStep() > 0 || submission.run().then() == WriterProtocol.Then.KEEP) {
                 lane.add(submission);
@@ -123,9 +154,17 @@ final class Scheduler {
                 committer.answerOpen(submission, job, false);
             } else if (!job.workspace().isSmall()) {
                 lane.add(submission);
-            } else if (!committer.commit(submission, job, lane)) {
-                parked.add(submission);
+            } else {
+                commitAtOnce(submission, job);
             }
+        }
+    }
+
+    private void commitAtOnce(Submission submission, Job job) {
+        Clearance.Verdict verdict = committer.clear(submission, retryParked);
+        if (verdict == Clearance.Verdict.PENDING
+                || (verdict == Clearance.Verdict.GRANTED && !committer.commit(submission, job, lane))) {
+            parked.add(submission);
         }
     }
 
@@ -134,7 +173,11 @@ final class Scheduler {
         long writer = submission.session().writer();
         Receipts.Issued issued = receipts.find(writer, submission.run().id());
         if (issued == null && receipts.isComplete(writer)) {
-            return false;
+            boolean takenBack = submission.run().stamp().attempt() == Stamp.Attempt.INQUIRY;
+            if (takenBack) {
+                submission.refuse();
+            }
+            return takenBack;
         }
         proposer.whenAcknowledged(() -> {
             if (issued != null && issued.receipt().effects() != null) {

@@ -12,10 +12,10 @@ record Submission(WriterSession session, WriterProtocol.Run run, List<Job.Call> 
     private static final long MAX_RECEIPT_BYTES = 256 << 10;
 
     /** Names one transaction among those of all sessions. */
-    record TransactionId(WriterSession session, long number) {}
+    record Owner(WriterSession session, long number) {}
 
-    TransactionId transaction() {
-        return new TransactionId(session, run.transaction());
+    Owner transaction() {
+        return new Owner(session, run.transaction());
     }
 
     /** The size of the values that came with it. */
@@ -40,11 +40,16 @@ record Submission(WriterSession session, WriterProtocol.Run run, List<Job.Call> 
 
     Receipt receipt(List<TransactionResult.Effect> effects) {
         boolean small = WriterSession.rowBytes(effects) <= MAX_RECEIPT_BYTES;
-        return new Receipt(session.writer(), run.id(), run.answeredBelow(), small ? effects : null);
+        return new Receipt(
+                session.writer(), run.id(), run.stamp().answeredBelow(), small ? effects : null, run.known());
     }
 
     void succeed(List<TransactionResult.Effect> effects, long position, boolean kept) {
         session.send(new WriterProtocol.Done(run.id(), effects, position, kept));
+    }
+
+    void refuse() {
+        session.send(new WriterProtocol.NotCommitted(run.id()));
     }
 
     void fail(List<TransactionResult.Effect> effects, SqlError error) {

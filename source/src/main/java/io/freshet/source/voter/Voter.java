@@ -44,7 +44,7 @@ public final class Voter implements StateMachine<LogPoint> {
         this.window = new EntryWindow(env);
         this.housekeeper = new Housekeeper(env, () -> database);
         this.group = ReplicatedGroup.start(env, this);
-        group.serve(WriterProtocol.PROTOCOL, link -> primary().acceptWriter(link));
+        group.serveWriters(WriterProtocol.PROTOCOL, link -> primary().acceptWriter(link));
         group.serve(ProbeProtocol.PROTOCOL, link -> primary().acceptProbe(link));
         group.serve(FeedProtocol.PROTOCOL, link -> primary().acceptReplica(link));
         env.schedule(REHEARSAL_DELAY, () -> env.offload(Rehearsal::run, () -> {}));

@@ -1,5 +1,6 @@
 package io.freshet.source.voter;
 
+import io.freshet.consensus.client.WriterLink;
 import io.freshet.core.Check;
 import io.freshet.core.row.RowBatch;
 import io.freshet.runtime.net.Link;
@@ -13,37 +14,28 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** The primary's end of one writer's session. */
 final class WriterSession implements Link.Listener<WriterProtocol.Request> {
     private static final long MAX_REPLY_BYTES = 256 << 10;
     private static final long BIG_REQUEST_BYTES = 64 << 10;
 
-    private final Link<WriterProtocol.Reply> link;
+    private final WriterLink<WriterProtocol.Reply> link;
     private final Scheduler scheduler;
     private final TimeSlice slice;
-    private final Map<Long, WriterSession> latestSessions;
+
     private final Int2ObjectMap<Statement> slots = new Int2ObjectOpenHashMap<>();
     /** Big results go out as the link has room, and small replies overtake them. */
     private final Deque<WriterProtocol.Reply> bulk = new ArrayDeque<>();
 
-    private WriterProtocol.@Nullable Hello hello;
     private boolean closed;
     private int pauses;
 
-    /** A session that will register in {@code latestSessions}, which has the last one of each writer. */
-    WriterSession(
-            Link<WriterProtocol.Reply> link,
-            Scheduler scheduler,
-            TimeSlice slice,
-            Map<Long, WriterSession> latestSessions) {
+    WriterSession(WriterLink<WriterProtocol.Reply> link, Scheduler scheduler, TimeSlice slice) {
         this.link = link;
         this.scheduler = scheduler;
         this.slice = slice;
-        this.latestSessions = latestSessions;
     }
 
     static long rowBytes(List<TransactionResult.Effect> effects) {
@@ -57,7 +49,11 @@ final class WriterSession implements Link.Listener<WriterProtocol.Request> {
     }
 
     long writer() {
-        return hello().writer();
+        return link.writer();
+    }
+
+    WriterLink<?> link() {
+        return link;
     }
 
     boolean isClosed() {
@@ -67,10 +63,11 @@ final class WriterSession implements Link.Listener<WriterProtocol.Request> {
     @Override
     public void onMessage(WriterProtocol.Request request) {
         switch (request) {
-            case WriterProtocol.Hello greeting -> register(greeting);
+            case WriterProtocol.Decide decide ->
+                scheduler.decide(decide.transaction(), fate -> send(new WriterProtocol.Decided(decide.id(), fate)));
             case WriterProtocol.Run run -> submit(new Submission(this, run, resolve(run.steps())));
             case WriterProtocol.Forget forget ->
-                scheduler.forget(new Submission.TransactionId(this, forget.transaction())::equals);
+                scheduler.forget(new Submission.Owner(this, forget.transaction())::equals);
         }
         if (slice.isSpent()) {
             pauseUntil(slice::postpone);
@@ -131,19 +128,6 @@ final class WriterSession implements Link.Listener<WriterProtocol.Request> {
         return counts;
     }
 
-    private void register(WriterProtocol.Hello greeting) {
-        hello = greeting;
-        WriterSession other = latestSessions.get(greeting.writer());
-        if (other != null && other.hello().session() > greeting.session()) {
-            close();
-            return;
-        }
-        if (other != null) {
-            other.close();
-        }
-        latestSessions.put(greeting.writer(), this);
-    }
-
     private List<Job.Call> resolve(List<WriterProtocol.Step> steps) {
         List<Job.Call> calls = new ArrayList<>(steps.size());
         for (WriterProtocol.Step step : steps) {
@@ -154,14 +138,5 @@ final class WriterSession implements Link.Listener<WriterProtocol.Request> {
             calls.add(new Job.Call(Check.notNull(statement, "a writer's statement"), step));
         }
         return calls;
-    }
-
-    private void close() {
-        link.close();
-        onClosed();
-    }
-
-    private WriterProtocol.Hello hello() {
-        return Check.notNull(hello, "the writer's greeting");
     }
 }

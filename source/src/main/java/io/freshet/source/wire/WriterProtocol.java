@@ -1,5 +1,9 @@
 package io.freshet.source.wire;
 
+import io.freshet.consensus.client.LeaderWriter;
+import io.freshet.consensus.write.Fate;
+import io.freshet.consensus.write.Stamp;
+import io.freshet.consensus.write.TransactionId;
 import io.freshet.core.Hashing;
 import io.freshet.core.SqlError;
 import io.freshet.core.row.RowBatch;
@@ -11,9 +15,9 @@ import io.freshet.source.TransactionResult;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Between a writer and the primary. A session lasts for one leadership at most, and starts with {@link Hello}. */
+/** Between a writer and the primary. A session lasts for one leadership at most. */
 public final class WriterProtocol {
-    public static final Protocol<Request, Reply> PROTOCOL = Protocol.of("source-writer", 2, Request.class, Reply.class);
+    public static final Protocol<Request, Reply> PROTOCOL = Protocol.of("source-writer", 3, Request.class, Reply.class);
 
     /** How many compiled statements the primary keeps for a session. */
     public static final int SLOTS = 1024;
@@ -26,19 +30,26 @@ public final class WriterProtocol {
     /** What a writer sends. */
     public sealed interface Request {}
 
-    /** Ends the writer's sessions with lower numbers, so that nothing still on its way in them can run later. */
-    public record Hello(long writer, long session) implements Request {}
-
     /**
      * Runs steps of a transaction. From step 0 they run afresh. Otherwise they go on in the workspace that the primary
      * has kept, or the answer is {@link Lost}.
      *
-     * @param answeredBelow the writer will never again send a request with a lower id
-     * @param repeat whether the same request was sent in an earlier session, and may have been committed
+     * @param known the id that the client knows the transaction by, if this commits it and the client has asked for one
      */
     public record Run(
-            long id, long transaction, long firstStep, List<Step> steps, Then then, long answeredBelow, boolean repeat)
-            implements Request {}
+            Stamp stamp,
+            long transaction,
+            long firstStep,
+            List<Step> steps,
+            Then then,
+            @Nullable TransactionId known) implements Request {
+        public long id() {
+            return stamp.id();
+        }
+    }
+
+    /** Asks for the {@link Decided} fate of a transaction, which can't commit here afterwards if it has not yet. */
+    public record Decide(long id, TransactionId transaction) implements Request {}
 
     /** Stops the transaction if that is still possible, and frees what is kept for it. */
     public record Forget(long transaction) implements Request {}
@@ -93,12 +104,15 @@ public final class WriterProtocol {
     public record AlterTemplate(TableDef table) implements Template {}
 
     /** What the primary sends about a {@link Run}: any number of {@link Rows}, and then one of the others. */
-    public sealed interface Reply {
-        long id();
-    }
+    public sealed interface Reply extends LeaderWriter.Reply {}
 
     /** Rows of an effect that was too big for one message. The effect itself then has none. */
-    public record Rows(long id, int effect, RowBatch rows) implements Reply {}
+    public record Rows(long id, int effect, RowBatch rows) implements Reply {
+        @Override
+        public Kind kind() {
+            return Kind.PART;
+        }
+    }
 
     /**
      * Every step ran.
@@ -112,7 +126,22 @@ public final class WriterProtocol {
     public record Failed(long id, List<TransactionResult.Effect> effects, SqlError error) implements Reply {}
 
     /** Nothing ran, because the workspace is gone. The error is for a writer that can't send the steps again. */
-    public record Lost(long id, SqlError error) implements Reply {}
+    public record Lost(long id, SqlError error) implements Reply {
+        @Override
+        public Kind kind() {
+            return Kind.TRY_AGAIN;
+        }
+    }
+
+    /** The commit was taken back in time, or came without its writer's lease. */
+    public record NotCommitted(long id) implements Reply {
+        @Override
+        public Kind kind() {
+            return Kind.NOT_COMMITTED;
+        }
+    }
+
+    public record Decided(long id, Fate fate) implements Reply {}
 
     /** A hash of an error's SQLSTATE, which is what a program acts on. */
     public static long digest(SqlError error) {

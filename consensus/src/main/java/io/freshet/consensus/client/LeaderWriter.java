@@ -1,0 +1,321 @@
+package io.freshet.consensus.client;
+
+import io.freshet.consensus.write.Stamp;
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlState;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.Timer;
+import io.freshet.runtime.net.Protocol;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends writes to whichever member leads a group, so that each takes effect at most once, and never late.
+ *
+ * <ul>
+ *   <li>Unanswered requests are sent again in each new session. The leader logs a receipt with each commit, and answers
+ *       a repeat from that.
+ *   <li>The leader gives a commit its place in the log only under this writer's lease. To take a commit back, the
+ *       writer says so before it next renews the lease. So once the lease of that moment has run out, the commit is
+ *       ahead of whatever is sent later or will never land, wherever its copies are. Only then is 40003 reported.
+ *   <li>A lease that has run out is never revived for the commits that were sent under it, since their clients may
+ *       have gone unseen, and written again elsewhere. They are taken back.
+ * </ul>
+ */
+public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
+    private static final Duration TICK = Duration.ofMillis(250);
+
+    /** A commit isn't sent under a lease that has less than two thirds left. */
+    private static final long FRESH_NANOS = WriteLease.TERM.toNanos() / 3;
+
+    /** After a longer pause of this process, the lack of a receipt might only mean that it has been forgotten. */
+    private static final long MAX_INQUIRY_NANOS = Duration.ofMinutes(1).toNanos();
+
+    /** What a leader sends about a request. */
+    public interface Reply {
+        long id();
+
+        /** What the reply means for the request, whatever else it says. */
+        default Kind kind() {
+            return Kind.ANSWER;
+        }
+
+        enum Kind {
+            /** More follows. */
+            PART,
+            ANSWER,
+            /** Nothing ran, and the caller will make the request anew unless it has been taken back. */
+            TRY_AGAIN,
+            /** It has no receipt, and was taken back or lacked the lease. */
+            NOT_COMMITTED
+        }
+    }
+
+    private record Reading(long leaderNanos, long receivedNanos) {}
+
+    private final Env env;
+    private final String leader;
+    private final long patienceTicks;
+    private final Runnable onNewSession;
+    private final long writerId;
+    private final LeaderLink<Q, R> link;
+    private final Timer ticker;
+
+    /** In the order of their ids. */
+    private final Long2ObjectLinkedOpenHashMap<WriteRequest<Q, R>> unanswered = new Long2ObjectLinkedOpenHashMap<>();
+
+    private final Deque<WriteRequest<Q, R>> unsent = new ArrayDeque<>();
+    private @Nullable Reading reading;
+    private boolean readingEchoed;
+
+    /** By then every lease that this writer has asked for has run out. */
+    private long leaseEndNanos;
+
+    private long sessions;
+    private long nextId;
+    private boolean closed;
+
+    /**
+     * A writer to these voters, which call {@code ReplicatedGroup.serveWriters}. It connects at once.
+     *
+     * @param leader what errors call the leader
+     * @param patience how long a request waits while there is none
+     * @param onNewSession runs before anything is sent in a session
+     */
+    public LeaderWriter(
+            Env env,
+            List<String> members,
+            Protocol<Q, R> protocol,
+            String leader,
+            Duration patience,
+            Runnable onNewSession) {
+        this.env = env;
+        this.leader = leader;
+        this.patienceTicks = patience.dividedBy(TICK);
+        this.onNewSession = onNewSession;
+        this.writerId = env.random().nextLong();
+        this.leaseEndNanos = env.nanoTime();
+        this.link = new LeaderLink<>(env, members, protocol, new Session());
+        this.ticker = env.every(TICK, this::tick);
+    }
+
+    /** Sends a request once this turn's sockets have been read, so that one whose client has gone can still be cancelled. */
+    public void send(WriteRequest<Q, R> request) {
+        request.id = nextId++;
+        unanswered.put(request.id, request);
+        unsent.add(request);
+        if (unsent.size() == 1) {
+            env.execute(this::sendWaiting);
+        }
+    }
+
+    /** Sends a message that needs no answer. Without a session it is dropped. */
+    public void tell(Q message) {
+        link.send(message);
+    }
+
+    /**
+     * Stops a request, unless it has been answered. Within two seconds it gets its answer after all, or this error, or
+     * 40003.
+     */
+    public void cancel(WriteRequest<Q, R> request, SqlError reason) {
+        if (!isUnanswered(request)) {
+            return;
+        }
+        if (!request.mayHaveCommitted()) {
+            fail(request, reason);
+            return;
+        }
+        revoke(request, reason);
+        request.deadline.cancel();
+        request.deadline = env.schedule(
+                Duration.ofNanos(Math.max(0, request.fencedNanos - env.nanoTime())),
+                () -> fail(request, unknown(reason)));
+    }
+
+    /** Takes a request back, and passes on nothing more about it. */
+    public void drop(WriteRequest<Q, R> request) {
+        if (isUnanswered(request) && request.mayHaveCommitted()) {
+            revoke(request, lapsed());
+        }
+        remove(request);
+        unsent.remove(request);
+    }
+
+    /** Disconnects for good. No request hears anything after this. */
+    public void close() {
+        closed = true;
+        link.close();
+        ticker.cancel();
+        unanswered.values().forEach(request -> request.deadline.cancel());
+        unanswered.clear();
+        unsent.clear();
+    }
+
+    public boolean isClosed() {
+        return closed;
+    }
+
+    /** The error for a commit that was given up on for this reason, and may have taken effect. */
+    public static SqlError unknown(SqlError reason) {
+        return new SqlError(
+                SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                "the transaction may or may not have committed: " + reason.message());
+    }
+
+    private boolean isUnanswered(WriteRequest<Q, R> request) {
+        return request.equals(unanswered.get(request.id));
+    }
+
+    private void remove(WriteRequest<Q, R> request) {
+        unanswered.remove(request.id, request);
+        request.deadline.cancel();
+    }
+
+    private void fail(WriteRequest<Q, R> request, SqlError error) {
+        drop(request);
+        request.onFailure(error);
+    }
+
+    private void sendWaiting() {
+        revokeLapsed();
+        if (reading == null || env.nanoTime() - reading.receivedNanos() > FRESH_NANOS || unanswered.isEmpty()) {
+            return;
+        }
+        if (!readingEchoed) {
+            readingEchoed = true;
+            leaseEndNanos = reading.receivedNanos() + WriteLease.OUTLASTED.toNanos();
+            link.sendFrame(new SessionFrame.Renew(reading.leaderNanos()));
+        }
+        while (!unsent.isEmpty() && link.isWritable()) {
+            transmit(unsent.removeFirst());
+        }
+    }
+
+    /** After a pause or a cut, the sockets get another look first: clients may have left meanwhile. */
+    private void sendWaitingSoon() {
+        if (!unanswered.isEmpty()) {
+            env.execute(() -> env.schedule(Duration.ZERO, this::sendWaiting));
+        }
+    }
+
+    private void transmit(WriteRequest<Q, R> request) {
+        Stamp.Attempt attempt;
+        if (!request.commits()) {
+            attempt = Stamp.Attempt.HARMLESS;
+        } else if (request.revoked != null) {
+            attempt = Stamp.Attempt.INQUIRY;
+        } else {
+            attempt = request.sent ? Stamp.Attempt.REPEAT : Stamp.Attempt.FIRST;
+        }
+        request.sent = true;
+        link.send(request.message(new Stamp(request.id, unanswered.firstLongKey(), attempt)));
+    }
+
+    /** The inquiry goes at once, however full the link, so that it is ahead of every later renewal. */
+    private void revoke(WriteRequest<Q, R> request, SqlError reason) {
+        if (request.revoked == null) {
+            request.revoked = reason;
+            request.fencedNanos = leaseEndNanos;
+            unsent.remove(request);
+            transmit(request);
+        }
+    }
+
+    private void revokeLapsed() {
+        if (env.nanoTime() - leaseEndNanos >= 0) {
+            for (WriteRequest<Q, R> request : unanswered.values()) {
+                if (request.mayHaveCommitted()) {
+                    revoke(request, lapsed());
+                }
+            }
+        }
+    }
+
+    /** Ticks are counted rather than time, so that a pause of this process is not blamed on the leader. */
+    private void tick() {
+        revokeLapsed();
+        if (link.isResponsive()) {
+            return;
+        }
+        for (WriteRequest<Q, R> request : List.copyOf(unanswered.values())) {
+            if (++request.ticksWithoutLeader == patienceTicks) {
+                cancel(
+                        request,
+                        new SqlError(
+                                SqlState.CANNOT_CONNECT_NOW,
+                                leader + " can't be reached",
+                                "Nothing was committed. It needs two of its three voters."));
+            }
+        }
+    }
+
+    private SqlError lapsed() {
+        return new SqlError(
+                SqlState.CANNOT_CONNECT_NOW,
+                "contact with " + leader + " was lost during the commit",
+                "Nothing was committed. It is safe to try again.");
+    }
+
+    private void answer(WriteRequest<Q, R> request, R reply) {
+        if (reply.kind() == Reply.Kind.TRY_AGAIN) {
+            revokeLapsed();
+        }
+        SqlError revoked = request.revoked;
+        if (reply.kind() != Reply.Kind.PART) {
+            remove(request);
+        }
+        if (reply.kind() == Reply.Kind.NOT_COMMITTED || (reply.kind() == Reply.Kind.TRY_AGAIN && revoked != null)) {
+            SqlError reason = revoked == null ? lapsed() : revoked;
+            boolean stale = revoked != null && env.nanoTime() - request.fencedNanos > MAX_INQUIRY_NANOS;
+            request.onFailure(stale ? unknown(reason) : reason);
+        } else {
+            request.onReply(reply);
+        }
+    }
+
+    private final class Session implements LeaderLink.Listener<R> {
+        @Override
+        public void onConnected(String member) {
+            link.sendFrame(new SessionFrame.Identify(writerId, ++sessions));
+            onNewSession.run();
+            unsent.clear();
+            for (WriteRequest<Q, R> request : unanswered.values()) {
+                if (request.revoked == null) {
+                    unsent.add(request);
+                } else {
+                    transmit(request);
+                }
+            }
+        }
+
+        @Override
+        public void onDisconnected() {
+            reading = null;
+        }
+
+        @Override
+        public void onReading(long leaderNanos) {
+            reading = new Reading(leaderNanos, env.nanoTime());
+            readingEchoed = false;
+            sendWaitingSoon();
+        }
+
+        @Override
+        public void onWritable() {
+            sendWaitingSoon();
+        }
+
+        @Override
+        public void onMessage(R reply) {
+            WriteRequest<Q, R> request = unanswered.get(reply.id());
+            if (request != null) {
+                answer(request, reply);
+            }
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package io.freshet.consensus.write;
+
+/**
+ * Names one of a writer's requests, and says what its arrival means.
+ *
+ * @param answeredBelow the writer will never again ask about a request with a lower id
+ */
+public record Stamp(long id, long answeredBelow, Attempt attempt) {
+    /** Why a request was sent. */
+    public enum Attempt {
+        /** It commits nothing, so it may run at any time, and any number of times. */
+        HARMLESS,
+        /** It commits, and has not been sent before. */
+        FIRST,
+        /** It was sent in an earlier session. It runs only if it has no receipt. */
+        REPEAT,
+        /** The writer has taken it back, and only asks for its receipt. It must never run from now on. */
+        INQUIRY
+    }
+
+    /** Whether an earlier copy may have been committed. */
+    public boolean mayHaveReceipt() {
+        return attempt == Attempt.REPEAT || attempt == Attempt.INQUIRY;
+    }
+}

@@ -1,0 +1,128 @@
+package io.freshet.controller;
+
+import io.freshet.consensus.write.Fate;
+import io.freshet.consensus.write.Fates;
+import io.freshet.consensus.write.ReceiptBook;
+import io.freshet.consensus.write.Stamp;
+import io.freshet.consensus.write.TransactionId;
+import io.freshet.controller.protocol.CatalogWrites;
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlState;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.CatalogChange;
+import io.freshet.plan.ViewDef;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What the controller's voters remember of clients' transactions: receipts, fates, and the series of ids given out. */
+final class CatalogReceipts {
+    private static final int MAX_REPLACEMENTS = 1024;
+
+    /** Proof that a writer's request made this version of the catalog. */
+    record Receipt(long writer, Stamp stamp, long version) {}
+
+    record Image(
+            List<Receipt> receipts,
+            Fates.Image fates,
+            Map<Long, Long> replacements,
+            long firstSeries,
+            long nextSeries) {}
+
+    private final ReceiptBook<Receipt> book = new ReceiptBook<>();
+    private final Fates fates = new Fates();
+
+    /** For a transaction that only replaces views, one of its requests. It has committed only if that succeeds. */
+    private final LinkedHashMap<Long, Long> replacements = new LinkedHashMap<>();
+
+    private long firstSeries;
+    private long nextSeries;
+
+    /** The state that a checkpoint has saved. One from before there were receipts has none. */
+    CatalogReceipts(@Nullable Image image) {
+        if (image != null) {
+            image.receipts().forEach(this::keep);
+            fates.load(image.fates());
+            replacements.putAll(image.replacements());
+            firstSeries = image.firstSeries();
+            nextSeries = image.nextSeries();
+        }
+    }
+
+    /** What a request is answered with instead of being applied, or null if it is to be applied. */
+    CatalogWrites.@Nullable Reply answerInstead(long writer, CatalogWrites.Change change) {
+        Stamp stamp = change.stamp();
+        Receipt receipt = book.find(writer, stamp.id());
+        if (receipt != null) {
+            return new CatalogWrites.Changed(stamp.id(), receipt.version());
+        }
+        if (stamp.mayHaveReceipt() && !book.isComplete(writer)) {
+            return new CatalogWrites.Refused(
+                    stamp.id(),
+                    new SqlError(
+                            SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                            "it is no longer known whether the catalog was changed"));
+        }
+        if (stamp.attempt() == Stamp.Attempt.INQUIRY) {
+            return new CatalogWrites.NotCommitted(stamp.id());
+        }
+        return change.known() != null && fates.isBarred(change.known())
+                ? new CatalogWrites.Refused(stamp.id(), Fates.BARRED)
+                : null;
+    }
+
+    void issue(long writer, CatalogWrites.Change change, long version) {
+        keep(new Receipt(writer, change.stamp(), version));
+        if (change.known() == null) {
+            return;
+        }
+        fates.commit(change.known());
+        if (!change.changes().isEmpty()
+                && change.changes().getLast() instanceof CatalogChange.ReplaceView(ViewDef request)
+                && change.changes().stream().allMatch(CatalogChange.ReplaceView.class::isInstance)) {
+            replacements.put(change.known().value(), request.id());
+            if (replacements.size() > MAX_REPLACEMENTS) {
+                replacements.pollFirstEntry();
+            }
+        }
+    }
+
+    /** Bars the transaction unless it has been committed, and gives its fate. */
+    Fate decide(TransactionId transaction, Catalog catalog) {
+        if (transaction.series() >= nextSeries && nextSeries > 0) {
+            return Fate.UNISSUED;
+        }
+        if (transaction.series() < firstSeries || nextSeries == 0) {
+            return Fate.FORGOTTEN;
+        }
+        Long request = replacements.get(transaction.value());
+        if (request == null) {
+            fates.bar(transaction);
+            return fates.of(transaction);
+        }
+        return catalog.replacements().isPending(request)
+                ? Fate.UNDECIDED
+                : catalog.replacements()
+                        .ending(request)
+                        .map(ending -> ending.error() == null ? Fate.COMMITTED : Fate.ABORTED)
+                        .orElse(Fate.FORGOTTEN);
+    }
+
+    /** Gives the next series. The very first is {@code first}. */
+    long newSeries(long first) {
+        if (nextSeries == 0) {
+            firstSeries = first;
+            nextSeries = first;
+        }
+        return nextSeries++;
+    }
+
+    Image image() {
+        return new Image(book.all(), fates.image(), replacements, firstSeries, nextSeries);
+    }
+
+    private void keep(Receipt receipt) {
+        book.add(receipt.writer(), receipt.stamp().id(), receipt.stamp().answeredBelow(), receipt);
+    }
+}

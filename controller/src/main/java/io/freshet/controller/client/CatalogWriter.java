@@ -1,0 +1,95 @@
+package io.freshet.controller.client;
+
+import io.freshet.consensus.client.LeaderWriter;
+import io.freshet.consensus.client.WriteRequest;
+import io.freshet.consensus.write.Stamp;
+import io.freshet.consensus.write.TransactionId;
+import io.freshet.controller.protocol.CatalogWrites;
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlState;
+import io.freshet.plan.CatalogChange;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.Timer;
+import io.freshet.runtime.config.Role;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One loop's way to change the catalog. A change takes effect at most once, and never late: see {@link LeaderWriter}. */
+public final class CatalogWriter {
+    private static final Duration PATIENCE = Duration.ofSeconds(15);
+    private static final SqlError TOO_SLOW =
+            new SqlError(SqlState.CANNOT_CONNECT_NOW, "the controller did not answer in time");
+
+    private final Env env;
+    private final LeaderWriter<CatalogWrites.Change, CatalogWrites.Reply> leader;
+
+    /** Connects. */
+    public CatalogWriter(Env env) {
+        this.env = env;
+        this.leader = new LeaderWriter<>(
+                env, env.config().names(Role.CONTROLLER), CatalogWrites.PROTOCOL, "the controller", PATIENCE, () -> {});
+    }
+
+    /**
+     * Commits the changes atomically. A new view will hold every commit that was acknowledged before this call, if its
+     * sources can be reached.
+     *
+     * @param known the id that the client knows the transaction by, if it has asked for one
+     */
+    public Commit commit(List<CatalogChange> changes, @Nullable TransactionId known) {
+        Commit commit = new Commit(List.copyOf(changes), known);
+        leader.send(commit);
+        return commit;
+    }
+
+    /** A change on its way. */
+    public final class Commit extends WriteRequest<CatalogWrites.Change, CatalogWrites.Reply> {
+        private final List<CatalogChange> changes;
+        private final @Nullable TransactionId known;
+        private final CompletableFuture<Long> version = new CompletableFuture<>();
+        private final Timer timeout = env.schedule(PATIENCE, () -> cancel(TOO_SLOW));
+
+        private Commit(List<CatalogChange> changes, @Nullable TransactionId known) {
+            this.changes = changes;
+            this.known = known;
+        }
+
+        /** Gives, on the loop, the first version of the catalog that has the changes. It fails with 40003 if that is unknown. */
+        public CompletableFuture<Long> version() {
+            return version;
+        }
+
+        /** Stops waiting. Within two seconds the version is given after all, or fails with this error or 40003. */
+        public void cancel(SqlError reason) {
+            leader.cancel(this, reason);
+        }
+
+        @Override
+        protected boolean commits() {
+            return true;
+        }
+
+        @Override
+        protected CatalogWrites.Change message(Stamp stamp) {
+            return new CatalogWrites.Change(stamp, changes, known);
+        }
+
+        @Override
+        protected void onReply(CatalogWrites.Reply reply) {
+            if (reply instanceof CatalogWrites.Changed changed) {
+                timeout.cancel();
+                version.complete(changed.version());
+            } else {
+                onFailure(((CatalogWrites.Refused) reply).error());
+            }
+        }
+
+        @Override
+        protected void onFailure(SqlError error) {
+            timeout.cancel();
+            version.completeExceptionally(error.toException());
+        }
+    }
+}

@@ -1,0 +1,43 @@
+package io.freshet.controller.protocol;
+
+import io.freshet.consensus.client.LeaderWriter;
+import io.freshet.consensus.write.Stamp;
+import io.freshet.consensus.write.TransactionId;
+import io.freshet.core.SqlError;
+import io.freshet.plan.CatalogChange;
+import io.freshet.runtime.net.Protocol;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Between a writer of the catalog and the controller's leader. */
+public final class CatalogWrites {
+    public static final Protocol<Change, Reply> PROTOCOL =
+            Protocol.of("controller/writes", 1, Change.class, Reply.class);
+
+    private CatalogWrites() {}
+
+    /**
+     * Applies all the changes or none.
+     *
+     * @param known the id that the client knows the transaction by, if it has asked for one
+     */
+    public record Change(
+            Stamp stamp,
+            List<CatalogChange> changes,
+            @Nullable TransactionId known) {}
+
+    public sealed interface Reply extends LeaderWriter.Reply {}
+
+    /** The catalog has had the changes since this version. */
+    public record Changed(long id, long version) implements Reply {}
+
+    public record Refused(long id, SqlError error) implements Reply {}
+
+    /** The change was taken back in time, or came without its writer's lease. */
+    public record NotCommitted(long id) implements Reply {
+        @Override
+        public Kind kind() {
+            return Kind.NOT_COMMITTED;
+        }
+    }
+}
