@@ -24,6 +24,7 @@
     <module>dataflow</module>
     <module>runtime</module>
     <module>sim</module>
+    <module>storage</module>
     <module>consensus</module>
     <module>source</module>
     <module>store</module>
@@ -98,6 +99,12 @@
         <groupId>org.bouncycastle</groupId>
         <artifactId>bcpkix-jdk18on</artifactId>
         <version>1.87</version>
+      </dependency>
+      <dependency>
+        <groupId>org.rocksdb</groupId>
+        <artifactId>rocksdbjni</artifactId>
+        <version>11.8.1</version>
+        <classifier>linux64</classifier>
       </dependency>
       <dependency>
         <groupId>io.microraft</groupId>

@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>io.freshet</groupId>
-      <artifactId>freshet-runtime</artifactId>
+      <artifactId>freshet-storage</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

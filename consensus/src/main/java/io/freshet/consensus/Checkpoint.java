@@ -1,5 +1,6 @@
 package io.freshet.consensus;
 
+import io.freshet.runtime.disk.DiskMap;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,11 @@ public interface Checkpoint {
      */
     default boolean isThreadSafe() {
         return false;
+    }
+
+    /** The maps on disk that the pieces refer to, by index. They are saved with the pieces. */
+    default List<DiskMap> maps() {
+        return List.of();
     }
 
     /** Called on the loop when no more pieces are wanted, whether or not all were read. */

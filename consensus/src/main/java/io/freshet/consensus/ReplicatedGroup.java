@@ -9,6 +9,7 @@ import io.freshet.runtime.net.Link;
 import io.freshet.runtime.net.Network;
 import io.freshet.runtime.net.Outcome;
 import io.freshet.runtime.net.Protocol;
+import io.freshet.storage.Storage;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -43,6 +44,9 @@ public interface ReplicatedGroup<R> {
 
     /** The size of the commands that have been proposed here and are still undecided. */
     long backlogBytes();
+
+    /** What keeps the state machine's maps within their memory. No command is applied while it has no room. */
+    Storage storage();
 
     /** Whether, as far as the leader has heard, a majority of the members have disk space to spare. */
     boolean hasDiskRoom();

@@ -1,12 +1,20 @@
 package io.freshet.consensus;
 
+import io.freshet.storage.MapOwner;
+import io.freshet.storage.SpillingMap;
+import java.util.function.Consumer;
+
 /**
  * The state that a group replicates. Every method is called on the group's loop, and none during
  * {@link ReplicatedGroup#start}. A machine starts empty; after a restart it is restored and commands are replayed.
  *
  * @param <R> what applying a command tells its proposer
  */
-public interface StateMachine<R> {
+public interface StateMachine<R> extends MapOwner {
+    /** Lists the maps that may spill to disk. */
+    @Override
+    default void forEachMap(Consumer<SpillingMap> visitor) {}
+
     /** Applies the next committed command, without changing the array. The new state depends on nothing else. */
     R apply(byte[] command);
 

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.freshet.bench.wire.Endpoint;
-import io.freshet.cli.cluster.FileTrees;
+import io.freshet.runtime.real.FileTrees;
 import io.freshet.cli.cluster.Layout;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.cluster.Poll;

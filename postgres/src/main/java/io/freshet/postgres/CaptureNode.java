@@ -1,5 +1,7 @@
 package io.freshet.postgres;
 
+import io.freshet.runtime.ForwardingEnv;
+
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.SourceDef;
@@ -22,13 +24,10 @@ import org.slf4j.LoggerFactory;
 /**
  * One of the three nodes that host every PostgreSQL source in the catalog. With no such source it does nothing.
  *
- * <p>The setting {@code postgres.data_bytes} is how much memory all their rows may take.
+ * <p>The setting {@code postgres.data_bytes} is a quota on the size of all their rows. By default there is none.
  */
 public final class CaptureNode implements Node {
     private static final Logger LOG = LoggerFactory.getLogger(CaptureNode.class);
-    /** A row is in a voter and a replica, in pages half as big again, and twice in the voter during a new snapshot. */
-    private static final int HEAP_PER_ROW_BYTE = 5;
-
     private static final Duration TIDY_DELAY = Duration.ofSeconds(2);
 
     /** Makes what feeds a source's log while this node leads it. */
@@ -55,7 +54,7 @@ public final class CaptureNode implements Node {
                 ? chosen
                 : (loop, source, intake) -> new PostgresFeeder(loop, source, intake, controller, this::shortage);
         this.maxRowBytes =
-                env.config().setting("postgres.data_bytes", Runtime.getRuntime().maxMemory() / HEAP_PER_ROW_BYTE);
+                env.config().setting("postgres.data_bytes", Long.MAX_VALUE);
         // The saved catalog will do until the controller is reached.
         onCatalog(controller.catalog());
         env.every(TIDY_DELAY, this::tidy);
@@ -112,7 +111,7 @@ public final class CaptureNode implements Node {
             if (known != null) {
                 known.redefine(source);
             } else if (leaving == 0) {
-                hosted.put(source.id(), new HostedSource(env, source, feeders));
+                hosted.put(source.id(), new HostedSource(new SharedMemory(), source, feeders));
                 if (hasRealServers) {
                     env.offload(() -> new PostgresSources(env.config()).rehearse(source), () -> {});
                 }
@@ -152,6 +151,14 @@ public final class CaptureNode implements Node {
         return bytes <= maxRowBytes
                 ? null
                 : "the capture nodes have no room: the rows of all PostgreSQL sources may take " + (maxRowBytes >> 20)
-                        + " MB. Give those nodes a bigger heap (java_options.capture), or publish less";
+                        + " MB. Raise postgres.data_bytes, or publish less";
     }
+
+/** The node's loop, for guests: each source's voter and replica get equal parts of the node's memory. */
+private final class SharedMemory extends ForwardingEnv {
+SharedMemory() { super(env); }
+
+@Override
+public long mapMemoryBytes() { return env.mapMemoryBytes() / (2L * Math.max(1, hosted.size())); }
+}
 }

@@ -1,5 +1,7 @@
 package io.freshet.postgres;
 
+import io.freshet.runtime.disk.DiskMap;
+
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.log.CaptureProtocol;
 import io.freshet.runtime.Env;
@@ -28,18 +30,20 @@ final class Guest extends ForwardingEnv {
     private static final String FOLDER = "sources";
     private static final char SEPARATOR = '+';
 
-    private final NodeSpec self;
+    private final Env node;
+private final NodeSpec self;
     private final OwnFiles files;
     private volatile boolean closed;
 
-    private Guest(Env loop, NodeSpec self, String prefix) {
-        super(loop);
+    private Guest(Env node, Env loop, NodeSpec self, String prefix) {
+super(loop);
+this.node = node;
         this.self = self;
         this.files = new OwnFiles(loop.disk(), prefix);
     }
 
     static Guest voter(Env node, SourceDef source) {
-        return new Guest(loopOf(node, source, "voter"), node.self(), prefixOf(source) + "voter" + SEPARATOR);
+        return new Guest(node, loopOf(node, source, "voter"), node.self(), prefixOf(source) + "voter" + SEPARATOR);
     }
 
     static Guest replica(Env node, SourceDef source) {
@@ -57,7 +61,7 @@ final class Guest extends ForwardingEnv {
                 host.zone(),
                 host.joined(),
                 false);
-        return new Guest(loopOf(node, source, "replica"), self, prefixOf(source) + "replica" + SEPARATOR);
+        return new Guest(node, loopOf(node, source, "replica"), self, prefixOf(source) + "replica" + SEPARATOR);
     }
 
     /** Deletes the files of every source but these. */
@@ -81,7 +85,10 @@ final class Guest extends ForwardingEnv {
     }
 
     @Override
-    public Disk disk() {
+public long mapMemoryBytes() { return node.mapMemoryBytes(); }
+
+@Override
+public Disk disk() {
         return files;
     }
 
@@ -174,7 +181,19 @@ final class Guest extends ForwardingEnv {
             return disk.freeBytes();
         }
 
-        private String nameOf(String path) {
+        @Override
+public DiskMap newMap() { return disk.newMap(); }
+
+@Override
+public List<DiskMap.SavedFile> saveMap(DiskMap map, String path) { return disk.saveMap(map, pathOf(path)); }
+
+@Override
+public @Nullable DiskMap openMap(String path, List<DiskMap.SavedFile> files) { return disk.openMap(pathOf(path), files); }
+
+@Override
+public void reclaimMaps() { disk.reclaimMaps(); }
+
+private String nameOf(String path) {
             return prefix + path.replace('/', SEPARATOR);
         }
 

@@ -96,6 +96,11 @@ public interface Env extends Executor {
     /** The node's folder. */
     Disk disk();
 
+    /** How much of the heap this loop's tables and views may take, before they spill to its disk. */
+    default long mapMemoryBytes() {
+        return config().setting("storage.memory_bytes", Runtime.getRuntime().maxMemory() / 4);
+    }
+
     /** The node's metrics, shared by its loops. */
     MeterRegistry metrics();
 

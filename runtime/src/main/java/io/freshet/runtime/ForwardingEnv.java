@@ -93,6 +93,11 @@ public abstract class ForwardingEnv implements Env {
     }
 
     @Override
+    public long mapMemoryBytes() {
+        return loop.mapMemoryBytes();
+    }
+
+    @Override
     public MeterRegistry metrics() {
         return loop.metrics();
     }

@@ -4,10 +4,12 @@ import io.freshet.core.Check;
 import io.freshet.runtime.disk.Disk;
 import io.freshet.runtime.disk.DiskException;
 import io.freshet.runtime.disk.DiskFile;
+import io.freshet.runtime.disk.DiskMap;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** A node's simulated folder. Replace its contents only while the node is not running. */
 public final class SimDisk implements Disk {
@@ -97,6 +99,24 @@ public final class SimDisk implements Disk {
     public long freeBytes() {
         return Math.max(0, capacity - usedBytes());
     }
+
+    @Override
+    public DiskMap newMap() {
+        return new SimMap();
+    }
+
+    @Override
+    public List<DiskMap.SavedFile> saveMap(DiskMap map, String prefix) {
+        return ((SimMap) map).save(this, prefix);
+    }
+
+    @Override
+    public @Nullable DiskMap openMap(String prefix, List<DiskMap.SavedFile> saved) {
+        return SimMap.open(this, prefix, saved);
+    }
+
+    @Override
+    public void reclaimMaps() {}
 
     void losePower() {
         files.values().forEach(file -> file.losePower(random));

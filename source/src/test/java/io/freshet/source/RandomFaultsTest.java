@@ -71,6 +71,8 @@ class RandomFaultsTest {
                     20_000,
                     "source.replica_checkpoint_bytes",
                     20_000,
+                    "storage.memory_bytes",
+                    seed % 5 < 2 ? 10_000 : 1 << 30,
                     "source.window_bytes",
                     seed % 2 == 0 ? 30_000 : 3_000_000);
             sim = source.sim;

@@ -8,7 +8,9 @@ import io.freshet.core.Check;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.NodeStatus;
+import io.freshet.runtime.disk.DiskMap;
 import io.freshet.runtime.net.Calls;
+import io.freshet.storage.SpillingMap;
 import io.freshet.store.protocol.Administration;
 import io.freshet.store.protocol.Feed;
 import io.freshet.store.protocol.LogEntry;
@@ -25,6 +27,7 @@ import io.freshet.store.shard.StoredView;
 import io.micrometer.core.instrument.Counter;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One voter of a view-store shard. */
@@ -94,6 +97,11 @@ public final class StoreNode implements Node {
         }
 
         @Override
+        public void forEachMap(Consumer<SpillingMap> visitor) {
+            shard.forEachMap(visitor);
+        }
+
+        @Override
         public Checkpoint checkpoint() {
             return new ShardCheckpoint(shard);
         }
@@ -104,6 +112,16 @@ public final class StoreNode implements Node {
             shard = new Shard(limits, this);
             ShardLoader loader = new ShardLoader(limits, this);
             return new Restore() {
+                @Override
+                public void open(List<DiskMap> maps) {
+                    loader.open(maps);
+                }
+
+                @Override
+                public void forEachMap(Consumer<SpillingMap> visitor) {
+                    loader.shard().forEachMap(visitor);
+                }
+
                 @Override
                 public void accept(byte[] piece) {
                     loader.accept(piece);
@@ -128,10 +146,10 @@ public final class StoreNode implements Node {
         }
 
         @Override
-        public void onStep(AppliedStep step) {
+        public void onStep(AppliedStep step, List<StoredView> unkept) {
             steps.increment();
             if (leadership != null) {
-                leadership.onStep(step);
+                leadership.onStep(step, unkept);
             }
         }
 

@@ -4,7 +4,7 @@ import static io.freshet.cli.CommandException.require;
 
 import io.freshet.cli.CommandException;
 import io.freshet.cli.backup.BackupFolder.Manifest;
-import io.freshet.cli.cluster.FileTrees;
+import io.freshet.runtime.real.FileTrees;
 import io.freshet.cli.cluster.Layout;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.status.Admin;

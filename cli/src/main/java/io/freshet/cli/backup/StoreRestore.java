@@ -2,7 +2,7 @@ package io.freshet.cli.backup;
 
 import static io.freshet.cli.CommandException.require;
 
-import io.freshet.cli.cluster.FileTrees;
+import io.freshet.runtime.real.FileTrees;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.store.RestoreMarks;

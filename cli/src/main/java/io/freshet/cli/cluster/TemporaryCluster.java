@@ -1,5 +1,6 @@
 package io.freshet.cli.cluster;
 
+import io.freshet.runtime.real.FileTrees;
 import io.freshet.runtime.config.ClusterConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -11,7 +11,7 @@ import io.freshet.bench.drive.Progress;
 import io.freshet.bench.scenario.Scenario;
 import io.freshet.cli.CommandException;
 import io.freshet.cli.cluster.BenchCluster;
-import io.freshet.cli.cluster.FileTrees;
+import io.freshet.runtime.real.FileTrees;
 import io.freshet.cli.cluster.Layout;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.cluster.Ports;

@@ -4,6 +4,7 @@ import io.freshet.consensus.StateMachine;
 import io.freshet.consensus.storage.LogEntry;
 import io.freshet.consensus.storage.LogPosition;
 import io.freshet.runtime.Env;
+import io.freshet.storage.Storage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,7 @@ final class Applier<R> {
 
     private final Env env;
     private final StateMachine<R> machine;
+    private final Storage storage;
     private final Listener<R> listener;
     private final Queue<LogEntry> entries = new ArrayDeque<>();
     private final List<Runnable> waitingForIdle = new ArrayList<>();
@@ -30,7 +32,8 @@ final class Applier<R> {
     private long backlogBytes;
     private boolean scheduled;
 
-    Applier(Env env, StateMachine<R> machine, Listener<R> listener) {
+    Applier(Env env, StateMachine<R> machine, Storage storage, Listener<R> listener) {
+        this.storage = storage;
         this.env = env;
         this.machine = machine;
         this.listener = listener;
@@ -77,6 +80,10 @@ final class Applier<R> {
     private void applySlice() {
         long deadline = env.nanoTime() + SLICE_NANOS;
         while (!entries.isEmpty()) {
+            if (!storage.hasRoom()) {
+                storage.whenRoom(this::applySlice);
+                return;
+            }
             step(entries.element());
             if (!entries.isEmpty() && env.nanoTime() - deadline > 0) {
                 env.execute(this::applySlice);
@@ -98,6 +105,7 @@ final class Applier<R> {
             nextCommand = 0;
             backlogBytes -= entry.sizeBytes();
             applied = entry.position();
+            storage.noteWritten(entry.sizeBytes());
             listener.onEntryApplied(entry);
         }
     }

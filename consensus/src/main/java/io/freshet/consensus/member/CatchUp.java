@@ -2,12 +2,17 @@ package io.freshet.consensus.member;
 
 import io.freshet.consensus.storage.CheckpointLog;
 import io.freshet.consensus.storage.CheckpointLog.Manifest;
+import io.freshet.consensus.storage.FilePart;
 import io.freshet.consensus.storage.Ledger;
 import io.freshet.consensus.storage.LogEntry;
+import io.freshet.core.Check;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.net.CallClient;
 import io.freshet.runtime.net.Outcome;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,7 +40,8 @@ final class CatchUp {
     private final Checkpointer checkpointer;
     private final Listener listener;
     private final CallClient<Transfer.Request, Transfer.Reply> client;
-    private boolean downloading;
+    private Deque<FilePart> missingParts = new ArrayDeque<>();
+    private @Nullable Manifest downloading;
 
     CatchUp(Env env, String source, Recovery parts, Checkpointer checkpointer, Listener listener) {
         this.source = source;
@@ -66,10 +72,12 @@ final class CatchUp {
         switch (reply) {
             case Transfer.Entries entries -> take(entries);
             case Transfer.UseCheckpoint(Manifest checkpoint) -> {
-                LOG.info("Fetching a checkpoint of {} MB from {}", checkpoint.bytes() >> 20, source);
-                downloading = true;
+                LOG.info("Fetching a checkpoint of {} MB from {}", checkpoint.totalBytes() >> 20, source);
+                downloading = checkpoint;
+                missingParts = new ArrayDeque<>(FilePart.allOf(checkpoint));
                 checkpointer.pause(() -> download(checkpoint, 0));
             }
+            case Transfer.FileBytes(byte[] bytes) -> checkpoints.add(missingParts.remove(), bytes, this::downloadFiles);
             case Transfer.Pieces pieces -> {
                 pieces.pieces().forEach(checkpoints::add);
                 long next = pieces.first() + pieces.pieces().size();
@@ -94,17 +102,33 @@ final class CatchUp {
         if (nextPiece < checkpoint.pieces()) {
             call(new Transfer.PiecesFrom(checkpoint, nextPiece));
         } else {
-            client.close();
-            checkpoints.finish(checkpoint.position(), () -> applier.whenIdle(listener::onCheckpointFetched));
+            downloadFiles();
         }
+    }
+
+    private void downloadFiles() {
+        Manifest checkpoint = Check.notNull(downloading, "the checkpoint that is being fetched");
+        if (!missingParts.isEmpty()) {
+            call(new Transfer.FileOf(checkpoint, missingParts.element()));
+            return;
+        }
+        checkpoints.openMaps(checkpoint.files(), sound -> {
+            if (sound) {
+                client.close();
+                checkpoints.finish(checkpoint.position(), () -> applier.whenIdle(listener::onCheckpointFetched));
+            } else {
+                call(new Transfer.Damaged(checkpoint));
+            }
+        });
     }
 
     private void fail(String reason) {
         LOG.info("Could not catch up from {}: {}", source, reason);
-        if (downloading) {
-            checkpoints.abandon();
+        if (downloading == null) {
+            end();
+        } else {
+            checkpoints.abandon(this::end);
         }
-        end();
     }
 
     private void end() {

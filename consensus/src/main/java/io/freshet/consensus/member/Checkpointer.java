@@ -7,19 +7,21 @@ import io.freshet.consensus.storage.Ledger;
 import io.freshet.consensus.storage.LogEntry;
 import io.freshet.consensus.storage.LogPosition;
 import io.freshet.runtime.Env;
+import io.freshet.storage.Storage;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Writes a checkpoint in the background whenever the log has grown by about the size of the last one. That bounds a
- * restart by the size of the state, and at most doubles what is written.
+ * Writes a checkpoint in the background whenever the log has grown by about the size of the last one's pieces.
+ * Those hold only what was in memory, so that bounds a restart by the memory, and at most doubles what is written.
  */
 final class Checkpointer {
     private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
 
     private final Env env;
     private final StateMachine<?> machine;
+    private final Storage storage;
     private final Applier<?> applier;
     private final CheckpointLog checkpoints;
     private final Ledger ledger;
@@ -32,18 +34,13 @@ final class Checkpointer {
     private boolean writing;
     private Runnable onPaused = () -> {};
 
-    Checkpointer(
-            Env env,
-            StateMachine<?> machine,
-            Applier<?> applier,
-            CheckpointLog checkpoints,
-            Ledger ledger,
-            long leastLogBytes) {
+    Checkpointer(Env env, Recovery parts, long leastLogBytes) {
         this.env = env;
-        this.machine = machine;
-        this.applier = applier;
-        this.checkpoints = checkpoints;
-        this.ledger = ledger;
+        this.machine = parts.machine();
+        this.storage = parts.storage();
+        this.applier = parts.applier();
+        this.checkpoints = parts.checkpoints();
+        this.ledger = parts.ledger();
         this.leastLogBytes = leastLogBytes;
     }
 
@@ -89,8 +86,9 @@ final class Checkpointer {
             return;
         }
         writing = true;
-        new Writer(machine.checkpoint(), applier.applied(), latest == null ? LogPosition.START : latest.position())
-                .next();
+        Checkpoint source = machine.checkpoint();
+        Writer writer = new Writer(source, applier.applied(), latest == null ? LogPosition.START : latest.position());
+        checkpoints.addMaps(storage, source.maps(), writer::next);
     }
 
     private final class Writer {
@@ -107,8 +105,7 @@ final class Checkpointer {
         void next() {
             if (paused) {
                 source.close();
-                checkpoints.abandon();
-                end();
+                checkpoints.abandon(this::end);
             } else if (source.isThreadSafe()) {
                 env.<byte @Nullable []>offload(source::nextPiece, this::write);
             } else {

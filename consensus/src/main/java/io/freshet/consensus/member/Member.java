@@ -17,6 +17,7 @@ import io.freshet.runtime.net.Calls;
 import io.freshet.runtime.net.Link;
 import io.freshet.runtime.net.Outcome;
 import io.freshet.runtime.net.Protocol;
+import io.freshet.storage.Storage;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -50,6 +51,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
     private final List<String> members;
     private final Settings settings;
     private final Events events = new Events();
+    private final Storage storage;
     private final Applier<R> applier;
     private final Ledger ledger;
     private final Checkpointer checkpointer;
@@ -69,11 +71,14 @@ public final class Member<R> implements ReplicatedGroup<R> {
         this.machine = machine;
         this.members = env.config().groupOf(env.self());
         this.settings = Settings.of(env.config());
-        this.applier = new Applier<>(env, machine, events);
+        this.storage = new Storage(env);
+        var _ = storage.watch(machine);
+        this.applier = new Applier<>(env, machine, storage, events);
         this.ledger = new Ledger(env, settings.segmentBytes(), applier::enqueue);
         CheckpointLog checkpoints = new CheckpointLog(env, "raft/checkpoints", settings.segmentBytes());
-        this.checkpointer = new Checkpointer(env, machine, applier, checkpoints, ledger, settings.checkpointBytes());
-        this.recovery = new Recovery(machine, applier, checkpoints, ledger);
+        this.recovery = new Recovery(machine, storage, applier, checkpoints, ledger);
+        this.checkpointer = new Checkpointer(env, recovery, settings.checkpointBytes());
+
         this.peers = new Peers(env, members, events);
         this.rejoin = new Rejoin(env, ledger, peers);
         this.sessions = new LeaderSessions(env);
@@ -99,6 +104,11 @@ public final class Member<R> implements ReplicatedGroup<R> {
     @Override
     public long backlogBytes() {
         return leadership == null ? 0 : leadership.proposals.backlogBytes();
+    }
+
+    @Override
+    public Storage storage() {
+        return storage;
     }
 
     @Override

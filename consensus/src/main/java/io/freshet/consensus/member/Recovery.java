@@ -7,6 +7,7 @@ import io.freshet.consensus.storage.CheckpointLog.Manifest;
 import io.freshet.consensus.storage.Ledger;
 import io.freshet.consensus.storage.LogPosition;
 import io.freshet.runtime.disk.DiskException;
+import io.freshet.storage.Storage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,7 +15,8 @@ import org.slf4j.LoggerFactory;
  * Brings the state machine and the ledger to what the disk holds: the latest checkpoint, then the log. What is damaged
  * is dropped, which leaves the member as if its disk were an old copy.
  */
-record Recovery(StateMachine<?> machine, Applier<?> applier, CheckpointLog checkpoints, Ledger ledger) {
+record Recovery(
+        StateMachine<?> machine, Storage storage, Applier<?> applier, CheckpointLog checkpoints, Ledger ledger) {
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
     private static final int PAGE_BYTES = 1 << 20;
 
@@ -24,22 +26,31 @@ record Recovery(StateMachine<?> machine, Applier<?> applier, CheckpointLog check
         if (checkpoint == null) {
             rewind(LogPosition.START, done);
         } else {
-            restore(checkpoint, machine.restore(), 0, done);
+            Restore restore = machine.restore();
+            restore.open(checkpoints.takeMaps());
+            Runnable unwatch = storage.watch(restore);
+            restore(checkpoint, restore, 0, () -> {
+                unwatch.run();
+                restore.finish();
+                rewind(checkpoint.position(), done);
+            });
         }
     }
 
     private void restore(Manifest checkpoint, Restore restore, long firstPiece, Runnable done) {
         if (firstPiece == checkpoint.pieces()) {
-            restore.finish();
-            rewind(checkpoint.position(), done);
+            done.run();
             return;
         }
         checkpoints.read(checkpoint, firstPiece, pieces -> {
             if (pieces == null) {
                 throw new DiskException("the disk spoiled a checkpoint that was sound a moment ago; replace it", null);
             }
-            pieces.forEach(restore::accept);
-            restore(checkpoint, restore, firstPiece + pieces.size(), done);
+            for (byte[] piece : pieces) {
+                restore.accept(piece);
+                storage.noteWritten(piece.length);
+            }
+            storage.whenRoom(() -> restore(checkpoint, restore, firstPiece + pieces.size(), done));
         });
     }
 

@@ -1,6 +1,7 @@
 package io.freshet.consensus.member;
 
 import io.freshet.consensus.storage.CheckpointLog.Manifest;
+import io.freshet.consensus.storage.FilePart;
 import io.freshet.consensus.storage.LogEntry;
 import io.freshet.runtime.net.Protocol;
 import java.util.List;
@@ -19,7 +20,16 @@ final class Transfer {
     /** Asks for pieces of a checkpoint, from this one on. */
     record PiecesFrom(Manifest checkpoint, long piece) implements Request {}
 
+    /** Asks for part of a file of a checkpoint. */
+    record FileOf(Manifest checkpoint, FilePart part) implements Request {}
+
+    /** Says that a checkpoint's files arrived damaged. It is always refused, once the sender has checked its own. */
+    record Damaged(Manifest checkpoint) implements Request {}
+
     sealed interface Reply {}
+
+    /** The part of a file that was asked for. */
+    record FileBytes(byte[] bytes) implements Reply {}
 
     /** The next entries, and how far the sender's committed ones reach. */
     record Entries(List<LogEntry> entries, long committed) implements Reply {}

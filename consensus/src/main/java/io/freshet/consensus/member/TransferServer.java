@@ -2,15 +2,18 @@ package io.freshet.consensus.member;
 
 import io.freshet.consensus.storage.CheckpointLog;
 import io.freshet.consensus.storage.CheckpointLog.Manifest;
+import io.freshet.consensus.storage.FilePart;
 import io.freshet.consensus.storage.Ledger;
 import io.freshet.consensus.storage.LogEntry;
+import io.freshet.runtime.disk.DiskException;
 import io.freshet.runtime.net.Calls;
 import io.freshet.runtime.net.Calls.Responder;
 import java.util.List;
 
 /**
  * Serves {@link Transfer}. It gives only what is committed, so it need not be the leader. If it finds its own files
- * damaged, it writes a new checkpoint from memory, which serves the peer's next try and mends the disk.
+ * damaged, it writes a new checkpoint from memory, which serves the peer's next try and mends the disk. Memory has no
+ * copy of a map on disk, so if one of those is damaged the node stops, and starts again by fetching from the others.
  */
 record TransferServer(Ledger ledger, CheckpointLog checkpoints, Checkpointer checkpointer)
         implements Calls.Handler<Transfer.Request, Transfer.Reply> {
@@ -21,6 +24,8 @@ record TransferServer(Ledger ledger, CheckpointLog checkpoints, Checkpointer che
         switch (request) {
             case Transfer.EntriesAfter entries -> sendEntries(entries.index(), responder);
             case Transfer.PiecesFrom pieces -> sendPieces(pieces.checkpoint(), pieces.piece(), responder);
+            case Transfer.FileOf file -> sendFile(file.checkpoint(), file.part(), responder);
+            case Transfer.Damaged damaged -> verify(damaged.checkpoint(), responder);
         }
     }
 
@@ -57,6 +62,25 @@ record TransferServer(Ledger ledger, CheckpointLog checkpoints, Checkpointer che
             } else {
                 responder.refuse("it has replaced the checkpoint");
             }
+        });
+    }
+
+    private void sendFile(Manifest checkpoint, FilePart part, Responder<Transfer.Reply> responder) {
+        checkpoints.read(checkpoint, part, bytes -> {
+            if (bytes == null) {
+                verify(checkpoint, responder);
+            } else {
+                responder.accept(new Transfer.FileBytes(bytes));
+            }
+        });
+    }
+
+    private void verify(Manifest checkpoint, Responder<Transfer.Reply> responder) {
+        checkpoints.verifyMaps(checkpoint, sound -> {
+            if (!sound && checkpoint.equals(checkpoints.latest())) {
+                throw new DiskException("the disk has spoiled the files of a checkpoint", null);
+            }
+            responder.refuse(sound ? "its checkpoint was damaged on the way" : "it has replaced the checkpoint");
         });
     }
 }

@@ -2,11 +2,14 @@ package io.freshet.consensus.storage;
 
 import io.freshet.core.codec.Codec;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.disk.DiskMap;
 import io.freshet.runtime.disk.SegmentLog;
 import io.freshet.runtime.disk.SegmentLog.Page;
+import io.freshet.storage.Storage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,13 +34,40 @@ public final class CheckpointLog {
      *
      * @param id tells it from any other checkpoint of the same position, whose pieces may be cut differently
      * @param position the last entry that it reflects
+     * @param bytes of the pieces alone
+     * @param maps the files of each map on disk that the pieces refer to; null in format 2
      */
-    public record Manifest(long id, LogPosition position, long pieces, long bytes) implements Part {}
+    public record Manifest(
+            long id,
+            LogPosition position,
+            long pieces,
+            long bytes,
+            @Nullable List<List<DiskMap.SavedFile>> maps) implements Part {
+        public List<List<DiskMap.SavedFile>> files() {
+            return Objects.requireNonNullElse(maps, List.of());
+        }
+
+        /** The size of the pieces and the files together. */
+        public long totalBytes() {
+            return bytes
+                    + files().stream()
+                            .flatMap(List::stream)
+                            .mapToLong(DiskMap.SavedFile::size)
+                            .sum();
+        }
+    }
 
     private final Env env;
     private final SegmentLog log;
+    private final CheckpointFiles files;
     private @Nullable Manifest latest;
+
+    /** The latest checkpoint's maps, from when they were verified until they are restored. */
+    private List<DiskMap> opened = List.of();
+
     private long latestKey;
+    private long draftId;
+    private List<List<DiskMap.SavedFile>> draftFiles = List.of();
     private long draftBytes;
     private long unsyncedBytes;
 
@@ -45,11 +75,20 @@ public final class CheckpointLog {
     public CheckpointLog(Env env, String folder, int segmentBytes) {
         this.env = env;
         this.log = SegmentLog.open(env, folder, segmentBytes);
+        this.files = new CheckpointFiles(env, folder + "/maps");
+        this.draftId = env.random().nextLong();
     }
 
     /** Finds the latest whole checkpoint and verifies every piece of it. Anything else on disk is dropped. */
     public void load(Runnable done) {
-        findManifest(log.lastKey(), done);
+        findManifest(log.lastKey(), () -> dropOtherFiles(done));
+    }
+
+    /** Hands over the maps of the checkpoint that was just loaded or fetched. */
+    public List<DiskMap> takeMaps() {
+        List<DiskMap> maps = opened;
+        opened = List.of();
+        return maps;
     }
 
     /** The latest whole checkpoint, if there is one. */
@@ -65,6 +104,38 @@ public final class CheckpointLog {
         }
         long afterKey = latestKey - checkpoint.pieces() + firstPiece - 1;
         log.read(afterKey, PAGE_BYTES, page -> done.accept(piecesOf(page)));
+    }
+
+    /** Reads part of a file. The result is null if the checkpoint is damaged or has been replaced. */
+    public void read(Manifest checkpoint, FilePart part, Consumer<byte @Nullable []> done) {
+        files.read(checkpoint.id(), part, done);
+    }
+
+    /** Says whether the files of a checkpoint's maps are still sound. */
+    public void verifyMaps(Manifest checkpoint, Consumer<Boolean> done) {
+        files.open(checkpoint.id(), checkpoint.files(), maps -> done.accept(maps != null));
+    }
+
+    /** Gives the next checkpoint its maps on disk, whose images must be of this turn of the loop. */
+    public void addMaps(Storage storage, List<DiskMap> maps, Runnable done) {
+        files.save(storage, draftId, maps, saved -> {
+            draftFiles = saved;
+            done.run();
+        });
+    }
+
+    /** Adds part of another member's file to the next checkpoint. */
+    public void add(FilePart part, byte[] bytes, Runnable done) {
+        files.write(draftId, part, bytes, done);
+    }
+
+    /** Makes the files that were added the next checkpoint's maps, and says whether they are sound. */
+    public void openMaps(List<List<DiskMap.SavedFile>> added, Consumer<Boolean> done) {
+        draftFiles = added;
+        files.open(draftId, added, maps -> {
+            opened = Objects.requireNonNullElse(maps, List.of());
+            done.accept(maps != null);
+        });
     }
 
     /** Adds a piece to the next checkpoint. */
@@ -98,21 +169,32 @@ public final class CheckpointLog {
     /** Makes the pieces added the latest checkpoint. Nothing else may be written until it calls back. */
     public void finish(LogPosition position, Runnable done) {
         long key = log.lastKey() + 1;
-        Manifest manifest = new Manifest(env.random().nextLong(), position, key - latestKey - 1, draftBytes);
+        Manifest manifest = new Manifest(draftId, position, key - latestKey - 1, draftBytes, draftFiles);
         log.append(key, PARTS.encode(manifest));
         log.sync(() -> {
             log.discardUpTo(latestKey);
             latest = manifest;
             latestKey = key;
-            draftBytes = 0;
-            done.run();
+            startDraft();
+            dropOtherFiles(done);
         });
     }
 
-    /** Drops the pieces added since the latest checkpoint. */
-    public void abandon() {
+    /** Drops what was added since the latest checkpoint. Nothing else may be written until it calls back. */
+    public void abandon(Runnable done) {
         log.truncateAfter(latestKey);
+        startDraft();
+        dropOtherFiles(done);
+    }
+
+    private void startDraft() {
+        draftId = env.random().nextLong();
+        draftFiles = List.of();
         draftBytes = 0;
+    }
+
+    private void dropOtherFiles(Runnable done) {
+        files.keepOnly(latest == null ? null : latest.id(), done);
     }
 
     private void findManifest(long key, Runnable done) {
@@ -126,7 +208,7 @@ public final class CheckpointLog {
                 case Manifest manifest -> {
                     latest = manifest;
                     latestKey = key;
-                    abandon();
+                    log.truncateAfter(key);
                     verify(manifest, 0, done);
                 }
             }
@@ -136,7 +218,14 @@ public final class CheckpointLog {
     // Damage must be found before the state machine sees any piece, because a machine cannot be emptied again.
     private void verify(Manifest manifest, long firstPiece, Runnable done) {
         if (firstPiece == manifest.pieces()) {
-            done.run();
+            files.open(manifest.id(), manifest.files(), maps -> {
+                if (maps == null) {
+                    clear(done);
+                } else {
+                    opened = maps;
+                    done.run();
+                }
+            });
             return;
         }
         read(manifest, firstPiece, pieces -> {

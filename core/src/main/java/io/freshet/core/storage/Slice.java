@@ -43,6 +43,11 @@ public record Slice(byte[] data, int offset, int length) {
         return of(toBytes());
     }
 
+    public int compareUnsigned(Slice other) {
+        return Arrays.compareUnsigned(
+                data, offset, offset + length, other.data, other.offset, other.offset + other.length);
+    }
+
     public long hash() {
         return Hashing.hash(data, offset, length);
     }

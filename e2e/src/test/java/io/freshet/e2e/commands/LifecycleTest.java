@@ -3,7 +3,7 @@ package io.freshet.e2e.commands;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.freshet.cli.cluster.FileTrees;
+import io.freshet.runtime.real.FileTrees;
 import io.freshet.core.Frontier;
 import io.freshet.e2e.TestCluster;
 import java.io.IOException;

@@ -1,5 +1,8 @@
 package io.freshet.postgres.log;
 
+import java.util.function.Consumer;
+import io.freshet.storage.SpillingMap;
+
 import io.freshet.consensus.Checkpoint;
 import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.consensus.Restore;
@@ -26,8 +29,8 @@ public final class CaptureVoter implements StateMachine<Boolean> {
     public CaptureVoter(Env env, Function<Intake, Feeder> feeders) {
         this.env = env;
         this.feeders = feeders;
-        this.tables = new CapturedTables(env);
         this.group = ReplicatedGroup.start(env, this);
+this.tables = new CapturedTables(env, group.storage());
         group.serve(FeedProtocol.PROTOCOL, link -> intake().acceptReplica(link));
         group.serve(CaptureProtocol.served(), link -> intake().acceptClient(link));
     }
@@ -66,7 +69,10 @@ public final class CaptureVoter implements StateMachine<Boolean> {
     }
 
     @Override
-    public Checkpoint checkpoint() {
+public void forEachMap(Consumer<SpillingMap> visitor) { tables.database().forEachMap(visitor); }
+
+@Override
+public Checkpoint checkpoint() {
         return tables.checkpoint();
     }
 

@@ -1,5 +1,10 @@
 package io.freshet.postgres.log;
 
+import java.util.function.Consumer;
+import io.freshet.runtime.disk.DiskMap;
+import io.freshet.storage.SpillingMap;
+import io.freshet.storage.Storage;
+
 import io.freshet.consensus.Checkpoint;
 import io.freshet.consensus.Restore;
 import io.freshet.core.Check;
@@ -38,9 +43,9 @@ final class CapturedTables {
     private @Nullable Origin origin;
     private @Nullable String invalid;
 
-    CapturedTables(Env env) {
+    CapturedTables(Env env, Storage storage) {
         this.window = new EntryWindow(env);
-        this.housekeeper = new Housekeeper(env, () -> database);
+        this.housekeeper = new Housekeeper(env, storage, () -> database);
     }
 
     Database database() {
@@ -71,7 +76,7 @@ final class CapturedTables {
     }
 
     Checkpoint checkpoint() {
-        DatabaseImage image = new DatabaseImage(database);
+        DatabaseImage image = new DatabaseImage(database, DatabaseImage.Purpose.CHECKPOINT);
         Deque<byte[]> preface = new ArrayDeque<>(List.of(Preface.CODEC.encode(new Preface.V1(standing()))));
         return new Checkpoint() {
             @Override
@@ -80,7 +85,10 @@ final class CapturedTables {
             }
 
             @Override
-            public boolean isThreadSafe() {
+public List<DiskMap> maps() { return image.maps(); }
+
+@Override
+public boolean isThreadSafe() {
                 return true;
             }
         };
@@ -94,7 +102,13 @@ final class CapturedTables {
             private @Nullable Standing standing;
 
             @Override
-            public void accept(byte[] piece) {
+public void open(List<DiskMap> maps) { loader.open(maps); }
+
+@Override
+public void forEachMap(Consumer<SpillingMap> visitor) { loader.forEachMap(visitor); }
+
+@Override
+public void accept(byte[] piece) {
                 if (standing != null) {
                     loader.accept(piece);
                 } else if (Preface.CODEC.decode(piece) instanceof Preface.V1(Standing saved)) {

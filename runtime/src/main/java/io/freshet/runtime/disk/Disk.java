@@ -1,6 +1,7 @@
 package io.freshet.runtime.disk;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's folder. Paths are relative to it, with {@code /} between names.
@@ -26,4 +27,17 @@ public interface Disk {
 
     /** How many more bytes fit on the disk. */
     long freeBytes();
+
+    /** An empty map. */
+    DiskMap newMap();
+
+    /** Durably saves one of this disk's maps as new files, whose paths are {@code prefix} and their names. */
+    List<DiskMap.SavedFile> saveMap(DiskMap map, String prefix);
+
+    /** A map that starts equal to a saved one and leaves its files alone, or null if they are damaged or missing. */
+    @Nullable
+    DiskMap openMap(String prefix, List<DiskMap.SavedFile> files);
+
+    /** Frees the files of maps that can no longer be reached, without waiting for the collector's next round. */
+    void reclaimMaps();
 }

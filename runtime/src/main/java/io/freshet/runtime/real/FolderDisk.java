@@ -8,6 +8,7 @@ import io.freshet.core.Check;
 import io.freshet.runtime.disk.Disk;
 import io.freshet.runtime.disk.DiskException;
 import io.freshet.runtime.disk.DiskFile;
+import io.freshet.runtime.disk.DiskMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -18,11 +19,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A folder of the machine's file system. */
 final class FolderDisk implements Disk {
+    private static final String SCRATCH = "scratch";
+
     // The JDK copies each transfer through a direct buffer of its size, and each thread keeps its largest.
     private static final int TRANSFER_BYTES = 256 << 10;
     private static final long SLOW_MILLIS = 250;
@@ -37,9 +41,11 @@ final class FolderDisk implements Disk {
     }
 
     private final Path root;
+    private final RocksMaps maps;
 
     FolderDisk(Path root) {
         this.root = root.toAbsolutePath();
+        this.maps = new RocksMaps(this.root.resolve(SCRATCH));
     }
 
     @Override
@@ -100,6 +106,35 @@ final class FolderDisk implements Disk {
     @Override
     public long freeBytes() {
         return root.toFile().getUsableSpace();
+    }
+
+    @Override
+    public DiskMap newMap() {
+        return maps.create();
+    }
+
+    @Override
+    public List<DiskMap.SavedFile> saveMap(DiskMap map, String prefix) {
+        Path first = root.resolve(prefix);
+        perform("create", first, () -> createFolder(parentOf(first)));
+        List<DiskMap.SavedFile> files = maps.save((RocksMap) map, name -> root.resolve(prefix + name));
+        perform("sync", first, () -> syncFolderOf(first));
+        return files;
+    }
+
+    @Override
+    public @Nullable DiskMap openMap(String prefix, List<DiskMap.SavedFile> files) {
+        return maps.open(files, name -> root.resolve(prefix + name));
+    }
+
+    @Override
+    public void reclaimMaps() {
+        System.gc();
+    }
+
+    /** Deletes what an earlier process left of its maps. Only the holder of the folder's lock may. */
+    void clearScratch() {
+        maps.clear();
     }
 
     private static void createFolder(Path folder) throws IOException {

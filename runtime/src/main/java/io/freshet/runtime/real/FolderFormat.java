@@ -5,15 +5,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * The version of everything in a node's folder, kept as the name of an empty file, which no torn write or flipped bit
- * can change. A build opens only the version that it writes, so it never misreads another's data.
+ * can change. A build opens no later version than it writes, so it never misreads another's data.
  */
 final class FolderFormat {
     /** Raise it with any change to a stored format that this build's readers could not take both ways. */
-    static final int VERSION = 2;
+    static final int VERSION = 3;
+
+    /** This build reads the files of every version since this one as they are, and replaces them as it goes on. */
+    private static final int OLDEST = 2;
 
     /** Folders of this version had no stamp. */
     private static final String UNSTAMPED = "1";
@@ -24,7 +28,8 @@ final class FolderFormat {
     private FolderFormat() {}
 
     /**
-     * Stamps an empty folder, and checks any other.
+     * Stamps an empty folder or that of an earlier release, and checks any other. One rename does it, before anything else
+     * is written, so a crash leaves a folder that is wholly of the old version or is marked as the new.
      *
      * @throws IOException with a one-line message, if the folder is of another version
      */
@@ -43,8 +48,12 @@ final class FolderFormat {
                     .map(name -> name.substring(PREFIX.length()))
                     .findFirst()
                     .orElse(UNSTAMPED);
-            throw new IOException(folder + " holds data of format " + found + ", and this build reads format " + VERSION
-                    + ": run the version of Freshet that wrote it");
+            if (IntStream.range(OLDEST, VERSION).mapToObj(Integer::toString).anyMatch(found::equals)) {
+                new FolderDisk(folder).rename(PREFIX + found, PREFIX + VERSION);
+                return;
+            }
+            throw new IOException(folder + " holds data of format " + found + ", and this build reads formats " + OLDEST
+                    + " to " + VERSION + ": run the version of Freshet that wrote it");
         }
     }
 }

@@ -62,13 +62,15 @@ public final class NodeProcess implements AutoCloseable {
             Function<Env, ? extends Node> program,
             Consumer<Throwable> onFailure)
             throws IOException {
-        Host host = new Host(config, config.node(name), new FolderDisk(folder), onFailure);
+        FolderDisk disk = new FolderDisk(folder);
+        Host host = new Host(config, config.node(name), disk, onFailure);
         NodeProcess process = new NodeProcess(host, lock(folder));
         NettyEnv door = new NettyEnv(host, "door");
         NettyEnv main = new NettyEnv(host, "main");
         AdminService admin = new AdminService(door, main, host, host.metrics);
         try {
             FolderFormat.check(folder);
+            disk.clearScratch();
             listen(host, door);
         } catch (IOException e) {
             process.close();

@@ -13,11 +13,22 @@ import io.freshet.source.state.Database;
 public record ExecutionContext(
         Database database, RecentWrites recentWrites, IndexAdvisor advisor, long maxTransactionBytes) {
 
-    void checkSize(long bytes, String what) {
-        if (bytes > maxTransactionBytes) {
+    /** A transaction's writes spill to disk, but the rows that a statement returns wait on the heap. */
+    private static final long MAX_RETURNED_BYTES = Runtime.getRuntime().maxMemory() / 5;
+
+    void checkWritten(long bytes) {
+        check(bytes, maxTransactionBytes, "the transaction writes");
+    }
+
+    void checkReturned(long bytes) {
+        check(bytes, Math.min(maxTransactionBytes, MAX_RETURNED_BYTES), "the statement returns");
+    }
+
+    private static void check(long bytes, long limit, String what) {
+        if (bytes > limit) {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    what + " more than the limit of " + (maxTransactionBytes >> 20) + " MB (source.transaction_bytes)");
+                    what + " more than the limit of " + (limit >> 20) + " MB (source.transaction_bytes)");
         }
     }
 }

@@ -27,7 +27,9 @@ public final class NetChanges {
     public void nextPage(Changes.Visitor visitor) {
         TableWork work = tables.get(index);
         boolean deleting = work.overlay().hidesTable() && !oldRowsDeleted;
-        place = deleting ? deleteOldRows(work.table(), visitor) : writeOverlay(work.table(), work.overlay(), visitor);
+        place = work.table().isPurged()
+                ? RowMapView.END
+                : deleting ? deleteOldRows(work.table(), visitor) : writeOverlay(work.table(), work.overlay(), visitor);
         if (place == RowMapView.END) {
             place = 0;
             oldRowsDeleted = deleting;

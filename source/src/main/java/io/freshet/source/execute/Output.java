@@ -70,7 +70,7 @@ final class Output {
             pending.add(1, projected);
         }
         bytes += pending.byteSize();
-        context.checkSize(bytes, "the statement returns");
+        context.checkReturned(bytes);
         Allowance.renew();
         if (batches.isEmpty()) {
             batches = new ArrayList<>();

@@ -5,6 +5,7 @@ import io.freshet.core.storage.Slice;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.source.log.LogEntry;
 import io.freshet.source.state.KeyEncoder;
+import io.freshet.storage.SpillingMap;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +19,14 @@ final class ReadSet {
 
     private record Condition(RowFilter filter, Bindings bindings) {}
 
-    private final RowMap keys = RowMap.inMemory();
+    private final SpillingMap keys = new SpillingMap();
     private final List<Values> byColumn = new ArrayList<>();
     private final List<Condition> conditions = new ArrayList<>();
     private boolean everything;
+
+    SpillingMap keys() {
+        return keys;
+    }
 
     void addEverything() {
         everything = true;

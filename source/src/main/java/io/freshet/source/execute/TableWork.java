@@ -8,6 +8,8 @@ import io.freshet.plan.TableDef;
 import io.freshet.source.log.LogEntry;
 import io.freshet.source.state.Overlay;
 import io.freshet.source.state.Table;
+import io.freshet.storage.SpillingMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One table as one transaction sees it: with its own changes, and noting what it reads. */
@@ -63,6 +65,13 @@ final class TableWork {
             }
         }
         return null;
+    }
+
+    void forEachMap(Consumer<SpillingMap> visitor) {
+        visitor.accept(overlay.entries());
+        if (reads != null) {
+            visitor.accept(reads.keys());
+        }
     }
 
     Overlay overlay() {

@@ -22,6 +22,7 @@ public final class Turn {
 
     private final Kind kind;
     private long rowsLeft;
+    private long spentBytes;
 
     public Turn(Kind kind) {
         this.kind = kind;
@@ -36,6 +37,12 @@ public final class Turn {
     /** Counts work that was done. */
     public void spend(long rows, long bytes) {
         rowsLeft -= rows + bytes / BYTES_PER_ROW;
+        spentBytes += bytes;
+    }
+
+    /** The size of the rows that it has handled. */
+    public long spentBytes() {
+        return spentBytes;
     }
 
     Kind kind() {

@@ -4,6 +4,7 @@ import io.freshet.core.SqlError;
 import io.freshet.core.storage.Slice;
 import io.freshet.plan.TableDef;
 import io.freshet.source.state.Overlay;
+import io.freshet.storage.SpillingMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -54,6 +55,10 @@ public final class Workspace {
             bytes += work.overlay().entries().byteSize();
         }
         return bytes;
+    }
+
+    public void forEachMap(Consumer<SpillingMap> visitor) {
+        tables.forEach(work -> work.forEachMap(visitor));
     }
 
     public boolean hasWrites() {
@@ -153,7 +158,7 @@ public final class Workspace {
     }
 
     void checkSize() {
-        context.checkSize(byteSize(), "the transaction writes");
+        context.checkWritten(byteSize());
     }
 
     private @Nullable TableWork find(long tableId) {

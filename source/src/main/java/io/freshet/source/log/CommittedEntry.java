@@ -25,7 +25,8 @@ public record CommittedEntry(long parentLineage, LogPoint point, LogEntry entry)
                     case LogEntry.Commits commits -> commits.changes().length;
                     case LogEntry.SparseCommits commits -> commits.changes().length;
                     case LogEntry.Piece piece -> piece.changes().length;
-                    default -> 0;
+                    case LogEntry.Fill fill -> fill.changes().length;
+default -> 0;
                 };
     }
 }

@@ -7,6 +7,7 @@ import io.freshet.runtime.Env;
 import io.freshet.source.state.Database;
 import io.freshet.source.state.DatabaseImage;
 import io.freshet.source.state.DatabaseLoader;
+import io.freshet.storage.Storage;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ final class Checkpoints {
     record Preface(List<ReplicaLog.Mark> marks) {}
 
     private final Env env;
+    private final Storage storage;
     private final ReplicaLog log;
     private final CheckpointLog files;
     private final Retention retention;
@@ -34,7 +36,8 @@ final class Checkpoints {
     private long logBytesAtLast;
     private @Nullable Writer writer;
 
-    Checkpoints(Env env, ReplicaLog log) {
+    Checkpoints(Env env, Storage storage, ReplicaLog log) {
+        this.storage = storage;
         this.env = env;
         this.log = log;
         this.files = new CheckpointLog(env, "checkpoints", SEGMENT_BYTES);
@@ -62,7 +65,7 @@ final class Checkpoints {
         }
     }
 
-    /** Trims the log, and starts a checkpoint if that needs one or the log has grown by the size of the tables. */
+    /** Trims the log, and starts a checkpoint if that needs one or the log has grown by the size of the last. */
     void keepUp(Database database) {
         ReplicaLog.Mark start = retention.firstWanted(database.point().sequence());
         boolean inTheWay = start.sequence() > savedSequence;
@@ -70,11 +73,13 @@ final class Checkpoints {
             log.discardUpTo(Math.min(start.sequence(), savedSequence));
         }
         long grown = log.bytesAdded() - logBytesAtLast;
-        if (writer == null && (inTheWay || grown >= Math.max(leastLogBytes, database.byteSize()))) {
+        CheckpointLog.Manifest latest = files.latest();
+        if (writer == null && (inTheWay || grown >= Math.max(leastLogBytes, latest == null ? 0 : latest.bytes()))) {
             logBytesAtLast = log.bytesAdded();
-            writer = new Writer(new DatabaseImage(database));
+            Writer started = new Writer(new DatabaseImage(database, DatabaseImage.Purpose.CHECKPOINT));
+            writer = started;
             // The log must reach the checkpoint on disk, or a restart would have to throw its past away.
-            log.sync(writer::writeNext);
+            files.addMaps(storage, started.image.maps(), () -> log.sync(started::writeNext));
         }
     }
 
@@ -91,7 +96,9 @@ final class Checkpoints {
 
         Reader(CheckpointLog.Manifest checkpoint, BiConsumer<Database, List<ReplicaLog.Mark>> done) {
             this.checkpoint = checkpoint;
-            this.done = done;
+            Runnable unwatch = storage.watch(loader);
+            this.done = done.andThen((_, _) -> unwatch.run());
+            loader.open(files.takeMaps());
         }
 
         void readFrom(long first) {
@@ -111,7 +118,8 @@ final class Checkpoints {
                     marks = PREFACES.decode(pieces.getFirst()).marks();
                 }
                 pieces.stream().skip(first == 0 ? 1 : 0).forEach(loader::accept);
-                readFrom(first + pieces.size());
+                pieces.forEach(piece -> storage.noteWritten(piece.length));
+                storage.whenRoom(() -> readFrom(first + pieces.size()));
             });
         }
     }
@@ -129,8 +137,7 @@ final class Checkpoints {
 
         void writeNext() {
             if (obsolete) {
-                files.abandon();
-                writer = null;
+                files.abandon(() -> writer = null);
             } else {
                 env.<byte @Nullable []>offload(image::nextPiece, this::write);
             }

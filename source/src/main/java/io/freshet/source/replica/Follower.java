@@ -10,8 +10,10 @@ import io.freshet.source.log.LogPoint;
 import io.freshet.source.state.Database;
 import io.freshet.source.state.DatabaseLoader;
 import io.freshet.source.wire.FeedProtocol;
+import io.freshet.storage.SpillingMap;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,6 +83,12 @@ final class Follower {
         primary.setReading(!waitingForDisk);
     }
 
+    void forEachMap(Consumer<SpillingMap> visitor) {
+        if (copy != null) {
+            copy.forEachMap(visitor);
+        }
+    }
+
     private void seekRelay() {
         List<String> feeders = Relay.feedersOf(env.self(), env.config());
         if (relay != null && !feeders.contains(relay.feeder())) {
@@ -132,6 +140,15 @@ final class Follower {
         }
     }
 
+    private void receive(FeedProtocol.ImagePart part) {
+        Check.notNull(copy, "the copy").accept(part.piece());
+        replica.storage().noteWritten(part.piece().length);
+        if (!waitingForDisk && !replica.storage().hasRoom()) {
+            setWaitingForDisk(true);
+            replica.storage().whenRoom(() -> setWaitingForDisk(false));
+        }
+    }
+
     private void setWaitingForDisk(boolean waiting) {
         waitingForDisk = waiting;
         primary.setReading(!waiting);
@@ -155,8 +172,7 @@ final class Follower {
             switch (reply) {
                 case FeedProtocol.Entries entries -> receive(entries.entries(), true);
                 case FeedProtocol.Unavailable _ -> startBackfill();
-                case FeedProtocol.ImagePart part ->
-                    Check.notNull(copy, "the copy").accept(part.piece());
+                case FeedProtocol.ImagePart part -> receive(part);
                 case FeedProtocol.ImageEnd _ -> {
                     replica.replaceWith(Check.notNull(copy, "the copy").finish());
                     copy = null;

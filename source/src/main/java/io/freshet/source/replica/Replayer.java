@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 final class Replayer {
     private static final int BYTES_PER_TURN = 512 << 10;
 
+    private static final Duration ROOM_POLL = Duration.ofMillis(5);
+
     private record Arrival(long lastSequence, long nanos) {}
 
     private final Env env;
@@ -56,6 +58,10 @@ final class Replayer {
     }
 
     private void replay() {
+        if (!replica.storage().hasRoom()) {
+            scheduleTurn(ROOM_POLL);
+            return;
+        }
         long cutoff = env.nanoTime() - lag.toNanos();
         while (!arrivals.isEmpty() && arrivals.getFirst().nanos() - cutoff <= 0) {
             dueSequence = arrivals.removeFirst().lastSequence();

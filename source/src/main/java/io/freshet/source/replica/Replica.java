@@ -11,11 +11,14 @@ import io.freshet.source.state.Database;
 import io.freshet.source.state.Housekeeper;
 import io.freshet.source.wire.FeedProtocol;
 import io.freshet.source.wire.ReadProtocol;
+import io.freshet.storage.SpillingMap;
+import io.freshet.storage.Storage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +30,7 @@ public final class Replica {
 
     private final Env env;
     private final boolean builtIn;
+    private final Storage storage;
     private final Housekeeper housekeeper;
     private final Set<ReadSession> readers = new LinkedHashSet<>();
     private final List<PeerFeed> peers = new ArrayList<>();
@@ -43,9 +47,11 @@ public final class Replica {
         this.env = env;
         this.builtIn = env.config().isBuiltIn(Check.notNull(env.self().source(), "the replica's source"));
         this.database = emptyDatabase(env);
-        this.housekeeper = new Housekeeper(env, () -> database);
-        this.log = new ReplicaLog(env);
-        this.checkpoints = new Checkpoints(env, log);
+        this.storage = new Storage(env);
+        var _ = storage.watch(this::forEachMap);
+        this.housekeeper = new Housekeeper(env, storage, () -> database);
+        this.log = new ReplicaLog(env, storage);
+        this.checkpoints = new Checkpoints(env, storage, log);
         this.replayer = new Replayer(env, log, this);
         env.network().serve(ReadProtocol.PROTOCOL, this::acceptReader);
         env.every(ReadProtocol.HEARTBEAT, this::beat);
@@ -69,6 +75,10 @@ public final class Replica {
 
     static Database emptyDatabase(Env env) {
         return new Database(Database.Use.REPLICA, LogPoint.origin(env.config()));
+    }
+
+    Storage storage() {
+        return storage;
     }
 
     Database database() {
@@ -102,6 +112,7 @@ public final class Replica {
 
     void apply(CommittedEntry entry) {
         database.apply(entry);
+        storage.noteWritten(entry.byteSize());
         housekeeper.onApplied(entry.entry());
     }
 
@@ -127,6 +138,13 @@ public final class Replica {
         log.truncateAfter(database.point());
         forgetReadsInProgress();
         Check.notNull(follower, "the follower").restart();
+    }
+
+    private void forEachMap(Consumer<SpillingMap> visitor) {
+        database.forEachMap(visitor);
+        if (follower != null) {
+            follower.forEachMap(visitor);
+        }
     }
 
     private void forgetReadsInProgress() {

@@ -7,6 +7,7 @@ import io.freshet.runtime.disk.SegmentLog;
 import io.freshet.source.log.CommittedEntry;
 import io.freshet.source.log.EntryWindow;
 import io.freshet.source.log.LogPoint;
+import io.freshet.storage.Storage;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -33,6 +34,7 @@ final class ReplicaLog {
     record Stored(int version, long wallMicros, CommittedEntry entry) {}
 
     private final Env env;
+    private final Storage storage;
     private final SegmentLog segments;
     private final EntryWindow window;
     private final SharedPages pages;
@@ -43,7 +45,8 @@ final class ReplicaLog {
     private long bytesSinceMark;
     private long bytesAdded;
 
-    ReplicaLog(Env env) {
+    ReplicaLog(Env env, Storage storage) {
+        this.storage = storage;
         this.env = env;
         this.segments = SegmentLog.open(env, "log", SEGMENT_BYTES);
         this.window = new EntryWindow(env);
@@ -169,7 +172,7 @@ final class ReplicaLog {
                 replay.accept(records.get(taken++).entry());
             }
             if (taken > 0) {
-                recoverNextPage(replay, done);
+                storage.whenRoom(() -> recoverNextPage(replay, done));
                 return;
             }
             if (segments.lastKey() > received().sequence()) {

@@ -31,6 +31,7 @@ final class SnapshotRead implements ActiveRead {
     private final LogWalk laterChanges;
     private final long firstPlace;
     private final long endPlace;
+    private boolean anyPurged;
     private int table;
     private long place;
 
@@ -52,6 +53,7 @@ final class SnapshotRead implements ActiveRead {
         this.table = read.table();
         this.place = Math.max(firstPlace, read.place());
         for (Selection.TableColumns selected : projector.selection().tables()) {
+            anyPurged |= database.table(selected.tableId()).isPurged();
             Overlay undo = oldRows.computeIfAbsent(selected.tableId(), _ -> new Overlay(false));
             tables.add(database.table(selected.tableId()).image().under(undo));
         }
@@ -59,6 +61,9 @@ final class SnapshotRead implements ActiveRead {
 
     @Override
     public Step nextStep() {
+        if (anyPurged) {
+            return new NotKept();
+        }
         if (laterChanges.isFinished()) {
             return new Work(() -> Optional.of(nextChunk()), true);
         }

@@ -1,13 +1,12 @@
 package io.freshet.source.state;
 
 import io.freshet.core.row.RowBuilder;
+import io.freshet.core.row.RowFormat;
 import io.freshet.core.row.RowReader;
-import io.freshet.core.storage.RowMap;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.Slice;
 import io.freshet.source.log.LogEntry;
-import java.util.HashMap;
-import java.util.Map;
+import io.freshet.storage.SpillingMap;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -15,22 +14,35 @@ import org.jspecify.annotations.Nullable;
 /**
  * The primary keys of a table's rows by the value of one column. It is built a page at a time while the table changes:
  * it follows the changes of the rows that it has passed, and will meet the others as they are by then.
+ *
+ * <p>Each value has a tree, whose nodes are entries of one map. A node is a count, and in a leaf that many keys. A long
+ * leaf is split by four more bits of the keys' hashes, so a common value costs little more to maintain than a rare one.
  */
 public final class ColumnIndex {
-    /** A longer list of keys becomes a map, so that a common value costs no more to maintain than a rare one. */
-    private static final int MAX_LIST_BYTES = 256;
+    private static final int MAX_LEAF_BYTES = 512;
+    private static final int BITS = 4;
+    private static final int MAX_DEPTH = 15;
+
+    /** A path is a 1 and then the bits that lead to its node. */
+    private static final long ROOT = 1;
 
     private final LogEntry.IndexedColumn column;
     private final KeyEncoder encoder;
-    private final RowMap keyLists = RowMap.inMemory();
-    private final Map<Slice, RowMap> keySets = new HashMap<>();
-    private final RowBuilder list = new RowBuilder();
-    private final RowReader listReader = new RowReader();
+    private final SpillingMap nodes;
+    private final RowBuilder nodeKey = new RowBuilder();
+    private final RowBuilder written = new RowBuilder();
+    private final RowReader node = new RowReader();
     private long builtUpTo;
 
     ColumnIndex(LogEntry.IndexedColumn column) {
+        this(column, new SpillingMap(), 0);
+    }
+
+    ColumnIndex(LogEntry.IndexedColumn column, SpillingMap nodes, long builtUpTo) {
         this.column = column;
         this.encoder = KeyEncoder.of(column);
+        this.nodes = nodes;
+        this.builtUpTo = builtUpTo;
     }
 
     public LogEntry.IndexedColumn column() {
@@ -44,21 +56,16 @@ public final class ColumnIndex {
 
     /** How many rows have this canonical value. */
     public long count(Slice value) {
-        RowMap keys = keySets.get(value);
-        return keys == null ? readList(value).columns() : keys.size();
+        return read(value, ROOT);
     }
 
     /** Visits the primary keys of the rows that have this canonical value. */
     public void forEachKey(Slice value, Consumer<Slice> visitor) {
-        RowMap keys = keySets.get(value);
-        if (keys != null) {
-            keys.forEach((key, _) -> visitor.accept(key));
-            return;
-        }
-        RowReader listed = readList(value);
-        for (int i = 0; i < listed.columns(); i++) {
-            visitor.accept(Slice.of(listed, i));
-        }
+        forEachKey(value, ROOT, visitor);
+    }
+
+    SpillingMap nodes() {
+        return nodes;
     }
 
     boolean isBuilt() {
@@ -67,7 +74,7 @@ public final class ColumnIndex {
 
     void buildPage(RowMapView rows) {
         long end = rows.pageEnd(builtUpTo);
-        rows.scan(builtUpTo, end, (key, row) -> add(valueOf(row), key));
+        rows.scan(builtUpTo, end, (key, row) -> change(valueOf(row), key, 0, 1));
         builtUpTo = end;
     }
 
@@ -80,59 +87,70 @@ public final class ColumnIndex {
             if (newRow != null && oldValue.equals(valueOf(newRow))) {
                 return;
             }
-            remove(oldValue, key);
+            change(oldValue, key, 0, -1);
         }
         if (newRow != null) {
-            add(valueOf(newRow), key);
+            change(valueOf(newRow), key, 0, 1);
         }
     }
 
-    private void add(Slice value, Slice key) {
-        RowMap keys = keySets.get(value);
-        if (keys != null) {
-            keys.put(key, Slice.EMPTY);
+    private void forEachKey(Slice value, long path, Consumer<Slice> visitor) {
+        if (read(value, path) > 0 && node.columns() == 1) {
+            for (int child = 0; child < 1 << BITS; child++) {
+                forEachKey(value, path << BITS | child, visitor);
+            }
             return;
         }
-        Slice listed = listOf(value);
-        if (listed.length() < MAX_LIST_BYTES) {
-            list.clear().addEncoded(listed.data(), listed.offset(), listed.length());
-            keyLists.put(value, Slice.of(list.addBytes(key.data(), key.offset(), key.length())));
-            return;
+        for (int i = 1; i < node.columns(); i++) {
+            visitor.accept(Slice.of(node, i));
         }
-        RowMap promoted = RowMap.inMemory();
-        forEachKey(value, other -> promoted.put(other, Slice.EMPTY));
-        promoted.put(key, Slice.EMPTY);
-        keyLists.remove(value);
-        keySets.put(value.copy(), promoted);
     }
 
-    private void remove(Slice value, Slice key) {
-        RowMap keys = keySets.get(value);
-        if (keys != null) {
-            if (keys.remove(key) && keys.size() == 0) {
-                keySets.remove(value);
-            }
+    /** Adds a key that isn't there, or removes one that is, at and below this depth. */
+    private void change(Slice value, Slice key, int depth, int diff) {
+        long path = ROOT << (BITS * depth)
+                | (key.hash() & ((1L << (BITS * MAX_DEPTH)) - 1)) >>> (BITS * (MAX_DEPTH - depth));
+        long count = read(value, path);
+        if (count > 0 && node.columns() == 1) {
+            write(count + diff, written.clear().addWord(count + diff));
+            change(value, key, depth + 1, diff);
             return;
         }
-        list.clear();
-        forEachKey(value, other -> {
-            if (!other.equals(key)) {
-                list.addBytes(other.data(), other.offset(), other.length());
+        written.clear().addWord(count + diff);
+        for (int i = 1; i < node.columns(); i++) {
+            Slice other = Slice.of(node, i);
+            if (diff > 0 || !other.equals(key)) {
+                written.addBytes(other.data(), other.offset(), other.length());
             }
-        });
-        if (list.length() == 0) {
-            keyLists.remove(value);
+        }
+        if (diff > 0) {
+            written.addBytes(key.data(), key.offset(), key.length());
+        }
+        if (written.length() <= MAX_LEAF_BYTES || count + diff <= 1 || depth == MAX_DEPTH) {
+            write(count + diff, written);
+            return;
+        }
+        RowReader moved = new RowReader().wrap(written.toBytes());
+        write(count + diff, written.clear().addWord(count + diff));
+        for (int i = 1; i < moved.columns(); i++) {
+            change(value, Slice.of(moved, i), depth + 1, 1);
+        }
+    }
+
+    /** Gives a node's count, and leaves it in {@link #node} and its key in {@link #nodeKey}. */
+    private long read(Slice value, long path) {
+        nodeKey.clear().addEncoded(value.data(), value.offset(), value.length()).addWord(path);
+        Slice found = Objects.requireNonNullElse(nodes.get(Slice.of(nodeKey)), Slice.EMPTY);
+        node.wrap(found.data(), found.offset(), found.length());
+        return found.isEmpty() ? 0 : RowFormat.word(found.data(), found.offset());
+    }
+
+    /** Replaces the node that was read last. */
+    private void write(long count, RowBuilder contents) {
+        if (count == 0) {
+            nodes.remove(Slice.of(nodeKey));
         } else {
-            keyLists.put(value, Slice.of(list));
+            nodes.put(Slice.of(nodeKey), Slice.of(contents));
         }
-    }
-
-    private Slice listOf(Slice value) {
-        return Objects.requireNonNullElse(keyLists.get(value), Slice.EMPTY);
-    }
-
-    private RowReader readList(Slice value) {
-        Slice listed = listOf(value);
-        return listReader.wrap(listed.data(), listed.offset(), listed.length());
     }
 }

@@ -8,13 +8,16 @@ import io.freshet.source.log.CommittedEntry;
 import io.freshet.source.log.LogEntry;
 import io.freshet.source.log.LogPoint;
 import io.freshet.source.log.Receipt;
+import io.freshet.storage.MapOwner;
+import io.freshet.storage.SpillingMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The state that a source's log has built: its tables, the big transaction on its way, and the writers' receipts. */
-public final class Database {
+public final class Database implements MapOwner {
     final Long2ObjectLinkedOpenHashMap<Table> tables = new Long2ObjectLinkedOpenHashMap<>();
     /** The pieces so far, by table. */
     final Long2ObjectLinkedOpenHashMap<Overlay> staged = new Long2ObjectLinkedOpenHashMap<>();
@@ -53,6 +56,12 @@ public final class Database {
         return tables.values();
     }
 
+    @Override
+    public void forEachMap(Consumer<SpillingMap> visitor) {
+        tables.values().forEach(table -> table.forEachMap(visitor));
+        staged.values().forEach(overlay -> visitor.accept(overlay.entries));
+    }
+
     public Receipts receipts() {
         return receipts;
     }
@@ -89,8 +98,10 @@ public final class Database {
             Changes.of(commits.changes()).forEach(this::write);
         } else if (next.entry() instanceof LogEntry.SparseCommits commits) {
             Changes.of(commits.changes()).forEach(this::write);
-        }
-        applyOwn(next);
+        } else if (next.entry() instanceof LogEntry.Fill fill) {
+Changes.of(fill.changes()).forEach(this::write);
+}
+applyOwn(next);
     }
 
     /** Applies the next entry on the primary, which has already made the changes of {@link LogEntry.Commits}. */
@@ -106,12 +117,14 @@ public final class Database {
             case LogEntry.EmptyCommit commit ->
                 addReceipt(new Receipts.Issued(commit.receipt(), TransactionResult.NO_POSITION));
             case LogEntry.Bar bar -> receipts.fates().bar(bar.transaction());
-            case LogEntry.SparseCommits _ -> {}
+            case LogEntry.SparseCommits _, LogEntry.Fill _ -> {}
+case LogEntry.Forget forget -> { tables.remove(forget.tableId()); staged.remove(forget.tableId()); }
             case LogEntry.SparseSeal seal -> publishStaged(seal.firstPiece());
             case LogEntry.Discard _ -> discardStaged();
             case LogEntry.Define define -> table(define.table().id()).define(define.table());
             case LogEntry.Retire retire -> table(retire.tableId()).retire();
-            case LogEntry.Index index -> addIndex(index.tableId(), index.column());
+            case LogEntry.Purge purge -> table(purge.tableId()).purge();
+case LogEntry.Index index -> addIndex(index.tableId(), index.column());
         }
         point = next.point();
     }

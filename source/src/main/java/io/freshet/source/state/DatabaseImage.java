@@ -1,11 +1,12 @@
 package io.freshet.source.state;
 
 import io.freshet.consensus.Checkpoint;
-import io.freshet.core.row.RowBuilder;
-import io.freshet.core.storage.RowMapView;
-import io.freshet.core.storage.Slice;
+import io.freshet.runtime.disk.DiskMap;
 import io.freshet.source.log.LogEntry;
 import io.freshet.source.log.LogPoint;
+import io.freshet.storage.MapPiece;
+import io.freshet.storage.MapPieces;
+import io.freshet.storage.SpillingMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -14,38 +15,40 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link Database} at one point, read out in pieces: a checkpoint, or the start of a new replica. */
 public final class DatabaseImage implements Checkpoint {
-    private static final int PIECE_BYTES = 256 << 10;
-
-    /** Visits a page of entries, and returns where the next one starts. */
-    private interface Pages {
-        long scan(long from, RowMapView.Visitor visitor);
-    }
-
-    private record Part(long tableId, boolean staged, Pages pages) {}
+    private record Part(ImagePiece.MapName name, MapPieces pieces) {}
 
     private final LogPoint point;
+    private final Purpose purpose;
+    private final List<DiskMap> maps = new ArrayList<>();
     private final Deque<Part> parts = new ArrayDeque<>();
-    private final Deque<ImagePiece> ready = new ArrayDeque<>();
-    private final RowBuilder entries = new RowBuilder();
-    private long place;
+    private ImagePiece.@Nullable Header header;
+
+    /** Who will read an image. */
+    public enum Purpose {
+        /** A node that also gets the {@linkplain #maps maps on disk}. */
+        CHECKPOINT,
+        /** A node that gets only the pieces. */
+        COPY
+    }
 
     /** Captures the database, on its loop. This copies no rows. */
-    public DatabaseImage(Database database) {
-        point = database.point();
+    public DatabaseImage(Database database, Purpose purpose) {
+        this.point = database.point();
+        this.purpose = purpose;
         List<ImagePiece.TableHeader> tables = new ArrayList<>();
         for (Table table : database.tables()) {
             List<LogEntry.IndexedColumn> indexes =
                     table.indexes().stream().map(ColumnIndex::column).toList();
-            tables.add(new ImagePiece.TableHeader(table.id(), table.definition(), table.isRetired(), indexes));
-            TableView rows = table.image();
-            parts.add(new Part(table.id(), false, (from, visitor) -> rows.scanPage(from, RowMapView.END, visitor)));
+            tables.add(new ImagePiece.TableHeader(
+                    table.id(), table.definition(), table.isRetired(), indexes, table.rowCount(), table.isPurged()));
+            addMapsOf(table);
         }
         List<ImagePiece.StagedHeader> staged = new ArrayList<>();
         database.staged.forEach((Long tableId, Overlay overlay) -> {
             staged.add(new ImagePiece.StagedHeader(tableId, overlay.hidesTable(), overlay.addedRows()));
-            parts.add(new Part(tableId, true, withTombstones(overlay.entries.image())));
+            add(new ImagePiece.Staged(tableId), overlay.entries);
         });
-        ready.add(new ImagePiece.Header(
+        header = new ImagePiece.Header(
                 ImagePiece.VERSION,
                 point,
                 tables,
@@ -60,16 +63,23 @@ public final class DatabaseImage implements Checkpoint {
     }
 
     @Override
+    public List<DiskMap> maps() {
+        return maps;
+    }
+
+    @Override
     public byte @Nullable [] nextPiece() {
-        while (ready.isEmpty() && !parts.isEmpty()) {
-            Part part = parts.getFirst();
-            place = part.pages().scan(place, (key, value) -> add(part, key, value));
-            if (place == RowMapView.END) {
-                finishPiece(parts.removeFirst());
-                place = 0;
+        ImagePiece next = header;
+        header = null;
+        while (next == null && !parts.isEmpty()) {
+            MapPiece piece = parts.getFirst().pieces().next();
+            if (piece == null) {
+                parts.removeFirst();
+            } else {
+                next = new ImagePiece.OfMap(parts.getFirst().name(), piece);
             }
         }
-        return ready.isEmpty() ? null : ImagePiece.CODEC.encode(ready.removeFirst());
+        return next == null ? null : ImagePiece.CODEC.encode(next);
     }
 
     @Override
@@ -77,26 +87,24 @@ public final class DatabaseImage implements Checkpoint {
         return true;
     }
 
-    private void add(Part part, Slice key, Slice value) {
-        entries.addBytes(key.data(), key.offset(), key.length());
-        entries.addBytes(value.data(), value.offset(), value.length());
-        if (entries.length() >= PIECE_BYTES) {
-            finishPiece(part);
+    private void addMapsOf(Table table) {
+        List<SpillingMap> layers = table.layers();
+        for (int depth = 0; depth < layers.size(); depth++) {
+            add(new ImagePiece.Layer(table.id(), depth), layers.get(depth));
+        }
+        for (ColumnIndex index : table.indexes()) {
+            // One that fits in memory is as quickly built again as read.
+            if (purpose == Purpose.CHECKPOINT
+                    && index.isBuilt()
+                    && index.nodes().hasSpilled()) {
+                add(new ImagePiece.Index(table.id(), index.column().column()), index.nodes());
+            }
         }
     }
 
-    private void finishPiece(Part part) {
-        if (entries.length() > 0) {
-            ready.add(new ImagePiece.Rows(part.tableId(), part.staged(), entries.toBytes()));
-            entries.clear();
-        }
-    }
-
-    private static Pages withTombstones(RowMapView overlay) {
-        return (from, visitor) -> {
-            long end = overlay.pageEnd(from);
-            overlay.scan(from, end, visitor);
-            return end;
-        };
+    private void add(ImagePiece.MapName name, SpillingMap map) {
+        parts.add(new Part(
+                name,
+                purpose == Purpose.COPY ? MapPieces.whole(map.image()) : MapPieces.referringTo(maps, map.image())));
     }
 }

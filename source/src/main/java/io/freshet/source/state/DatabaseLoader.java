@@ -1,73 +1,123 @@
 package io.freshet.source.state;
 
+import io.freshet.consensus.Restore;
 import io.freshet.core.Check;
-import io.freshet.core.row.RowReader;
-import io.freshet.core.storage.RowMap;
-import io.freshet.core.storage.Slice;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import io.freshet.core.storage.RowMapView;
+import io.freshet.runtime.disk.DiskMap;
+import io.freshet.source.log.LogEntry;
+import io.freshet.storage.MapOwner;
+import io.freshet.storage.MapPiece;
+import io.freshet.storage.SpillingMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a new {@link Database} from the pieces of a {@link DatabaseImage}. */
-public final class DatabaseLoader {
+public final class DatabaseLoader implements MapOwner {
     private final Database.Use use;
-    private final Long2ObjectLinkedOpenHashMap<Overlay> contents = new Long2ObjectLinkedOpenHashMap<>();
-    private final RowReader entries = new RowReader();
-    private @Nullable Database loaded;
+    private final Map<ImagePiece.MapName, SpillingMap> maps = new LinkedHashMap<>();
+    private List<DiskMap> onDisk = List.of();
+    private ImagePiece.@Nullable Header header;
 
     public DatabaseLoader(Database.Use use) {
         this.use = use;
     }
 
+    /** Takes the maps on disk of a checkpoint, before any piece. */
+    public void open(List<DiskMap> opened) {
+        onDisk = opened;
+    }
+
     /** Takes the next piece. */
     public void accept(byte[] piece) {
         switch (ImagePiece.CODEC.decode(piece)) {
-            case ImagePiece.Header header -> load(header);
-            case ImagePiece.Rows rows -> load(rows);
+            case ImagePiece.Header first -> {
+                Check.that(
+                        first.version() >= ImagePiece.OLDEST_VERSION && first.version() <= ImagePiece.VERSION,
+                        "cannot read a source image of version %d",
+                        first.version());
+                header = first;
+            }
+            case ImagePiece.OfMap(ImagePiece.MapName name, MapPiece part) ->
+                map(name).load(part, onDisk);
+            case ImagePiece.Rows(long tableId, boolean staged, byte[] entries) ->
+                map(staged ? new ImagePiece.Staged(tableId) : new ImagePiece.Layer(tableId, 0))
+                        .load(new MapPiece.Entries(entries), onDisk);
         }
     }
 
-    /** The database, once every piece has been given. Its indexes are yet to be built. */
+    @Override
+    public void forEachMap(Consumer<SpillingMap> visitor) {
+        maps.values().forEach(visitor);
+    }
+
+    /** This loader as the end of a checkpoint, which hands on the database when it has finished. */
+    public Restore then(Consumer<Database> install) {
+        DatabaseLoader loader = this;
+        return new Restore() {
+            @Override
+            public void open(List<DiskMap> opened) {
+                loader.open(opened);
+            }
+
+            @Override
+            public void accept(byte[] piece) {
+                loader.accept(piece);
+            }
+
+            @Override
+            public void forEachMap(Consumer<SpillingMap> visitor) {
+                loader.forEachMap(visitor);
+            }
+
+            @Override
+            public void finish() {
+                install.accept(loader.finish());
+            }
+        };
+    }
+
+    /** The database, once every piece has been given. Some of its indexes may be yet to be built. */
     public Database finish() {
-        Database database = database();
-        contents.long2ObjectEntrySet()
-                .forEach(entry -> database.table(entry.getLongKey()).publish(entry.getValue()));
+        ImagePiece.Header saved = Check.notNull(header, "the image's header");
+        Database database = new Database(use, saved.point());
+        database.firstPiece = saved.firstPiece();
+        if (use == Database.Use.VOTER) { database.receipts().load(saved.receipts(), saved.fates()); }
+        saved.tables().forEach(table -> restore(database.table(table.id()), table));
+        for (ImagePiece.StagedHeader staged : saved.staged()) {
+            SpillingMap entries = map(new ImagePiece.Staged(staged.tableId()));
+            database.staged.put(staged.tableId(), new Overlay(entries, staged.hidesTable(), staged.addedRows()));
+        }
         return database;
     }
 
-    private Database database() {
-        return Check.notNull(loaded, "the image's header");
+    private void restore(Table table, ImagePiece.TableHeader saved) {
+        SpillingMap base = map(new ImagePiece.Layer(table.id(), 0));
+        List<SpillingMap> unmerged = maps.entrySet().stream()
+                .filter(each ->
+                        each.getKey() instanceof ImagePiece.Layer(long id, int depth) && id == table.id() && depth > 0)
+                .map(Map.Entry::getValue)
+                .toList();
+        table.restore(base, unmerged, Objects.requireNonNullElse(saved.rowCount(), base.size()));
+        for (LogEntry.IndexedColumn column :
+                use == Database.Use.VOTER ? saved.indexes() : List.<LogEntry.IndexedColumn>of()) {
+            SpillingMap nodes = maps.get(new ImagePiece.Index(table.id(), column.column()));
+            table.indexes()
+                    .add(nodes == null ? new ColumnIndex(column) : new ColumnIndex(column, nodes, RowMapView.END));
+        }
+        if (saved.definition() != null) {
+            table.define(saved.definition());
+        }
+        if (saved.retired()) {
+            table.retire();
+}
+if (Boolean.TRUE.equals(saved.purged())) { table.purge(); }
     }
 
-    private void load(ImagePiece.Header header) {
-        Check.that(
-                header.version() == ImagePiece.VERSION, "cannot read a source image of version %d", header.version());
-        Database database = new Database(use, header.point());
-        loaded = database;
-        database.firstPiece = header.firstPiece();
-        if (use == Database.Use.VOTER) {
-            database.receipts().load(header.receipts(), header.fates());
-        }
-        for (ImagePiece.TableHeader described : header.tables()) {
-            Table table = database.table(described.id());
-            if (described.definition() != null) {
-                table.define(described.definition());
-            }
-            if (described.retired()) {
-                table.retire();
-            }
-            described.indexes().forEach(column -> database.addIndex(table.id(), column));
-            contents.put(table.id(), new Overlay(true));
-        }
-        for (ImagePiece.StagedHeader staged : header.staged()) {
-            database.staged.put(staged.tableId(), new Overlay(staged.hidesTable(), staged.addedRows()));
-        }
-    }
-
-    private void load(ImagePiece.Rows rows) {
-        RowMap target = (rows.staged() ? database().staged : contents).get(rows.tableId()).entries;
-        entries.wrap(rows.entries());
-        for (int at = 0; at < entries.columns(); at += 2) {
-            target.put(Slice.of(entries, at), Slice.of(entries, at + 1));
-        }
+    private SpillingMap map(ImagePiece.MapName name) {
+        return maps.computeIfAbsent(name, _ -> new SpillingMap());
     }
 }

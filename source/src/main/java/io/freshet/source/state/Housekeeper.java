@@ -2,16 +2,22 @@ package io.freshet.source.state;
 
 import io.freshet.runtime.Env;
 import io.freshet.source.log.LogEntry;
+import io.freshet.storage.Storage;
 import java.time.Duration;
 import java.util.function.Supplier;
 
 /** Merges big transactions and builds indexes, a page at a time, between the loop's other events. */
 public final class Housekeeper {
+    /** About what a page of work adds to the maps. */
+    private static final int PAGE_BYTES = 64 << 10;
+
     private final Env env;
+    private final Storage storage;
     private final Supplier<Database> database;
     private boolean scheduled;
 
-    public Housekeeper(Env env, Supplier<Database> database) {
+    public Housekeeper(Env env, Storage storage, Supplier<Database> database) {
+        this.storage = storage;
         this.env = env;
         this.database = database;
     }
@@ -27,13 +33,14 @@ public final class Housekeeper {
     public void wake() {
         if (!scheduled) {
             scheduled = true;
-            env.schedule(Duration.ZERO, this::work);
+            env.schedule(Duration.ZERO, () -> storage.whenRoom(this::work));
         }
     }
 
     private void work() {
         scheduled = false;
         if (database.get().tidy()) {
+            storage.noteWritten(PAGE_BYTES);
             wake();
         }
     }

@@ -5,6 +5,7 @@ import io.freshet.core.codec.Codec;
 import io.freshet.plan.TableDef;
 import io.freshet.source.log.LogEntry;
 import io.freshet.source.log.LogPoint;
+import io.freshet.storage.MapPiece;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +14,9 @@ sealed interface ImagePiece {
     Codec<ImagePiece> CODEC = Codec.of(ImagePiece.class);
 
     /** The format of images, and of the log entries that follow them. */
-    int VERSION = 2;
+    int VERSION = 3;
+
+    int OLDEST_VERSION = 2;
 
     record Header(
             int version,
@@ -25,10 +28,28 @@ sealed interface ImagePiece {
             Fates.@Nullable Image fates)
             implements ImagePiece {}
 
-    /** Entries of a table, or of the overlay that is staged for it: a key and a value each, as byte strings. */
+    record OfMap(MapName map, MapPiece piece) implements ImagePiece {}
+
+    /** One of a table's maps. */
+    sealed interface MapName {}
+
+    /** The base at depth 0, or a big transaction that is yet to be merged into it. The oldest comes first. */
+    record Layer(long tableId, int depth) implements MapName {}
+
+    record Staged(long tableId) implements MapName {}
+
+    record Index(long tableId, int column) implements MapName {}
+
+    /** Version 2's entries of a table, or of the overlay that is staged for it. */
     record Rows(long tableId, boolean staged, byte[] entries) implements ImagePiece {}
 
-    record TableHeader(long id, @Nullable TableDef definition, boolean retired, List<LogEntry.IndexedColumn> indexes) {}
+    /** @param rowCount null in version 2, whose tables have one layer */
+    record TableHeader(
+            long id,
+            @Nullable TableDef definition,
+            boolean retired,
+            List<LogEntry.IndexedColumn> indexes,
+            @Nullable Long rowCount, @Nullable Boolean purged) {}
 
     record StagedHeader(long tableId, boolean hidesTable, long addedRows) {}
 }

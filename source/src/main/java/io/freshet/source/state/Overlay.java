@@ -4,6 +4,7 @@ import io.freshet.core.storage.RowMap;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.Slice;
 import io.freshet.source.log.Changes;
+import io.freshet.storage.SpillingMap;
 import org.jspecify.annotations.Nullable;
 
 /** One transaction's changes to one table, laid over the table without changing it. */
@@ -14,20 +15,16 @@ public final class Overlay {
     private static final int LEAST_SAMPLE = 100;
     private static final int BYTES_PER_ENTRY = 2;
 
-    final RowMap entries;
+    final SpillingMap entries;
     private final boolean hidesTable;
     private long addedRows;
 
     /** An overlay with no changes yet. If it hides the table, the table is emptied first. */
     public Overlay(boolean hidesTable) {
-        this(hidesTable, 0);
+        this(new SpillingMap(), hidesTable, 0);
     }
 
-    Overlay(boolean hidesTable, long addedRows) {
-        this(RowMap.inMemory(), hidesTable, addedRows);
-    }
-
-    private Overlay(RowMap entries, boolean hidesTable, long addedRows) {
+    Overlay(SpillingMap entries, boolean hidesTable, long addedRows) {
         this.entries = entries;
         this.hidesTable = hidesTable;
         this.addedRows = addedRows;
@@ -56,7 +53,8 @@ public final class Overlay {
         }
         long pieces = RowMapView.END / (furthest + 1);
         return new Overlay(
-                entries < LEAST_SAMPLE ? RowMap.inMemory() : RowMap.inMemory(entries * pieces, bytes * pieces),
+                new SpillingMap(
+                        entries < LEAST_SAMPLE ? RowMap.inMemory() : RowMap.inMemory(entries * pieces, bytes * pieces)),
                 hidesTable,
                 0);
     }
@@ -71,7 +69,7 @@ public final class Overlay {
     }
 
     /** The changed keys. Read a value through {@link #rowOf}. */
-    public RowMapView entries() {
+    public SpillingMap entries() {
         return entries;
     }
 

@@ -6,24 +6,33 @@ import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.Slice;
 import io.freshet.plan.TableDef;
 import io.freshet.source.log.LogEntry;
+import io.freshet.storage.MapOwner;
+import io.freshet.storage.SpillingMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of one table by primary key: a base, under the big transactions that are still being merged into it. */
-public final class Table {
+public final class Table implements MapOwner {
+    /** Every change says what the row was. Where checking that would read the disk, one in this many is checked. */
+    private static final int CHECKED_CHANGES = 64;
+
     private final long id;
     /** The oldest first. */
-    private final List<RowMap> unmerged = new ArrayList<>(0);
+    private final List<SpillingMap> unmerged = new ArrayList<>(0);
     /** They cover the base alone. */
     private final List<ColumnIndex> indexes = new ArrayList<>(0);
 
-    private RowMap base = RowMap.inMemory();
+    private SpillingMap base = new SpillingMap();
+    private long changes;
     private long mergedUpTo;
     private long rowCount;
     private @Nullable TableDef definition;
     private boolean retired;
+private boolean purged;
 
     Table(long id) {
         this.id = id;
@@ -56,8 +65,24 @@ public final class Table {
     }
 
     /** Marks the table as dropped. */
-    public void retire() {
-        retired = true;
+public void retire() { retired = true; }
+
+/** Whether its rows are gone without the log having them, so that it has no past either. */
+public boolean isPurged() { return purged; }
+
+/** Frees the rows of a dropped table. Changes that were already on their way do nothing. */
+public void purge() {
+retired = true;
+purged = true;
+indexes.clear();
+restore(new SpillingMap(), List.of(), 0);
+}
+
+@Override
+    public void forEachMap(Consumer<SpillingMap> visitor) {
+        visitor.accept(base);
+        unmerged.forEach(visitor);
+        indexes.forEach(index -> visitor.accept(index.nodes()));
     }
 
     /** The row under this key, valid until the table next changes. */
@@ -78,12 +103,17 @@ public final class Table {
 
     /** Applies one change. The slices may not be this table's own. */
     public void write(Slice key, @Nullable Slice oldRow, @Nullable Slice newRow) {
-        Check.that(Objects.equals(get(key), oldRow), "a change does not start from the stored row in %s", this);
+        if (purged) {
+            return;
+        }
+        if (!base.hasSpilled() || changes++ % CHECKED_CHANGES == 0) {
+            Check.that(Objects.equals(get(key), oldRow), "a change does not start from the stored row in %s", this);
+        }
         rowCount += (newRow == null ? 0 : 1) - (oldRow == null ? 0 : 1);
         for (RowMap layer : unmerged) {
             layer.remove(key);
         }
-        writeBase(key, newRow);
+        writeBase(key, unmerged.isEmpty() ? oldRow : base.get(key), newRow);
     }
 
     /** The table itself, to be read at once. */
@@ -130,8 +160,8 @@ public final class Table {
     /** Merges a page of a big transaction, or else adds one to an index. Returns false if nothing was left to do. */
     public boolean tidy() {
         if (!unmerged.isEmpty()) {
-            mergedUpTo =
-                    unmerged.getFirst().drainPage(mergedUpTo, (key, value) -> writeBase(key, Overlay.rowOf(value)));
+            mergedUpTo = unmerged.getFirst()
+                    .drainPage(mergedUpTo, (key, value) -> writeBase(key, base.get(key), Overlay.rowOf(value)));
             if (mergedUpTo == RowMapView.END) {
                 unmerged.removeFirst();
                 mergedUpTo = 0;
@@ -156,14 +186,27 @@ public final class Table {
         definition = table;
     }
 
+    /** The base, and then the big transactions that are yet to be merged, oldest first. */
+    List<SpillingMap> layers() {
+        return Stream.concat(Stream.of(base), unmerged.stream()).toList();
+    }
+
+    void restore(SpillingMap newBase, List<SpillingMap> newUnmerged, long rows) {
+        base = newBase;
+        unmerged.clear();
+        unmerged.addAll(newUnmerged);
+        mergedUpTo = 0;
+        rowCount = rows;
+    }
+
     /** Makes all of an overlay's changes at once, and takes it over. */
     void publish(Overlay overlay) {
+        if (purged) {
+            return;
+        }
         if (overlay.hidesTable() || rowCount == 0) {
             // There was no row to delete, so the overlay has no tombstone and can be the base.
-            base = overlay.entries;
-            unmerged.clear();
-            mergedUpTo = 0;
-            rowCount = base.size();
+            restore(overlay.entries, List.of(), overlay.entries.size());
             indexes.replaceAll(index -> new ColumnIndex(index.column()));
         } else {
             unmerged.add(overlay.entries);
@@ -171,14 +214,10 @@ public final class Table {
         }
     }
 
-    private void writeBase(Slice key, @Nullable Slice row) {
+    private void writeBase(Slice key, @Nullable Slice present, @Nullable Slice row) {
         for (ColumnIndex index : indexes) {
-            index.follow(key, base.get(key), row);
+            index.follow(key, present, row);
         }
-        if (row == null) {
-            base.remove(key);
-        } else {
-            base.put(key, row);
-        }
+        base.replace(key, present, row);
     }
 }

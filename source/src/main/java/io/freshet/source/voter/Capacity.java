@@ -5,10 +5,11 @@ import io.freshet.core.SqlState;
 import io.freshet.runtime.Env;
 import io.freshet.source.execute.Workspace;
 import io.freshet.source.state.Database;
+import io.freshet.storage.Storage;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** Refuses writes before they exhaust the voters' disks or memory. Deleting needs no memory, so that can be mended. */
+/** Refuses writes before they fill the voters' disks or pass a quota. Deleting is always allowed, so that can be mended. */
 final class Capacity {
     private static final long MEASURE_NANOS = Duration.ofMillis(100).toNanos();
 
@@ -20,34 +21,33 @@ final class Capacity {
     private final KeptWorkspaces kept;
     private final Proposer proposer;
     private final long maxBytes;
-    private final long maxOpenBytes;
+    private final Storage storage;
     private long tableBytes;
     private long keptBytes;
     private long measuredNanos;
 
-    Capacity(Env env, Database database, KeptWorkspaces kept, Proposer proposer, long maxTransactionBytes) {
+    Capacity(Env env, Database database, KeptWorkspaces kept, Proposer proposer, Storage storage) {
+        this.storage = storage;
         this.env = env;
         this.database = database;
         this.kept = kept;
         this.proposer = proposer;
-        // Pages take about half as much again as their rows.
-        this.maxBytes =
-                env.config().setting("source.data_bytes", Runtime.getRuntime().maxMemory() / 2);
-        this.maxOpenBytes = Math.max(maxTransactionBytes, Runtime.getRuntime().maxMemory() / 4);
+        this.maxBytes = env.config().setting("source.data_bytes", Long.MAX_VALUE);
         this.measuredNanos = env.nanoTime() - MEASURE_NANOS;
     }
 
     /** Why the transaction can't go on, or null if there is room for it. */
     @Nullable
     SqlError refusalOf(Workspace workspace, boolean commits) {
-        if (!proposer.hasDiskRoom() && workspace.hasWrites()) {
+        boolean small = workspace.isSmall();
+        long addedRows = workspace.addedRows();
+        // The log keeps the rows that are deleted, so only a few at a time fit on a full disk.
+        if (!proposer.hasDiskRoom() && workspace.hasWrites() && !(small && addedRows < 0)) {
             return new SqlError(
                     SqlState.DISK_FULL,
                     "the source's disks are nearly full",
                     "Free some space on its voters' machines. Writes then resume by themselves.");
         }
-        boolean small = workspace.isSmall();
-        long addedRows = workspace.addedRows();
         if (addedRows < 0 || (small && addedRows == 0)) {
             return null;
         }
@@ -57,15 +57,14 @@ final class Capacity {
             tableBytes = database.byteSize();
             keptBytes = kept.byteSize();
         }
-        if (stays && keptBytes + workspace.byteSize() > maxOpenBytes) {
+        if (stays && storage.isClogged()) {
             return new SqlError(
                     SqlState.OUT_OF_MEMORY,
                     "the source has no room for another open transaction of this size",
-                    "Those that are open may take " + (maxOpenBytes >> 20)
-                            + " MB together. Try again when some have ended.");
+                    "Too many are open. Try again when some have ended.");
         }
         // While a big transaction commits, the primary has it both in its workspace and staged.
-        long needed = small ? workspace.byteSize() : 2 * workspace.byteSize() + keptBytes;
+long needed = small ? workspace.byteSize() : 2 * workspace.byteSize() + keptBytes;
         return tableBytes + needed <= maxBytes
                 ? null
                 : new SqlError(

@@ -14,6 +14,7 @@ import io.freshet.source.execute.Workspace;
 import io.freshet.source.log.Changes;
 import io.freshet.source.log.LogEntry;
 import io.freshet.source.state.Table;
+import io.freshet.storage.Storage;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
@@ -42,6 +43,7 @@ final class Committer {
 
     Committer(
             Env env,
+            Storage storage,
             ExecutionContext context,
             Proposer proposer,
             Acknowledgements acknowledgements,
@@ -52,7 +54,7 @@ final class Committer {
         this.proposer = proposer;
         this.acknowledgements = acknowledgements;
         this.kept = kept;
-        this.capacity = new Capacity(env, context.database(), kept, proposer, context.maxTransactionBytes());
+        this.capacity = new Capacity(env, context.database(), kept, proposer, storage);
     }
 
     /** Answers a job that failed, or that has written what the source has no room for. Returns false otherwise. */

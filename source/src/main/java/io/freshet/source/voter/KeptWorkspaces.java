@@ -4,9 +4,11 @@ import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.core.storage.Slice;
 import io.freshet.source.execute.Workspace;
+import io.freshet.storage.SpillingMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,10 @@ final class KeptWorkspaces {
 
     long byteSize() {
         return valid.values().stream().mapToLong(Workspace::byteSize).sum();
+    }
+
+    void forEachMap(Consumer<SpillingMap> visitor) {
+        valid.values().forEach(workspace -> workspace.forEachMap(visitor));
     }
 
     /** Hands back the workspace, if it is still valid. */

@@ -7,9 +7,12 @@ import io.freshet.source.execute.Turn;
 import io.freshet.source.execute.Workspace;
 import io.freshet.source.log.Changes;
 import io.freshet.source.wire.WriterProtocol;
+import io.freshet.storage.SpillingMap;
+import io.freshet.storage.Storage;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Lane implements Committer.Guard {
     private final Env env;
+    private final Storage storage;
     private final ExecutionContext context;
     private final Proposer proposer;
     private final Committer committer;
@@ -51,12 +55,14 @@ final class Lane implements Committer.Guard {
 
     Lane(
             Env env,
+            Storage storage,
             ExecutionContext context,
             Proposer proposer,
             Committer committer,
             KeptWorkspaces kept,
             Runnable onJobEnded) {
         this.env = env;
+        this.storage = storage;
         this.context = context;
         this.proposer = proposer;
         this.committer = committer;
@@ -105,6 +111,12 @@ final class Lane implements Committer.Guard {
         }
     }
 
+    void forEachMap(Consumer<SpillingMap> visitor) {
+        if (current != null) {
+            current.job.workspace().forEachMap(visitor);
+        }
+    }
+
     void stop() {
         queue.clear();
         current = null;
@@ -113,7 +125,7 @@ final class Lane implements Committer.Guard {
     private void wake() {
         if (!awake) {
             awake = true;
-            env.schedule(Duration.ZERO, this::takeTurn);
+            env.schedule(Duration.ZERO, () -> storage.whenRoom(this::takeTurn));
         }
     }
 
@@ -128,6 +140,7 @@ final class Lane implements Committer.Guard {
                 finish(current);
             }
         }
+        storage.noteWritten(turn.spentBytes());
         awake = false;
         if (hasWork()) {
             wake();

@@ -14,6 +14,8 @@ import io.freshet.source.state.Table;
 import io.freshet.source.wire.FeedProtocol;
 import io.freshet.source.wire.ProbeProtocol;
 import io.freshet.source.wire.WriterProtocol;
+import io.freshet.storage.SpillingMap;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -41,10 +43,11 @@ final class Primary {
         // An earlier primary may have acknowledged any entry that this one inherited.
         this.acknowledgements = new Acknowledgements(env, database.point().head());
         this.proposer = new Proposer(env, group, database, acknowledgements);
-        this.scheduler = new Scheduler(env, database, proposer, acknowledgements, slice);
+        this.scheduler = new Scheduler(env, group.storage(), database, proposer, acknowledgements, slice);
         if (database.firstPiece() != 0) {
             proposer.propose(new LogEntry.Discard());
-        }
+}
+scheduler.purgeDropped();
     }
 
     long acknowledged() {
@@ -60,7 +63,8 @@ final class Primary {
     }
 
     Link.Listener<FeedProtocol.Request> acceptReplica(Link<FeedProtocol.Reply> link) {
-        FeedSession session = new FeedSession(env, link, group, window, this::committedImage);
+        FeedSession session =
+                new FeedSession(env, link, group, window, () -> committedImage(DatabaseImage.Purpose.COPY));
         feeds.add(session);
         return session;
     }
@@ -72,11 +76,16 @@ final class Primary {
     }
 
     /** The database without the transactions that are only proposed. */
-    DatabaseImage committedImage() {
+    DatabaseImage committedImage(DatabaseImage.Purpose purpose) {
         proposer.undoUncommitted();
-        DatabaseImage image = new DatabaseImage(database);
+        DatabaseImage image = new DatabaseImage(database, purpose);
         proposer.redoUncommitted();
         return image;
+    }
+
+    /** Lists the maps of open transactions. */
+    void forEachMap(Consumer<SpillingMap> visitor) {
+        scheduler.forEachMap(visitor);
     }
 
     /** Leaves the database as the committed log made it. Writers learn the fate of the rest from the next primary. */

@@ -17,6 +17,8 @@ import io.freshet.source.log.LogEntry;
 import io.freshet.source.state.Database;
 import io.freshet.source.state.Receipts;
 import io.freshet.source.wire.WriterProtocol;
+import io.freshet.storage.SpillingMap;
+import io.freshet.storage.Storage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -60,25 +62,35 @@ final class Scheduler {
     private boolean awaitingDisks;
     private boolean awaitingTurn;
 
-    Scheduler(Env env, Database database, Proposer proposer, Acknowledgements acknowledgements, TimeSlice slice) {
+    Scheduler(
+            Env env,
+            Storage storage,
+            Database database,
+            Proposer proposer,
+            Acknowledgements acknowledgements,
+            TimeSlice slice) {
         RecentWrites recentWrites = new RecentWrites();
         IndexAdvisor advisor = new IndexAdvisor(index -> {
             // Earlier changes were not recorded under the values of this column.
             recentWrites.recordEverything(proposer.head());
             proposer.propose(index);
         });
-        long maxTransactionBytes = env.config()
-                .setting("source.transaction_bytes", Runtime.getRuntime().maxMemory() / 5);
+        long maxTransactionBytes = env.config().setting("source.transaction_bytes", Long.MAX_VALUE);
         this.context = new ExecutionContext(database, recentWrites, advisor, maxTransactionBytes);
         this.env = env;
         this.proposer = proposer;
         this.slice = slice;
         this.clearance = new Clearance(database, proposer, this::runParked);
-        this.committer = new Committer(env, context, proposer, acknowledgements, kept, clearance);
-        this.lane = new Lane(env, context, proposer, committer, kept, this::runParked);
+        this.committer = new Committer(env, storage, context, proposer, acknowledgements, kept, clearance);
+        this.lane = new Lane(env, storage, context, proposer, committer, kept, this::runParked);
     }
 
-    void submit(Submission submission) {
+    /** Finishes the drops that an earlier primary began. */
+void purgeDropped() {
+for (Table table : context.database().tables()) { if (table.isRetired() && table.rowCount() > 0) { purge(table); } }
+}
+
+void submit(Submission submission) {
         Stamp stamp = submission.run().stamp();
         if (stamp.attempt() == Stamp.Attempt.INQUIRY) {
             forget(submission.transaction()::equals);
@@ -116,6 +128,11 @@ final class Scheduler {
         } else {
             env.schedule(ROOM_POLL, () -> whenRoom(then));
         }
+    }
+
+    void forEachMap(Consumer<SpillingMap> visitor) {
+        kept.forEachMap(visitor);
+        lane.forEachMap(visitor);
     }
 
     void stop() {
@@ -198,11 +215,14 @@ final class Scheduler {
             } else if (call.statement().isDrop()) {
                 context.database().table(call.statement().tableId()).retire();
                 proposer.propose(new LogEntry.Retire(call.statement().tableId()));
+if (!proposer.hasDiskRoom()) { purge(context.database().table(call.statement().tableId())); }
             }
         }
     }
 
-    private void awaitDisks() {
+    private void purge(Table table) { table.purge(); proposer.propose(new LogEntry.Purge(table.id())); }
+
+private void awaitDisks() {
         if (!awaitingDisks) {
             awaitingDisks = true;
             proposer.whenAcknowledged(() -> {

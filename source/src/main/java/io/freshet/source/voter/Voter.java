@@ -20,7 +20,9 @@ import io.freshet.source.state.Housekeeper;
 import io.freshet.source.wire.FeedProtocol;
 import io.freshet.source.wire.ProbeProtocol;
 import io.freshet.source.wire.WriterProtocol;
+import io.freshet.storage.SpillingMap;
 import java.time.Duration;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A source's state machine, and the primary on top of it during each leadership. */
@@ -42,9 +44,9 @@ public final class Voter implements StateMachine<LogPoint> {
         this.env = env;
         this.database = emptyDatabase(env);
         this.window = new EntryWindow(env);
-        this.housekeeper = new Housekeeper(env, () -> database);
         this.group = ReplicatedGroup.start(env, this);
-        group.serveWriters(WriterProtocol.PROTOCOL, link -> primary().acceptWriter(link));
+        this.housekeeper = new Housekeeper(env, group.storage(), () -> database);
+group.serveWriters(WriterProtocol.PROTOCOL, link -> primary().acceptWriter(link));
         group.serve(ProbeProtocol.PROTOCOL, link -> primary().acceptProbe(link));
         group.serve(FeedProtocol.PROTOCOL, link -> primary().acceptReplica(link));
         env.schedule(REHEARSAL_DELAY, () -> env.offload(Rehearsal::run, () -> {}));
@@ -72,25 +74,23 @@ public final class Voter implements StateMachine<LogPoint> {
 
     @Override
     public Checkpoint checkpoint() {
-        return primary == null ? new DatabaseImage(database) : primary.committedImage();
+        DatabaseImage.Purpose purpose = DatabaseImage.Purpose.CHECKPOINT;
+        return primary == null ? new DatabaseImage(database, purpose) : primary.committedImage(purpose);
+    }
+
+    @Override
+    public void forEachMap(Consumer<SpillingMap> visitor) {
+        database.forEachMap(visitor);
+        if (primary != null) {
+            primary.forEachMap(visitor);
+        }
     }
 
     @Override
     public Restore restore() {
         // The old tables go first, so that the heap need not hold both.
         install(emptyDatabase(env));
-        DatabaseLoader loader = new DatabaseLoader(Database.Use.VOTER);
-        return new Restore() {
-            @Override
-            public void accept(byte[] piece) {
-                loader.accept(piece);
-            }
-
-            @Override
-            public void finish() {
-                install(loader.finish());
-            }
-        };
+        return new DatabaseLoader(Database.Use.VOTER).then(this::install);
     }
 
     @Override

@@ -5,22 +5,31 @@ import io.freshet.core.storage.RowCounts;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.RowMultiset;
 import io.freshet.core.storage.Slice;
+import io.freshet.runtime.disk.DiskMap;
+import io.freshet.storage.MapOwner;
+import io.freshet.storage.MapPiece;
+import io.freshet.storage.MapPieces;
+import io.freshet.storage.SpillingMap;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A running sum of batches, which knows whether any row's count is negative. */
-public final class RowBag {
+public final class RowBag implements MapOwner {
     /** A change costs mostly cache misses, and this many rows have theirs together. */
     private static final int PREFETCHED_ROWS = 32;
 
+    private final SpillingMap map;
     private final RowMultiset rows;
     private long negatives;
 
     public RowBag() {
-        this(new RowMultiset(), 0);
+        this(new SpillingMap(), 0);
     }
 
-    private RowBag(RowMultiset rows, long negatives) {
-        this.rows = rows;
+    private RowBag(SpillingMap map, long negatives) {
+        this.map = map;
+        this.rows = new RowMultiset(map);
         this.negatives = negatives;
     }
 
@@ -43,7 +52,22 @@ public final class RowBag {
 
     /** A copy that shares its pages until either side changes them. */
     public RowBag fork() {
-        return new RowBag(rows.fork(), negatives);
+        return new RowBag(map.fork(), negatives);
+    }
+
+    @Override
+    public void forEachMap(Consumer<SpillingMap> visitor) {
+        visitor.accept(map);
+    }
+
+    /** The rows as they are now, for a checkpoint that has these maps on disk. No count may be negative. */
+    public Pieces<MapPiece> save(List<DiskMap> onDisk) {
+        return MapPieces.referringTo(onDisk, map.image())::next;
+    }
+
+    /** Takes the next piece that {@link #save} gave. */
+    public void load(MapPiece piece, List<DiskMap> onDisk) {
+        map.load(piece, onDisk);
     }
 
     /** The rows as they are now. Taking it copies none, and it can be read at leisure on any one thread. */

@@ -97,7 +97,7 @@ final class FeedSession implements Link.Listener<Feed.Request> {
         onClosed.accept(this);
     }
 
-    void onStep(AppliedStep step) {
+    void onStep(AppliedStep step, List<StoredView> unkept) {
         LiveFollowers.Riders riders = live.of(step.token());
         if (riders == null) {
             return;
@@ -105,6 +105,9 @@ final class FeedSession implements Link.Listener<Feed.Request> {
         if (!link.isWritable()) {
             pause(List.copyOf(riders.followers));
             return;
+        }
+        if (!unkept.isEmpty()) {
+            pause(followersOf(unkept));
         }
         if (step.byteSize() > MAX_STEP_BYTES) {
             pause(tooBigFor(step, riders));
@@ -122,10 +125,7 @@ final class FeedSession implements Link.Listener<Feed.Request> {
     }
 
     void onRegrouped(Collection<StoredView> views) {
-        pause(views.stream()
-                .map(view -> byView.get(view.id()))
-                .filter(Objects::nonNull)
-                .toList());
+        pause(followersOf(views));
         pump();
     }
 
@@ -133,6 +133,13 @@ final class FeedSession implements Link.Listener<Feed.Request> {
         busy.addAll(stalled);
         stalled.clear();
         pump();
+    }
+
+    private List<Follower> followersOf(Collection<StoredView> views) {
+        return views.stream()
+                .map(view -> byView.get(view.id()))
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     private List<Follower> tooBigFor(AppliedStep step, LiveFollowers.Riders riders) {

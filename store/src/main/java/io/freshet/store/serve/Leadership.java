@@ -62,11 +62,7 @@ public final class Leadership implements ShardListener {
             return holdUntilReopened(link);
         }
         PublisherSession session = new PublisherSession(
-                this,
-                link,
-                audit,
-                env.config().setting("store.data_bytes", Runtime.getRuntime().maxMemory() / 2),
-                publishers::remove);
+                this, link, audit, env.config().setting("store.data_bytes", Long.MAX_VALUE), publishers::remove);
         publishers.add(session);
         confirm(link, session::begin);
         return session;
@@ -97,8 +93,8 @@ public final class Leadership implements ShardListener {
     }
 
     @Override
-    public void onStep(AppliedStep step) {
-        feeds.forEach(feed -> feed.onStep(step));
+    public void onStep(AppliedStep step, List<StoredView> unkept) {
+        feeds.forEach(feed -> feed.onStep(step, unkept));
     }
 
     @Override

@@ -100,7 +100,7 @@ final class PublisherSession implements Link.Listener<Publishing.Request> {
         }
     }
 
-    /** A fill that exhausted the voters' memory would do so again each time that they replayed their logs. */
+    /** Whether a fill keeps the shard within its quota. */
     private boolean fits(Command.Apply piece) {
         if (!piece.replace() || piece.index() > 0 || piece.count() == 1) {
             return true;

@@ -2,6 +2,7 @@ package io.freshet.store.shard;
 
 import io.freshet.core.Moment;
 import io.freshet.core.codec.Codec;
+import io.freshet.storage.MapPiece;
 import io.freshet.store.ViewRef;
 import io.freshet.store.protocol.FencingToken;
 import io.freshet.store.protocol.Publishing;
@@ -11,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The format of a checkpoint: these parts, in the order of their declaration, packed into pieces. */
 sealed interface CheckpointPart {
-    int FORMAT = 2;
+    int FORMAT = 3;
+    int OLDEST_FORMAT = 2;
     Codec<Piece> CODEC = Codec.of(Piece.class);
 
     record Piece(int format, List<CheckpointPart> parts) {}
@@ -22,6 +24,9 @@ sealed interface CheckpointPart {
 
     record SavedView(ViewRef ref, @Nullable Moment moment) implements CheckpointPart {}
 
+    record Contents(long view, MapPiece piece) implements CheckpointPart {}
+
+    /** Format 2's form of {@link Contents}. */
     record Rows(ViewDelta rows) implements CheckpointPart {}
 
     record SavedLease(

@@ -26,17 +26,20 @@ public final class History {
     /**
      * How much history a voter keeps.
      *
-     * @param minAge steps this young are kept whatever their size, so that a huge one doesn't strand every follower
+     * @param minAge steps this young are kept beyond {@code maxBytes}, so that a burst doesn't strand every follower
+     * @param maxStepBytes the most that is kept of one step. Twice this is all that a burst may add.
      */
-    public record Limits(long maxBytes, Duration maxAge, Duration minAge) {
+    public record Limits(long maxBytes, Duration maxAge, Duration minAge, long maxStepBytes) {
         private static final long DEFAULT_MAX_BYTES = 512L << 20;
 
         public static Limits of(ClusterConfig config) {
-            long affordable = Math.min(DEFAULT_MAX_BYTES, Runtime.getRuntime().maxMemory() / 4);
+            long heap = Runtime.getRuntime().maxMemory();
+            long affordable = Math.min(DEFAULT_MAX_BYTES, heap / 8);
             return new Limits(
                     config.setting("store.history_bytes", affordable),
                     Duration.ofSeconds(config.setting("store.history_seconds", 900)),
-                    Duration.ofSeconds(config.setting("store.history_min_seconds", 5)));
+                    Duration.ofSeconds(config.setting("store.history_min_seconds", 5)),
+                    config.setting("store.step_bytes", heap / 16));
         }
     }
 
@@ -51,6 +54,10 @@ public final class History {
 
     public long byteSize() {
         return byteSize;
+    }
+
+    long maxStepBytes() {
+        return limits.maxStepBytes;
     }
 
     void append(Timeline timeline, AppliedStep step) {
@@ -83,7 +90,8 @@ public final class History {
     }
 
     private boolean isExpired(AppliedStep step) {
-        return isOlderThan(step, byteSize > limits.maxBytes ? limits.minAge : limits.maxAge);
+        return byteSize - limits.maxBytes > 2 * limits.maxStepBytes
+                || isOlderThan(step, byteSize > limits.maxBytes ? limits.minAge : limits.maxAge);
     }
 
     private boolean isOlderThan(AppliedStep step, Duration age) {

@@ -1,14 +1,17 @@
 package io.freshet.store.shard;
 
 import io.freshet.core.Moment;
+import io.freshet.storage.MapOwner;
+import io.freshet.storage.SpillingMap;
 import io.freshet.store.protocol.Command;
 import io.freshet.store.protocol.Result;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one shard, and the commands that change it. */
-public final class Shard {
+public final class Shard implements MapOwner {
     private final ShardListener listener;
     private final ViewDirectory directory;
     private final LeaseTable leases;
@@ -48,6 +51,17 @@ public final class Shard {
 
     public History history() {
         return history;
+    }
+
+    @Override
+    public void forEachMap(Consumer<SpillingMap> visitor) {
+        directory.all().forEach(view -> view.contents().forEachMap(visitor));
+        for (Lease lease : leases.all()) {
+            Staging staging = lease.staging();
+            if (staging != null) {
+                staging.forEachMap(visitor);
+            }
+        }
     }
 
     /** Whether a {@link Command.Reopen} has accounted for all these restores. */

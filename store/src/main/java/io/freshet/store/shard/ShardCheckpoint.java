@@ -1,6 +1,7 @@
 package io.freshet.store.shard;
 
 import io.freshet.consensus.Checkpoint;
+import io.freshet.runtime.disk.DiskMap;
 import io.freshet.store.protocol.FencingToken;
 import io.freshet.store.protocol.ViewDelta;
 import io.freshet.store.rows.Pieces;
@@ -25,6 +26,7 @@ public final class ShardCheckpoint implements Checkpoint {
     private static final int PIECE_BYTES = 1 << 20;
     private static final int METADATA_BYTES = 256;
 
+    private final List<DiskMap> maps = new ArrayList<>();
     private final Pieces<CheckpointPart> parts;
 
     public ShardCheckpoint(Shard shard) {
@@ -57,12 +59,18 @@ public final class ShardCheckpoint implements Checkpoint {
     }
 
     @Override
+    public List<DiskMap> maps() {
+        return maps;
+    }
+
+    @Override
     public boolean isThreadSafe() {
         return true;
     }
 
     private static long byteSize(CheckpointPart part) {
         return switch (part) {
+            case CheckpointPart.Contents contents -> contents.piece().packedBytes() + METADATA_BYTES;
             case Rows(ViewDelta rows) -> rows.byteSize();
             case StagedRows staged -> staged.rows().byteSize();
             case StepRows(ViewDelta rows) -> rows.byteSize();
@@ -82,11 +90,11 @@ public final class ShardCheckpoint implements Checkpoint {
                 .toList());
     }
 
-    private static Pieces<CheckpointPart> contents(StoredView view) {
+    private Pieces<CheckpointPart> contents(StoredView view) {
         long id = view.id();
         return Pieces.concat(List.of(
                 Pieces.one(new SavedView(view.ref(), view.moment())),
-                view.snapshot().map(rows -> new Rows(new ViewDelta(id, rows)))));
+                view.contents().save(maps).map(piece -> new CheckpointPart.Contents(id, piece))));
     }
 
     private static Pieces<CheckpointPart> lease(Lease lease) {

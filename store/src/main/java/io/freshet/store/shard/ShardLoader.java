@@ -1,6 +1,8 @@
 package io.freshet.store.shard;
 
 import io.freshet.core.Check;
+import io.freshet.runtime.disk.DiskMap;
+import io.freshet.storage.MapPiece;
 import io.freshet.store.protocol.FencingToken;
 import io.freshet.store.protocol.Publishing;
 import io.freshet.store.protocol.ViewDelta;
@@ -26,6 +28,7 @@ public final class ShardLoader {
     private final ShardListener listener;
     private final Map<FencingToken, Timeline> timelines = new HashMap<>();
     private final List<ViewDelta> stepRows = new ArrayList<>();
+    private List<DiskMap> onDisk = List.of();
     private Shard shard;
 
     public ShardLoader(History.Limits limits, ShardListener listener) {
@@ -34,9 +37,17 @@ public final class ShardLoader {
         this.shard = new Shard(limits, listener);
     }
 
+    /** Takes the checkpoint's maps on disk, before any piece. */
+    public void open(List<DiskMap> maps) {
+        onDisk = maps;
+    }
+
     public void accept(byte[] bytes) {
         CheckpointPart.Piece piece = CheckpointPart.CODEC.decode(bytes);
-        Check.that(piece.format() == CheckpointPart.FORMAT, "a store checkpoint has unknown format %d", piece.format());
+        Check.that(
+                piece.format() >= CheckpointPart.OLDEST_FORMAT && piece.format() <= CheckpointPart.FORMAT,
+                "a store checkpoint has unknown format %d",
+                piece.format());
         piece.parts().forEach(this::load);
     }
 
@@ -51,6 +62,8 @@ public final class ShardLoader {
                 shard = new Shard(limits, listener, header.directory(), header.lastToken(), header.opening());
             case SavedTimeline saved -> timelines.put(saved.token(), new Timeline(saved.token(), saved.evicted()));
             case SavedView saved -> shard.directory().add(new StoredView(saved.ref(), saved.moment()));
+            case CheckpointPart.Contents(long view, MapPiece piece) ->
+                view(view).contents().load(piece, onDisk);
             case Rows(ViewDelta rows) -> view(rows.view()).contents().add(rows.rows());
             case SavedLease saved -> loadLease(saved);
             case StagedRows(FencingToken token, ViewDelta rows) -> {
@@ -68,7 +81,7 @@ public final class ShardLoader {
         Lease lease = new Lease(timeline(holder.token()), holder.run(), holder.rank(), saved.moment());
         lease.count(holder.progress(), saved.uses() - holder.progress());
         if (saved.staging() != null) {
-            lease.setStaging(new Staging(saved.staging(), saved.stagedPieces()));
+            lease.setStaging(new Staging(saved.staging(), saved.stagedPieces(), limits.maxStepBytes()));
         }
         shard.leases()
                 .install(

@@ -1,24 +1,29 @@
 package io.freshet.store.shard;
 
 import io.freshet.core.row.RowBatch;
+import io.freshet.storage.MapOwner;
+import io.freshet.storage.SpillingMap;
 import io.freshet.store.protocol.Command;
 import io.freshet.store.protocol.ViewDelta;
-import io.freshet.store.rows.Batches;
 import io.freshet.store.rows.Pieces;
 import io.freshet.store.rows.RowBag;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A step that arrives in pieces. Each piece is applied as it comes, to a draft of the view's contents, so the last one
  * only has to swap the drafts in. It belongs to one lease, so two holders' pieces can never mix.
  */
-final class Staging {
+final class Staging implements MapOwner {
     private final Mark mark;
     private final Map<StoredView, Draft> drafts = new LinkedHashMap<>();
+    private final long maxKeptBytes;
+    private long listedBytes;
     private int pieces;
 
     /** What identifies a step within its lease. */
@@ -28,7 +33,15 @@ final class Staging {
         }
     }
 
-    Staging(Mark mark, int pieces) {
+    /**
+     * What a step changed.
+     *
+     * @param unkept the views whose changes were too many to keep in memory, and are not among the deltas
+     */
+    record Installed(List<ViewDelta> deltas, List<StoredView> unkept) {}
+
+    Staging(Mark mark, int pieces, long maxKeptBytes) {
+        this.maxKeptBytes = maxKeptBytes;
         this.mark = mark;
         this.pieces = pieces;
     }
@@ -51,7 +64,18 @@ final class Staging {
     }
 
     void add(StoredView view, RowBatch rows) {
-        draftOf(view).add(rows);
+        Draft draft = draftOf(view);
+        long before = draft.listedBytes();
+        draft.add(rows);
+        if (listedBytes > maxKeptBytes) {
+            draft.unlist();
+        }
+        listedBytes += draft.listedBytes() - before;
+    }
+
+    @Override
+    public void forEachMap(Consumer<SpillingMap> visitor) {
+        drafts.values().forEach(draft -> draft.forEachMap(visitor));
     }
 
     void forget(StoredView view) {
@@ -67,14 +91,24 @@ final class Staging {
                 .orElse(null);
     }
 
-    /** Makes the drafts the views' contents, and returns what that changed. */
-    List<ViewDelta> install() {
-        List<ViewDelta> deltas = new ArrayList<>();
-        drafts.forEach((view, draft) -> {
-            draft.difference().forEach(rows -> deltas.add(new ViewDelta(view.id(), rows)));
+    /** Makes the drafts the views' contents. The smallest differences are kept first. */
+    Installed install() {
+        Installed installed = new Installed(new ArrayList<>(), new ArrayList<>());
+        long room = maxKeptBytes;
+        for (Map.Entry<StoredView, Draft> each : drafts.entrySet().stream()
+                .sorted(Comparator.comparingLong(entry -> entry.getValue().differenceBytes()))
+                .toList()) {
+            StoredView view = each.getKey();
+            Draft draft = each.getValue();
+            room -= draft.differenceBytes();
+            if (room < 0) {
+                installed.unkept.add(view);
+            } else {
+                draft.difference().forEach(rows -> installed.deltas.add(new ViewDelta(view.id(), rows)));
+            }
             view.setContents(draft.contents());
-        });
-        return deltas;
+        }
+        return installed;
     }
 
     /** Deltas that would stage the same again, to be read on any thread. */
@@ -87,56 +121,10 @@ final class Staging {
     private Draft draftOf(StoredView view) {
         return drafts.computeIfAbsent(view, _ -> {
             if (!mark.replace()) {
-                return new Amendment(view.contents().fork(), new ArrayList<>());
+                return new Draft.Amendment(view.contents().fork());
             }
-            return new Replacement(
+            return new Draft.Replacement(
                     new RowBag(), view.moment() == null ? null : view.contents().fork());
         });
-    }
-
-    private sealed interface Draft {
-        RowBag contents();
-
-        void add(RowBatch rows);
-
-        List<RowBatch> difference();
-
-        Pieces<RowBatch> received();
-    }
-
-    private record Amendment(RowBag contents, List<RowBatch> difference) implements Draft {
-        @Override
-        public void add(RowBatch rows) {
-            contents.add(rows);
-            difference.add(rows);
-        }
-
-        @Override
-        public Pieces<RowBatch> received() {
-            return Pieces.of(List.copyOf(difference));
-        }
-    }
-
-    /** @param surplus the old contents less the new so far; null for a first fill, which nobody needs as a delta */
-    private record Replacement(RowBag contents, @Nullable RowBag surplus) implements Draft {
-        @Override
-        public void add(RowBatch rows) {
-            contents.add(rows);
-            if (surplus != null) {
-                surplus.subtract(rows);
-            }
-        }
-
-        @Override
-        public List<RowBatch> difference() {
-            return surplus == null
-                    ? List.of()
-                    : surplus.snapshot().map(Batches::negate).toList();
-        }
-
-        @Override
-        public Pieces<RowBatch> received() {
-            return contents.snapshot();
-        }
     }
 }

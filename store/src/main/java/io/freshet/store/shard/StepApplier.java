@@ -86,13 +86,13 @@ final class StepApplier {
                 return new Result.NegativeCount(viewOf(delta).ref().name());
             }
         }
-        return commit(lease, piece, deltas);
+        return commit(lease, piece, deltas, List.of());
     }
 
     private Result applyStaged(Lease lease, Command.Apply piece, List<ViewDelta> deltas) {
         Staging staging = lease.staging();
         if (staging == null) {
-            staging = new Staging(Staging.Mark.of(piece), 0);
+            staging = new Staging(Staging.Mark.of(piece), 0, history.maxStepBytes());
             lease.setStaging(staging);
         }
         for (ViewDelta delta : deltas) {
@@ -113,17 +113,19 @@ final class StepApplier {
                     .filter(view -> isMoved(view, lease, piece.to()))
                     .forEach(staging::include);
         }
-        return commit(lease, piece, staging.install());
+        Staging.Installed installed = staging.install();
+        return commit(lease, piece, installed.deltas(), installed.unkept());
     }
 
-    private Result commit(Lease lease, Command.Apply piece, List<ViewDelta> deltas) {
+    private Result commit(Lease lease, Command.Apply piece, List<ViewDelta> deltas, List<StoredView> unkept) {
         AppliedStep step = AppliedStep.of(lease.token(), piece.to(), deltas);
         lease.count(1, 0);
         lease.advance(piece.to());
         history.append(lease.timeline(), step);
         List<StoredView> pickedUp = lease.pickUpWaiting();
+        unkept.forEach(view -> view.forgetPast(lease.timeline(), piece.to()));
         if (!piece.replace()) {
-            listener.onStep(step);
+            listener.onStep(step, unkept);
         }
         Collection<StoredView> regrouped = piece.replace() ? lease.views() : pickedUp;
         if (!regrouped.isEmpty()) {

@@ -82,6 +82,12 @@ public final class StoredView {
         lease = next;
     }
 
+    /** Leaves it no steps before this moment of its lease, so that whoever is behind needs a snapshot. */
+    void forgetPast(Timeline timeline, Moment now) {
+        lineage.stretches().clear();
+        lineage.open(timeline, now);
+    }
+
     /** Starts to move with its lease, whose next step leads on from {@code start}. */
     void ride(Timeline timeline, Moment start) {
         lineage.open(timeline, start);

@@ -33,13 +33,14 @@ class ShardTest {
     private static final Result ALREADY = new Result.AlreadyApplied();
     private static final ShardListener NOBODY = new ShardListener() {
         @Override
-        public void onStep(AppliedStep step) {}
+        public void onStep(AppliedStep step, List<StoredView> unkept) {}
 
         @Override
         public void onRegrouped(Collection<StoredView> views) {}
     };
 
-    private History.Limits limits = new History.Limits(1 << 20, Duration.ofSeconds(100), Duration.ofSeconds(2));
+    private History.Limits limits =
+            new History.Limits(1 << 20, Duration.ofSeconds(100), Duration.ofSeconds(2), 1 << 20);
     private Shard shard = new Shard(limits, NOBODY);
     private FencingToken token;
 
@@ -184,7 +185,7 @@ class ShardTest {
         assertThat(changesSince(A, 100)).hasSize(100);
         assertThat(changesSince(A, 99)).isNull();
 
-        limits = new History.Limits(1, limits.maxAge(), limits.minAge());
+        limits = new History.Limits(1, limits.maxAge(), limits.minAge(), limits.maxStepBytes());
         step(token, 200, 201);
         assertThat(changesSince(A, 199)).hasSize(1);
         assertThat(changesSince(A, 198)).isNull();
@@ -192,7 +193,7 @@ class ShardTest {
 
     @Test
     void aCheckpointHoldsOnlyTheNewestQuarterOfTheAllowedHistory() {
-        limits = new History.Limits(40_000, limits.maxAge(), limits.minAge());
+        limits = new History.Limits(40_000, limits.maxAge(), limits.minAge(), limits.maxStepBytes());
         for (long seq = 10; seq < 60; seq++) {
             step(token, seq, seq + 1, delta(A, seq));
         }

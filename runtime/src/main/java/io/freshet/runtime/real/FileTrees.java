@@ -1,4 +1,4 @@
-package io.freshet.cli.cluster;
+package io.freshet.runtime.real;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;

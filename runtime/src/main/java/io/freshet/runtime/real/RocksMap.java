@@ -1,0 +1,194 @@
+package io.freshet.runtime.real;
+
+import io.freshet.core.storage.RowMapView;
+import io.freshet.core.storage.Slice;
+import io.freshet.runtime.disk.DiskException;
+import io.freshet.runtime.disk.DiskMap;
+import java.io.IOException;
+import java.lang.ref.Cleaner;
+import java.lang.ref.Reference;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.EnvOptions;
+import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.SstFileWriter;
+
+/** One RocksDB, whose keys are four bytes of place and then the key. */
+final class RocksMap implements DiskMap {
+    /** Snapshots are read on any thread for any time, so only the collector knows when one may be closed. */
+    private static final Cleaner CLEANER = Cleaner.create();
+
+    /** Each uncompacted file costs every lookup a search, so beyond this many a write waits. */
+    private static final int MAX_UNCOMPACTED_FILES = 16;
+
+    private static final Duration COMPACTION_POLL = Duration.ofMillis(10);
+
+    private final RocksMaps maps;
+    private final Database database;
+
+    /** It is closed and deleted when the map and all its snapshots have let go. */
+    private record Database(RocksDB rocks, Path folder, AtomicInteger holders) {
+        void release() {
+            if (holders.decrementAndGet() == 0) {
+                rocks.close();
+                RocksMaps.delete(folder);
+            }
+        }
+    }
+
+    RocksMap(RocksMaps maps, Path folder) throws IOException, RocksDBException {
+        this.maps = maps;
+        this.database = new Database(RocksDB.open(maps.options(), folder.toString()), folder, new AtomicInteger(1));
+        CLEANER.register(this, database::release);
+    }
+
+    @Override
+    public void write(Consumer<Writer> changes) {
+        Path file = maps.nextFolder();
+        hold("write", this, () -> {
+            awaitCompaction();
+            if (writeFile(file, changes)) {
+                try (IngestExternalFileOptions moving = new IngestExternalFileOptions().setMoveFiles(true)) {
+                    database.rocks.ingestExternalFile(List.of(file.toString()), moving);
+                }
+            }
+            return Files.deleteIfExists(file);
+        });
+    }
+
+    @Override
+    public Snapshot snapshot() {
+        return hold("read", this, View::new);
+    }
+
+    @Override
+    public DiskMap copy() {
+        Path folder = maps.nextFolder();
+        return hold("copy", this, () -> {
+            linkInto(folder);
+            return new RocksMap(maps, folder);
+        });
+    }
+
+    /** Makes a folder that opens as this map is now, out of synced files and hard links. */
+    void linkInto(Path folder) throws RocksDBException {
+        try (Checkpoint checkpoint = Checkpoint.create(database.rocks)) {
+            checkpoint.createCheckpoint(folder.toString());
+        } finally {
+            Reference.reachabilityFence(this);
+        }
+    }
+
+    /** Reads every block. */
+    void verify() throws RocksDBException {
+        try {
+            database.rocks.verifyChecksum();
+        } finally {
+            Reference.reachabilityFence(this);
+        }
+    }
+
+    private void awaitCompaction() throws RocksDBException {
+        while (Integer.parseInt(database.rocks.getProperty("rocksdb.num-files-at-level0")) > MAX_UNCOMPACTED_FILES
+                && database.rocks.getLongProperty("rocksdb.background-errors") == 0) {
+            LockSupport.parkNanos(COMPACTION_POLL.toNanos());
+        }
+    }
+
+    /** Returns false if there were no changes, of which RocksDB can't make a file. */
+    private boolean writeFile(Path file, Consumer<Writer> changes) throws IOException, RocksDBException {
+        try (EnvOptions plain = new EnvOptions().setBytesPerSync(1 << 20);
+                SstFileWriter out = new SstFileWriter(plain, maps.options())) {
+            out.open(file.toString());
+            boolean[] any = {false};
+            changes.accept((place, key, value) -> {
+                any[0] = true;
+                try {
+                    if (value == null) {
+                        out.delete(keyOf(place, key));
+                    } else {
+                        out.put(keyOf(place, key), value.toBytes());
+                    }
+                } catch (RocksDBException e) {
+                    throw new DiskException("cannot write " + file + ": " + e.getMessage(), e);
+                }
+            });
+            if (any[0]) {
+                out.finish();
+            }
+            return any[0];
+        }
+    }
+
+    /** Keeps the cleaner away from {@code holder} while native code uses what it holds. */
+    private <T extends @Nullable Object> T hold(String verb, Object holder, RocksMaps.Work<T> work) {
+        try {
+            return RocksMaps.attempt(verb, database.folder, work);
+        } finally {
+            Reference.reachabilityFence(holder);
+        }
+    }
+
+    private static byte[] keyOf(long place, Slice key) {
+        return ByteBuffer.allocate(Integer.BYTES + key.length())
+                .putInt((int) place)
+                .put(key.data(), key.offset(), key.length())
+                .array();
+    }
+
+    private final class View implements Snapshot {
+        private final org.rocksdb.Snapshot snapshot = database.rocks.getSnapshot();
+        private final ReadOptions lookups = new ReadOptions().setSnapshot(snapshot);
+
+        View() {
+            database.holders.incrementAndGet();
+            CLEANER.register(this, releasing(database, snapshot, lookups));
+        }
+
+        private static Runnable releasing(Database database, org.rocksdb.Snapshot snapshot, ReadOptions lookups) {
+            return () -> {
+                lookups.close();
+                database.rocks.releaseSnapshot(snapshot);
+                database.release();
+            };
+        }
+
+        @Override
+        public @Nullable Slice get(long place, Slice key) {
+            byte[] value = hold("read", this, () -> database.rocks.get(lookups, keyOf(place, key)));
+            return value == null ? null : Slice.of(value);
+        }
+
+        @Override
+        public void scan(long from, long to, RowMapView.Visitor visitor) {
+            hold("read", this, () -> {
+                // The bound keeps a search from walking through the removed keys beyond it.
+                try (org.rocksdb.Slice end = new org.rocksdb.Slice(keyOf(to, Slice.EMPTY));
+                        ReadOptions once =
+                                new ReadOptions().setSnapshot(snapshot).setFillCache(false);
+                        RocksIterator entries = database.rocks.newIterator(
+                                to < RowMapView.END ? once.setIterateUpperBound(end) : once)) {
+                    for (entries.seek(keyOf(from, Slice.EMPTY)); entries.isValid(); entries.next()) {
+                        byte[] key = entries.key();
+                        visitor.visit(
+                                new Slice(key, Integer.BYTES, key.length - Integer.BYTES), Slice.of(entries.value()));
+                    }
+                    entries.status();
+                }
+                return visitor;
+            });
+        }
+    }
+}

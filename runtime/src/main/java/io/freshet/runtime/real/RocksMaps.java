@@ -1,0 +1,182 @@
+package io.freshet.runtime.real;
+
+import io.freshet.core.Hashing;
+import io.freshet.runtime.disk.DiskException;
+import io.freshet.runtime.disk.DiskMap.SavedFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.CompressionType;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's maps on disk: a RocksDB each, in a scratch folder, sharing one cache and two threads that compact. RocksDB is
+ * loaded with the first map, so a node whose state fits in its memory never pays for it.
+ */
+final class RocksMaps {
+    private static final Logger LOG = LoggerFactory.getLogger(RocksMaps.class);
+    private static final long MIN_CACHE_BYTES = 16 << 20;
+    private static final int HEAP_PER_CACHE_BYTE = 8;
+    private static final int BLOOM_BITS_PER_KEY = 10;
+    private static final int MAX_OPEN_FILES = 512;
+
+    private final Path scratch;
+    private final AtomicLong folders = new AtomicLong();
+    private @Nullable Options options;
+
+    interface Work<T extends @Nullable Object> {
+        T run() throws IOException, RocksDBException;
+    }
+
+    RocksMaps(Path scratch) {
+        this.scratch = scratch;
+    }
+
+    static <T extends @Nullable Object> T attempt(String verb, Path path, Work<T> work) {
+        try {
+            return work.run();
+        } catch (IOException | RocksDBException e) {
+            throw new DiskException("cannot " + verb + " " + path + ": " + e.getMessage(), e);
+        }
+    }
+
+    static void delete(Path folder) {
+        attempt("delete", folder, () -> {
+            FileTrees.delete(folder);
+            return folder;
+        });
+    }
+
+    void clear() {
+        delete(scratch);
+    }
+
+    RocksMap create() {
+        Path folder = nextFolder();
+        return attempt("create", folder, () -> new RocksMap(this, folder));
+    }
+
+    List<SavedFile> save(RocksMap map, Function<String, Path> placeOf) {
+        Path links = nextFolder();
+        return attempt("save", links, () -> {
+            map.linkInto(links);
+            List<SavedFile> saved = new ArrayList<>();
+            try (Stream<Path> files = Files.list(links)) {
+                for (Path file : files.sorted().toList()) {
+                    String name = links.relativize(file).toString();
+                    saved.add(new SavedFile(name, Files.size(file), checksumOf(name, file)));
+                    Files.move(file, placeOf.apply(name));
+                }
+            }
+            Files.delete(links);
+            return saved;
+        });
+    }
+
+    @Nullable
+    RocksMap open(List<SavedFile> files, Function<String, Path> placeOf) {
+        Path folder = nextFolder();
+        return RocksMaps.<@Nullable RocksMap>attempt("open", folder, () -> {
+            Files.createDirectories(folder);
+            for (SavedFile saved : files) {
+                Path file = placeOf.apply(saved.name());
+                if (!Files.exists(file)
+                        || Files.size(file) != saved.size()
+                        || checksumOf(saved.name(), file) != saved.checksum()) {
+                    LOG.warn("{} is damaged or missing. Check the disk.", file);
+                    FileTrees.delete(folder);
+                    return null;
+                }
+                if (isTable(saved.name())) {
+                    Files.createLink(folder.resolve(saved.name()), file);
+                } else {
+                    Files.copy(file, folder.resolve(saved.name()));
+                }
+            }
+            return openVerified(folder);
+        });
+    }
+
+    Path nextFolder() {
+        return scratch.resolve(Long.toString(folders.incrementAndGet()));
+    }
+
+    synchronized Options options() throws IOException {
+        if (options == null) {
+            Files.createDirectories(scratch);
+            // By default the library is unpacked among the machine's temporary files, where a kill would leave it.
+            NativeLibraryLoader.getInstance().loadLibrary(scratch.toString());
+            options = newOptions();
+        }
+        return options;
+    }
+
+    private @Nullable RocksMap openVerified(Path folder) throws IOException, RocksDBException {
+        try {
+            RocksMap map = new RocksMap(this, folder);
+            map.verify();
+            return map;
+        } catch (RocksDBException e) {
+            if (e.getStatus() == null || e.getStatus().getCode() == Status.Code.IOError) {
+                throw e;
+            }
+            LOG.warn("A saved map is damaged: {}. Check the disk.", e.getMessage());
+            return null;
+        }
+    }
+
+    /** A table's file never changes, and its blocks have checksums. */
+    private static boolean isTable(String name) {
+        return name.endsWith(".sst");
+    }
+
+    /** RocksDB takes damage at the end of its manifest for a torn write, and would silently open an earlier state. */
+    private static long checksumOf(String name, Path file) throws IOException {
+        return isTable(name) ? 0 : Hashing.hash(Files.readAllBytes(file));
+    }
+
+    /** Changes arrive as whole sorted files, so there is no write buffer and no log to tune. */
+    private static Options newOptions() {
+        long cacheBytes = Math.max(MIN_CACHE_BYTES, Runtime.getRuntime().maxMemory() / HEAP_PER_CACHE_BYTE);
+        BlockBasedTableConfig tables = new BlockBasedTableConfig()
+                .setBlockCache(new LRUCache(cacheBytes, 2))
+                .setFilterPolicy(new BloomFilter(BLOOM_BITS_PER_KEY))
+                .setIndexType(IndexType.kTwoLevelIndexSearch)
+                .setPartitionFilters(true)
+                .setCacheIndexAndFilterBlocks(true);
+        Options options = new Options()
+                .setCreateIfMissing(true)
+                .setTableFormatConfig(tables)
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setMaxBytesForLevelMultiplier(6)
+                .setMaxBackgroundJobs(2)
+                .setMaxOpenFiles(MAX_OPEN_FILES)
+                .setMaxFileOpeningThreads(1)
+                .setBytesPerSync(1 << 20)
+                .setAllowFAllocate(false)
+                .setWriteBufferSize(1 << 20)
+                .setMaxManifestFileSize(1 << 20)
+                .setInfoLogLevel(InfoLogLevel.ERROR_LEVEL)
+                .setKeepLogFileNum(1)
+                .setStatsDumpPeriodSec(0)
+                .setStatsPersistPeriodSec(0);
+        options.getEnv().setBackgroundThreads(2);
+        return options;
+    }
+}

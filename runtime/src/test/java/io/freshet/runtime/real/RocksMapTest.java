@@ -1,0 +1,124 @@
+package io.freshet.runtime.real;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.core.storage.RowMapView;
+import io.freshet.core.storage.Slice;
+import io.freshet.runtime.disk.Disk;
+import io.freshet.runtime.disk.DiskMap;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+class RocksMapTest {
+    private static final int ENTRIES = 5000;
+    private static final long PLACES_APART = RowMapView.END / ENTRIES;
+    private static final String SAVED = "saved/one-";
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void snapshotsCopiesAndSavedMapsKeepTheirOwnContents() {
+        Disk disk = new FolderDisk(folder);
+        DiskMap map = disk.newMap();
+        write(map, 1, "first");
+        DiskMap.Snapshot first = map.snapshot();
+        DiskMap copy = map.copy();
+        List<DiskMap.SavedFile> files = disk.saveMap(map, SAVED);
+        write(map, 2, null);
+        write(copy, 1, "second");
+        map.write(_ -> {});
+
+        assertThat(valuesOf(first)).hasSize(ENTRIES).containsOnly("first");
+        assertThat(valuesOf(map.snapshot())).hasSize(ENTRIES / 2).containsOnly("first");
+        assertThat(valuesOf(copy.snapshot())).hasSize(ENTRIES).containsOnly("second");
+        assertThat(map.snapshot().get(0, keyOf(0))).isNull();
+        assertThat(first.get(0, keyOf(0))).isEqualTo(slice("first"));
+        for (int twice = 0; twice < 2; twice++) {
+            DiskMap opened = disk.openMap(SAVED, files);
+            assertThat(valuesOf(opened.snapshot())).hasSize(ENTRIES).containsOnly("first");
+            write(opened, 1, "third");
+        }
+    }
+
+    @Test
+    void aScanStopsAtItsPlaces() {
+        DiskMap map = new FolderDisk(folder).newMap();
+        write(map, 1, "value");
+        List<Slice> keys = new ArrayList<>();
+        map.snapshot().scan(4000 * PLACES_APART, 4002 * PLACES_APART, (key, _) -> keys.add(key));
+        assertThat(keys).containsExactly(keyOf(4000), keyOf(4001));
+    }
+
+    @Test
+    void noFlippedBitOrMissingFileChangesWhatOpens() throws IOException {
+        Disk disk = new FolderDisk(folder);
+        DiskMap map = disk.newMap();
+        write(map, 1, "first");
+        write(map, 1, "second");
+        List<DiskMap.SavedFile> files = disk.saveMap(map, SAVED);
+        int refused = 0;
+        for (DiskMap.SavedFile saved : files) {
+            Path file = folder.resolve(SAVED + saved.name());
+            byte[] sound = Files.readAllBytes(file);
+            for (int at = sound.length - 1; at >= 0; at -= 1 + sound.length / 7) {
+                byte[] spoiled = sound.clone();
+                spoiled[at] ^= 4;
+                Files.delete(file);
+                Files.write(file, spoiled);
+                DiskMap opened = disk.openMap(SAVED, files);
+                if (opened == null) {
+                    refused++;
+                } else {
+                    assertThat(valuesOf(opened.snapshot())).hasSize(ENTRIES).containsOnly("second");
+                }
+            }
+            Files.delete(file);
+            assertThat(disk.openMap(SAVED, files)).isNull();
+            Files.write(file, sound);
+        }
+        assertThat(refused).isGreaterThan(files.size());
+        assertThat(disk.openMap(SAVED, files)).isNotNull();
+    }
+
+    @Test
+    @Timeout(60)
+    void aMapsFilesGoWhenNothingCanReachIt() throws InterruptedException {
+        Disk disk = new FolderDisk(folder);
+        write(disk.newMap(), 1, "value");
+        while (Files.exists(folder.resolve("scratch/1"))) {
+            disk.reclaimMaps();
+            Thread.sleep(10);
+        }
+        assertThat(folder.resolve("scratch")).isDirectoryNotContaining(Files::isDirectory);
+    }
+
+    private static void write(DiskMap map, int stride, String value) {
+        map.write(writer -> {
+            for (int entry = 0; entry < ENTRIES; entry += stride) {
+                writer.write(entry * PLACES_APART, keyOf(entry), value == null ? null : slice(value));
+            }
+        });
+    }
+
+    private static List<String> valuesOf(DiskMap.Snapshot snapshot) {
+        List<String> values = new ArrayList<>();
+        snapshot.scan(0, RowMapView.END, (_, value) -> values.add(new String(value.toBytes(), StandardCharsets.UTF_8)));
+        return values;
+    }
+
+    private static Slice keyOf(int entry) {
+        return slice("key " + entry);
+    }
+
+    private static Slice slice(String text) {
+        return Slice.of(text.getBytes(StandardCharsets.UTF_8));
+    }
+}

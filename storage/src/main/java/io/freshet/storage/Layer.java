@@ -1,0 +1,51 @@
+package io.freshet.storage;
+
+import io.freshet.core.storage.RowMapView;
+import io.freshet.core.storage.Slice;
+import io.freshet.runtime.disk.DiskMap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Changes in memory: the entries that were put, and the keys that were removed from what lies below. None is in both. */
+record Layer(RowMapView rows, RowMapView removed) {
+    /** What a page spends on each entry beyond its bytes, and the room that it keeps to grow into. */
+    private static final int ENTRY_BYTES = 20;
+
+    private static final double GROWING_ROOM = 1.25;
+
+    private record Change(long place, Slice key, @Nullable Slice value) implements Comparable<Change> {
+        @Override
+        public int compareTo(Change other) {
+            return place != other.place ? Long.compare(place, other.place) : key.compareUnsigned(other.key);
+        }
+    }
+
+    boolean decides(Slice key) {
+        return rows.get(key) != null || removed.get(key) != null;
+    }
+
+    long heapBytes() {
+        return (long) ((rows.byteSize() + removed.byteSize()) * GROWING_ROOM)
+                + (rows.size() + removed.size()) * ENTRY_BYTES;
+    }
+
+    long pageEnd(long place) {
+        return Math.min(rows.pageEnd(place), removed.pageEnd(place));
+    }
+
+    /** Pages are in order already, so only the entries of each need sorting. */
+    void writeTo(DiskMap.Writer writer) {
+        List<Change> page = new ArrayList<>();
+        for (long from = 0; from < RowMapView.END; ) {
+            long to = pageEnd(from);
+            rows.scan(from, to, (key, value) -> page.add(new Change(key.place(), key, value)));
+            removed.scan(from, to, (key, _) -> page.add(new Change(key.place(), key, null)));
+            Collections.sort(page);
+            page.forEach(change -> writer.write(change.place, change.key, change.value));
+            page.clear();
+            from = to;
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package io.freshet.storage;
+
+import io.freshet.core.storage.RowMapView;
+import io.freshet.core.storage.Slice;
+import io.freshet.runtime.disk.DiskMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link SpillingMap} at one time: layers in memory over what is on disk, in which a key's topmost entry counts. */
+public final class MapImage implements RowMapView {
+    /** The newest first. */
+    private final List<Layer> layers;
+
+    private final @Nullable Spilled spilled;
+
+    /** The entries before this place have been drained. */
+    private final long floor;
+
+    private final long size;
+    private final long byteSize;
+
+    /** Sees changes. A null value stands for a removal. */
+    interface ChangeVisitor {
+        void visit(Slice key, @Nullable Slice value);
+    }
+
+    MapImage(List<Layer> layers, @Nullable Spilled spilled, long floor, long size, long byteSize) {
+        this.layers = layers;
+        this.spilled = spilled;
+        this.floor = floor;
+        this.size = size;
+        this.byteSize = byteSize;
+    }
+
+    @Override
+    public long size() {
+        return size;
+    }
+
+    @Override
+    public long byteSize() {
+        return byteSize;
+    }
+
+    @Override
+    public @Nullable Slice get(Slice key) {
+        if (floor > 0 && key.place() < floor) {
+            return null;
+        }
+        for (Layer layer : layers) {
+            Slice value = layer.rows().get(key);
+            if (value != null || layer.removed().get(key) != null) {
+                return value;
+            }
+        }
+        return spilled == null ? null : spilled.entries().get(key.place(), key);
+    }
+
+    @Override
+    public long pageEnd(long place) {
+        if (place < floor) {
+            return floor;
+        }
+        return Math.min(pageEndInMemory(place), spilled == null ? END : spilled.pageEnd(place));
+    }
+
+    @Override
+    public void scan(long from, long to, Visitor visitor) {
+        long start = Math.max(from, floor);
+        if (start >= to) {
+            return;
+        }
+        for (int depth = 0; depth < layers.size(); depth++) {
+            layers.get(depth).rows().scan(start, to, unlessDecidedAbove(depth, visitor));
+        }
+        if (spilled != null) {
+            spilled.entries().scan(start, to, unlessDecidedAbove(layers.size(), visitor));
+        }
+    }
+
+    /** The map on disk that {@link #scanChanges} amends, or null if there is none that a checkpoint can refer to. */
+    @Nullable
+    DiskMap onDisk() {
+        return spilled == null || floor > 0 ? null : spilled.files().map;
+    }
+
+    /** Visits a page of what is in memory, and returns where the next starts. */
+    long scanChanges(long from, ChangeVisitor visitor) {
+        long to = pageEndInMemory(from);
+        for (int depth = 0; depth < layers.size(); depth++) {
+            layers.get(depth).rows().scan(from, to, unlessDecidedAbove(depth, visitor::visit));
+            layers.get(depth).removed().scan(from, to, unlessDecidedAbove(depth, (key, _) -> visitor.visit(key, null)));
+        }
+        return to;
+    }
+
+    private long pageEndInMemory(long place) {
+        long end = END;
+        for (Layer layer : layers) {
+            end = Math.min(end, layer.pageEnd(place));
+        }
+        return end;
+    }
+
+    private Visitor unlessDecidedAbove(int depth, Visitor visitor) {
+        if (depth == 0) {
+            return visitor;
+        }
+        return (key, value) -> {
+            for (int above = 0; above < depth; above++) {
+                if (layers.get(above).decides(key)) {
+                    return;
+                }
+            }
+            visitor.visit(key, value);
+        };
+    }
+}

@@ -1,0 +1,25 @@
+package io.freshet.storage;
+
+/** Part of a map in a checkpoint: all its entries, or else a map on disk and then the changes to that. */
+public sealed interface MapPiece {
+    /** Keys and values in turn, as byte strings. */
+    record Entries(byte[] packed) implements MapPiece {}
+
+    /**
+     * The map lies on one of the checkpoint's maps on disk.
+     *
+     * @param size with the changes that follow, like {@code byteSize}
+     */
+    record OnDisk(int index, long size, long byteSize) implements MapPiece {}
+
+    /** Like {@link Entries}, with NULL for the value of a key that is removed. The disk may have some of them already. */
+    record Changes(byte[] packed) implements MapPiece {}
+
+    default int packedBytes() {
+        return switch (this) {
+            case Entries(byte[] packed) -> packed.length;
+            case Changes(byte[] packed) -> packed.length;
+            case OnDisk _ -> 0;
+        };
+    }
+}

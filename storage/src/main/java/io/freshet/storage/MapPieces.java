@@ -1,0 +1,89 @@
+package io.freshet.storage;
+
+import io.freshet.core.row.RowBuilder;
+import io.freshet.core.row.RowReader;
+import io.freshet.core.storage.RowMapView;
+import io.freshet.core.storage.Slice;
+import io.freshet.runtime.disk.DiskMap;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads an image out in {@link MapPiece}s, on any one thread. */
+public final class MapPieces {
+    public static final int PIECE_BYTES = 256 << 10;
+
+    private final MapImage image;
+    private final boolean onlyChanges;
+    private final Deque<MapPiece> ready = new ArrayDeque<>(1);
+    private @Nullable RowBuilder packed;
+    private long place;
+
+    private MapPieces(MapImage image, boolean onlyChanges) {
+        this.image = image;
+        this.onlyChanges = onlyChanges;
+    }
+
+    /** Pieces that hold every entry, for a node that has none of this one's files. */
+    public static MapPieces whole(MapImage image) {
+        return new MapPieces(image, false);
+    }
+
+    /** Pieces that hold only what is in memory. The image's map on disk, if it has one, is added to {@code onDisk}. */
+    public static MapPieces referringTo(List<DiskMap> onDisk, MapImage image) {
+        DiskMap spilled = image.onDisk();
+        MapPieces pieces = new MapPieces(image, spilled != null);
+        if (spilled != null) {
+            pieces.ready.add(new MapPiece.OnDisk(onDisk.size(), image.size(), image.byteSize()));
+            onDisk.add(spilled);
+        }
+        return pieces;
+    }
+
+    /** The next piece, or null from the end onward. */
+    public @Nullable MapPiece next() {
+        while (ready.isEmpty() && place < RowMapView.END) {
+            if (onlyChanges) {
+                place = image.scanChanges(place, this::add);
+            } else {
+                long from = place;
+                place = image.pageEnd(from);
+                image.scan(from, place, this::add);
+            }
+        }
+        if (ready.isEmpty()) {
+            finishPiece();
+        }
+        return ready.poll();
+    }
+
+    static void unpack(byte[] packed, MapImage.ChangeVisitor visitor) {
+        RowReader entries = new RowReader().wrap(packed);
+        for (int at = 0; at < entries.columns(); at += 2) {
+            visitor.visit(Slice.of(entries, at), entries.isNull(at + 1) ? null : Slice.of(entries, at + 1));
+        }
+    }
+
+    private void add(Slice key, @Nullable Slice value) {
+        if (packed == null) {
+            packed = new RowBuilder();
+        }
+        packed.addBytes(key.data(), key.offset(), key.length());
+        if (value == null) {
+            packed.addNull();
+        } else {
+            packed.addBytes(value.data(), value.offset(), value.length());
+        }
+        if (packed.length() >= PIECE_BYTES) {
+            finishPiece();
+        }
+    }
+
+    private void finishPiece() {
+        if (packed != null) {
+            ready.add(onlyChanges ? new MapPiece.Changes(packed.toBytes()) : new MapPiece.Entries(packed.toBytes()));
+            packed = null;
+        }
+    }
+}

@@ -1,0 +1,255 @@
+package io.freshet.storage;
+
+import io.freshet.core.Check;
+import io.freshet.core.storage.RowMap;
+import io.freshet.core.storage.RowMapView;
+import io.freshet.core.storage.Slice;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.disk.Disk;
+import io.freshet.runtime.disk.DiskMap;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A map that a {@link Storage} may move to disk. Until then it is a plain map on the heap, at no further cost. From then
+ * on the heap has only the changes since its last spill.
+ */
+public final class SpillingMap implements RowMap {
+    private RowMap rows;
+
+    /** Null until the map first spills. */
+    private @Nullable Lower lower;
+
+    /** What lies under {@link #rows}, and the totals of the whole. */
+    private static final class Lower {
+        RowMap removed = RowMap.inMemory();
+
+        /** The layers that are on their way to disk, newest first. */
+        List<Layer> frozen = List.of();
+
+        @Nullable
+        Spilled spilled;
+
+        long floor;
+        long size;
+        long byteSize;
+
+        /** Reads through to the live layers. Its totals and its floor are not kept up. */
+        MapImage reader = new MapImage(List.of(), null, 0, 0, 0);
+
+        Lower(long size, long byteSize) {
+            this.size = size;
+            this.byteSize = byteSize;
+        }
+    }
+
+    /** An empty map. */
+    public SpillingMap() {
+        this(RowMap.inMemory());
+    }
+
+    /** Takes over a map on the heap. */
+    public SpillingMap(RowMap rows) {
+        this.rows = rows;
+    }
+
+    @Override
+    public long size() {
+        return lower == null ? rows.size() : lower.size;
+    }
+
+    @Override
+    public long byteSize() {
+        return lower == null ? rows.byteSize() : lower.byteSize;
+    }
+
+    /** Whether a lookup may have to go to disk. */
+    public boolean hasSpilled() {
+        return lower != null;
+    }
+
+    @Override
+    public @Nullable Slice get(Slice key) {
+        if (lower == null) {
+            return rows.get(key);
+        }
+        return lower.floor > 0 && key.place() < lower.floor ? null : lower.reader.get(key);
+    }
+
+    @Override
+    public long pageEnd(long place) {
+        if (lower == null) {
+            return rows.pageEnd(place);
+        }
+        return place < lower.floor ? lower.floor : lower.reader.pageEnd(place);
+    }
+
+    @Override
+    public void scan(long from, long to, Visitor visitor) {
+        if (lower == null) {
+            rows.scan(from, to, visitor);
+        } else {
+            lower.reader.scan(Math.max(from, lower.floor), to, visitor);
+        }
+    }
+
+    @Override
+    public void put(Slice key, Slice value) {
+        replace(key, lower == null ? null : get(key), value);
+    }
+
+    @Override
+    public boolean remove(Slice key) {
+        if (lower == null) {
+            return rows.remove(key);
+        }
+        Slice old = get(key);
+        if (old != null) {
+            replace(key, old, null);
+        }
+        return old != null;
+    }
+
+    /** Puts or removes an entry whose present value the caller knows, which saves looking for it on disk. */
+    public void replace(Slice key, @Nullable Slice present, @Nullable Slice value) {
+        if (lower != null) {
+            Check.that(lower.floor == 0 || key.place() >= lower.floor, "a map was written where it had been drained");
+            count(lower, key, present, -1);
+            count(lower, key, value, 1);
+        }
+        overwrite(key, value);
+    }
+
+    @Override
+    public MapImage image() {
+        if (lower == null) {
+            return new MapImage(List.of(new Layer(rows.image(), RowMapView.EMPTY)), null, 0, size(), byteSize());
+        }
+        List<Layer> layers = stack(new Layer(rows.image(), lower.removed.image()), lower.frozen);
+        return new MapImage(layers, lower.spilled, lower.floor, lower.size, lower.byteSize);
+    }
+
+    @Override
+    public SpillingMap fork() {
+        SpillingMap fork = new SpillingMap(rows.fork());
+        if (lower != null) {
+            Lower copy = new Lower(lower.size, lower.byteSize);
+            copy.removed = lower.removed.fork();
+            copy.floor = lower.floor;
+            fork.layOn(copy, lower.frozen, lower.spilled);
+            if (lower.spilled != null) {
+                lower.spilled.files().shared = true;
+            }
+        }
+        return fork;
+    }
+
+    @Override
+    public void prefetch(long[] places, int count) {
+        rows.prefetch(places, count);
+    }
+
+    /** Pages must be drained in order, and nothing may be put where one has been. */
+    @Override
+    public long drainPage(long place, Visitor visitor) {
+        Lower below = lower;
+        if (below == null) {
+            return rows.drainPage(place, visitor);
+        }
+        long end = pageEnd(place);
+        scan(place, end, (key, value) -> {
+            count(below, key, value, -1);
+            visitor.visit(key, value);
+        });
+        below.floor = end;
+        return end;
+    }
+
+    /** Takes the next of the pieces that {@link MapPieces} made of an image. The map starts empty. */
+    public void load(MapPiece piece, List<DiskMap> onDisk) {
+        switch (piece) {
+            case MapPiece.Entries(byte[] packed) -> MapPieces.unpack(packed, (key, value) -> replace(key, null, value));
+            case MapPiece.OnDisk(int index, long size, long byteSize) ->
+                layOn(
+                        new Lower(size, byteSize),
+                        List.of(),
+                        Spilled.of(new Spilled.Files(onDisk.get(index)), size, byteSize));
+            case MapPiece.Changes(byte[] packed) -> MapPieces.unpack(packed, this::overwrite);
+        }
+    }
+
+    /** About how much of the heap it takes. */
+    long heapBytes() {
+        long bytes = new Layer(rows, lower == null ? RowMapView.EMPTY : lower.removed).heapBytes();
+        for (Layer layer : lower == null ? List.<Layer>of() : lower.frozen) {
+            bytes += layer.heapBytes();
+        }
+        return bytes;
+    }
+
+    @Nullable
+    DiskMap onDisk() {
+        return lower == null || lower.spilled == null ? null : lower.spilled.files().map;
+    }
+
+    /**
+     * Moves what is in memory to disk, off the loop. The map can be used meanwhile. No other spill of this map or of its
+     * forks may be under way.
+     */
+    void spill(Env env, Runnable done) {
+        Lower below = lower == null ? new Lower(size(), byteSize()) : lower;
+        List<Layer> frozen = stack(new Layer(rows.image(), below.removed.image()), below.frozen);
+        rows = RowMap.inMemory();
+        below.removed = RowMap.inMemory();
+        layOn(below, frozen, below.spilled);
+
+        Disk disk = env.disk();
+        Spilled.Files present = below.spilled == null ? null : below.spilled.files();
+        Spilled.Files own = present == null || present.shared ? null : present;
+        long size = below.size;
+        long byteSize = below.byteSize;
+        env.<Spilled>offload(
+                () -> {
+                    Spilled.Files target =
+                            own != null ? own : new Spilled.Files(present == null ? disk.newMap() : present.map.copy());
+                    frozen.reversed().forEach(layer -> target.map.write(layer::writeTo));
+                    return Spilled.of(target, size, byteSize);
+                },
+                spilled -> {
+                    layOn(below, List.of(), spilled);
+                    done.run();
+                });
+    }
+
+    private void layOn(Lower below, List<Layer> frozen, @Nullable Spilled spilled) {
+        below.frozen = frozen;
+        below.spilled = spilled;
+        below.reader = new MapImage(stack(new Layer(rows, below.removed), frozen), spilled, 0, 0, 0);
+        lower = below;
+    }
+
+    private void overwrite(Slice key, @Nullable Slice value) {
+        if (value == null) {
+            rows.remove(key);
+        } else {
+            rows.put(key, value);
+        }
+        if (lower != null && value == null) {
+            lower.removed.put(key, Slice.EMPTY);
+        } else if (lower != null && lower.removed.size() > 0) {
+            lower.removed.remove(key);
+        }
+    }
+
+    private static void count(Lower totals, Slice key, @Nullable Slice value, int sign) {
+        if (value != null) {
+            totals.size += sign;
+            totals.byteSize += sign * ((long) key.length() + value.length());
+        }
+    }
+
+    private static List<Layer> stack(Layer top, List<Layer> below) {
+        return Stream.concat(Stream.of(top), below.stream()).toList();
+    }
+}

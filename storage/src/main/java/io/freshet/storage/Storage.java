@@ -1,0 +1,167 @@
+package io.freshet.storage;
+
+import io.freshet.runtime.Env;
+import io.freshet.runtime.disk.Disk;
+import io.freshet.runtime.disk.DiskMap;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one loop's maps within {@link Env#mapMemoryBytes}. Past that it spills the biggest, one at a time, and at half as
+ * much again it holds up whoever writes them.
+ */
+public final class Storage {
+    private static final Duration PERIOD = Duration.ofMillis(500);
+    private static final Duration RECLAIM_DELAY = Duration.ofSeconds(5);
+
+    /** Each map on disk has files and caches of its own, so one under this share of the memory isn't worth it. */
+    private static final int LEAST_SPILLED_SHARE = 256;
+
+    /** The maps are measured whenever this share of the memory has been written. */
+    private static final int MEASURED_SHARE = 32;
+
+    private final Env env;
+    private final List<MapOwner> owners = new ArrayList<>();
+    private final List<Runnable> waitingForRoom = new ArrayList<>();
+    private final Queue<Runnable> waitingSaves = new ArrayDeque<>();
+    private Set<DiskMap> onDisk = Set.of();
+    private long limitBytes;
+    private long heapBytes;
+    private long unmeasuredBytes;
+
+    /** Whether a spill or a save is under way. */
+    private boolean busy;
+
+    private boolean reclaiming;
+
+    public Storage(Env env) {
+        this.env = env;
+        this.limitBytes = env.mapMemoryBytes();
+        env.every(PERIOD, this::measure);
+    }
+
+    /** Looks after this owner's maps until the result is run. */
+    public Runnable watch(MapOwner owner) {
+        owners.add(owner);
+        return () -> owners.remove(owner);
+    }
+
+    /** To be told of about how much has been put into the maps. */
+    public void noteWritten(long bytes) {
+        unmeasuredBytes += bytes;
+        if (unmeasuredBytes > limitBytes / MEASURED_SHARE) {
+            measure();
+        }
+    }
+
+    /** Whether writers may go on, or should wait for the disk. */
+    public boolean hasRoom() {
+        return !busy || heapBytes <= limitBytes + limitBytes / 2;
+    }
+
+    /** Whether the memory is taken by maps that are each too small to spill. */
+    public boolean isClogged() {
+        return !busy && heapBytes > limitBytes;
+    }
+
+    /** Runs the action once there is room, which may be at once. */
+    public void whenRoom(Runnable action) {
+        if (hasRoom()) {
+            action.run();
+        } else {
+            waitingForRoom.add(action);
+        }
+    }
+
+    /**
+     * Saves maps on disk for images that were taken in this turn of the loop. No later spill reaches them first.
+     *
+     * @param prefixOf where each map's files go, by its index
+     */
+    public void save(List<DiskMap> maps, IntFunction<String> prefixOf, Consumer<List<List<DiskMap.SavedFile>>> done) {
+        Disk disk = env.disk();
+        waitingSaves.add(() -> env.<List<List<DiskMap.SavedFile>>>offload(
+                () -> IntStream.range(0, maps.size())
+                        .mapToObj(index -> disk.saveMap(maps.get(index), prefixOf.apply(index)))
+                        .toList(),
+                files -> {
+                    onIdle();
+                    done.accept(files);
+                }));
+        measure();
+    }
+
+    private void onIdle() {
+        busy = false;
+        measure();
+        if (hasRoom()) {
+            List<Runnable> waiting = List.copyOf(waitingForRoom);
+            waitingForRoom.clear();
+            waiting.forEach(Runnable::run);
+        }
+    }
+
+    private void measure() {
+        Census census = new Census();
+        owners.forEach(owner -> owner.forEachMap(census));
+        limitBytes = env.mapMemoryBytes();
+        heapBytes = census.heapBytes;
+        unmeasuredBytes = 0;
+        if (!census.onDisk.containsAll(onDisk)) {
+            reclaimSoon();
+        }
+        onDisk = census.onDisk;
+        if (busy) {
+            return;
+        }
+        if (!waitingSaves.isEmpty()) {
+            busy = true;
+            waitingSaves.remove().run();
+        } else if (census.biggest != null
+                && heapBytes > limitBytes
+                && census.biggestBytes > limitBytes / LEAST_SPILLED_SHARE) {
+            busy = true;
+            census.biggest.spill(env, this::onIdle);
+        }
+    }
+
+    /** The delay lets the images of a dropped map go too. */
+    private void reclaimSoon() {
+        if (!reclaiming) {
+            reclaiming = true;
+            env.schedule(RECLAIM_DELAY, () -> env.offload(env.disk()::reclaimMaps, () -> reclaiming = false));
+        }
+    }
+
+    private static final class Census implements Consumer<SpillingMap> {
+        final Set<DiskMap> onDisk = new HashSet<>();
+        long heapBytes;
+        long biggestBytes;
+
+        @Nullable
+        SpillingMap biggest;
+
+        @Override
+        public void accept(SpillingMap map) {
+            long bytes = map.heapBytes();
+            heapBytes += bytes;
+            if (bytes > biggestBytes) {
+                biggest = map;
+                biggestBytes = bytes;
+            }
+            DiskMap spilled = map.onDisk();
+            if (spilled != null) {
+                onDisk.add(spilled);
+            }
+        }
+    }
+}

@@ -1,0 +1,180 @@
+package io.freshet.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.core.storage.RowMapView;
+import io.freshet.core.storage.Slice;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.disk.DiskMap;
+import io.freshet.sim.SimClusters;
+import io.freshet.sim.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SpillingMapTest {
+    private static final int KEYS = 3000;
+    private static final int MEMORY_BYTES = 20_000;
+
+    private final List<Copy> copies = new ArrayList<>();
+    private Simulation sim;
+    private Env env;
+    private Storage storage;
+
+    /** A map, and what it should hold. */
+    private record Copy(SpillingMap map, Map<String, String> model) {}
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void mapsForksImagesAndCheckpointsAgreeWithAModelWhileTheySpill(long seed) {
+        start(seed);
+        Random random = new Random(seed);
+        Map<MapImage, Map<String, String>> images = new LinkedHashMap<>();
+        for (int round = 0; round < 150; round++) {
+            Copy copy = copies.get(random.nextInt(copies.size()));
+            change(copy, random);
+            switch (random.nextInt(8)) {
+                case 0 -> copies.add(new Copy(copy.map.fork(), new HashMap<>(copy.model)));
+                case 1 -> images.put(copy.map.image(), Map.copyOf(copy.model));
+                case 2 -> copies.add(restored(copy, random));
+                case 3 ->
+                    copies.add(
+                            new Copy(loaded(MapPieces.whole(copy.map.image()), List.of()), new HashMap<>(copy.model)));
+                default -> sim.runFor(Duration.ofNanos(random.nextInt(2_000_000)));
+            }
+            if (copies.size() > 3) {
+                Copy leaving = copies.remove(random.nextInt(copies.size()));
+                assertHolds(leaving.map, leaving.model);
+            }
+        }
+
+        assertThat(copies).anyMatch(copy -> copy.map.onDisk() != null);
+        copies.forEach(copy -> assertHolds(copy.map, copy.model));
+        images.forEach(SpillingMapTest::assertHolds);
+        sim.runFor(Duration.ofSeconds(2));
+        assertThat(copies.stream().mapToLong(copy -> copy.map.heapBytes()).sum())
+                .isLessThanOrEqualTo(MEMORY_BYTES);
+    }
+
+    @Test
+    void aSpilledMapIsDrainedOnceWhileKeysAreRemovedAheadOfIt() {
+        start(7);
+        Random random = new Random(7);
+        Copy copy = copies.getFirst();
+        for (int round = 0; round < 40; round++) {
+            change(copy, random);
+            sim.runFor(Duration.ofMillis(5));
+        }
+        assertThat(copy.map.onDisk()).isNotNull();
+
+        for (long place = 0; place < RowMapView.END; ) {
+            place = copy.map.drainPage(
+                    place,
+                    (key, value) -> assertThat(copy.model.remove(text(key))).isEqualTo(text(value)));
+            String key = "k" + random.nextInt(KEYS);
+            assertThat(copy.map.remove(slice(key))).isEqualTo(copy.model.remove(key) != null);
+            assertHolds(copy.map.image(), copy.model);
+        }
+        assertThat(copy.model).isEmpty();
+    }
+
+    @Test
+    void writersWaitWhileTheDiskIsBehind() {
+        start(8);
+        Random random = new Random(8);
+        for (int round = 0; round < 20; round++) {
+            change(copies.getFirst(), random);
+        }
+        assertThat(storage.hasRoom()).isFalse();
+        assertThat(sim.<Boolean>await(done -> storage.whenRoom(() -> done.accept(storage.hasRoom()))))
+                .isTrue();
+    }
+
+    private void start(long seed) {
+        sim = new Simulation(
+                seed, SimClusters.of(List.of(), 1, 1, 1).withSetting("storage.memory_bytes", MEMORY_BYTES));
+        env = sim.tool("owner");
+        storage = new Storage(env);
+        var _ = storage.watch(visitor -> copies.forEach(copy -> visitor.accept(copy.map)));
+        copies.add(new Copy(new SpillingMap(), new HashMap<>()));
+    }
+
+    private void change(Copy copy, Random random) {
+        for (int i = 0; i < 200; i++) {
+            String key = "k" + random.nextInt(KEYS);
+            if (random.nextInt(3) == 0) {
+                assertThat(copy.map.remove(slice(key))).isEqualTo(copy.model.remove(key) != null);
+            } else {
+                String value = "v".repeat(random.nextInt(20));
+                copy.map.put(slice(key), slice(value));
+                copy.model.put(key, value);
+            }
+        }
+        storage.noteWritten(MEMORY_BYTES);
+    }
+
+    /** The original goes on changing and spilling while its checkpoint is saved. */
+    private Copy restored(Copy original, Random random) {
+        Map<String, String> model = new HashMap<>(original.model);
+        List<DiskMap> onDisk = new ArrayList<>();
+        MapPieces pieces = MapPieces.referringTo(onDisk, original.map.image());
+        String prefix = "saved-" + random.nextLong();
+        List<List<DiskMap.SavedFile>> files = sim.await(done -> {
+            storage.save(onDisk, _ -> prefix, done);
+            change(original, random);
+        });
+        return new Copy(
+                loaded(
+                        pieces,
+                        files.stream()
+                                .map(saved -> env.disk().openMap(prefix, saved))
+                                .toList()),
+                model);
+    }
+
+    private static SpillingMap loaded(MapPieces pieces, List<DiskMap> onDisk) {
+        SpillingMap map = new SpillingMap();
+        for (MapPiece piece = pieces.next(); piece != null; piece = pieces.next()) {
+            map.load(piece, onDisk);
+        }
+        return map;
+    }
+
+    private static void assertHolds(RowMapView map, Map<String, String> model) {
+        Map<String, String> scanned = new HashMap<>();
+        for (long place = 0; place < RowMapView.END; place = map.pageEnd(place)) {
+            map.scan(
+                    place,
+                    map.pageEnd(place),
+                    (key, value) ->
+                            assertThat(scanned.put(text(key), text(value))).isNull());
+        }
+        assertThat(scanned).isEqualTo(model);
+        assertThat(map.size()).isEqualTo(model.size());
+        assertThat(map.byteSize())
+                .isEqualTo(model.entrySet().stream()
+                        .mapToLong(
+                                each -> each.getKey().length() + each.getValue().length())
+                        .sum());
+        for (int key = 0; key < KEYS; key++) {
+            Slice found = map.get(slice("k" + key));
+            assertThat(found == null ? null : text(found)).isEqualTo(model.get("k" + key));
+        }
+    }
+
+    private static Slice slice(String text) {
+        return Slice.of(text.getBytes(UTF_8));
+    }
+
+    private static String text(Slice bytes) {
+        return new String(bytes.toBytes(), UTF_8);
+    }
+}

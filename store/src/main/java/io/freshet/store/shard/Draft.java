@@ -1,0 +1,131 @@
+package io.freshet.store.shard;
+
+import io.freshet.core.row.RowBatch;
+import io.freshet.storage.MapOwner;
+import io.freshet.storage.SpillingMap;
+import io.freshet.store.rows.Batches;
+import io.freshet.store.rows.Pieces;
+import io.freshet.store.rows.RowBag;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What one view will hold once a step that arrives in pieces is whole. */
+sealed interface Draft extends MapOwner {
+    RowBag contents();
+
+    void add(RowBatch rows);
+
+    /** The size of {@link #difference}. */
+    long differenceBytes();
+
+    /** What installing it changes, in memory. */
+    List<RowBatch> difference();
+
+    /** Batches that would make the same draft again, to be read on any thread. */
+    Pieces<RowBatch> received();
+
+    /** How much of the heap it takes outside its maps. */
+    default long listedBytes() {
+        return 0;
+    }
+
+    /** Moves what it keeps outside its maps into one, which can spill. */
+    default void unlist() {}
+
+    /** The view's contents, and changes to them. */
+    final class Amendment implements Draft {
+        private final RowBag contents;
+        private final List<RowBatch> listed = new ArrayList<>();
+        private final RowBag unlisted = new RowBag();
+        private long listedBytes;
+
+        Amendment(RowBag contents) {
+            this.contents = contents;
+        }
+
+        @Override
+        public RowBag contents() {
+            return contents;
+        }
+
+        @Override
+        public void add(RowBatch rows) {
+            contents.add(rows);
+            listed.add(rows);
+            listedBytes += rows.byteSize();
+        }
+
+        @Override
+        public long differenceBytes() {
+            return listedBytes + unlisted.byteSize();
+        }
+
+        @Override
+        public List<RowBatch> difference() {
+            return received().toList();
+        }
+
+        @Override
+        public Pieces<RowBatch> received() {
+            return Pieces.concat(List.of(unlisted.snapshot(), Pieces.of(List.copyOf(listed))));
+        }
+
+        @Override
+        public long listedBytes() {
+            return listedBytes;
+        }
+
+        @Override
+        public void unlist() {
+            if (!listed.isEmpty()) {
+                RowBatch last = listed.removeLast();
+                unlisted.add(last);
+                listedBytes -= last.byteSize();
+            }
+        }
+
+        @Override
+        public void forEachMap(Consumer<SpillingMap> visitor) {
+            contents.forEachMap(visitor);
+            unlisted.forEachMap(visitor);
+        }
+    }
+
+    /** @param surplus the old contents less the new so far; null for a first fill, which nobody needs as a delta */
+    record Replacement(RowBag contents, @Nullable RowBag surplus) implements Draft {
+        @Override
+        public void add(RowBatch rows) {
+            contents.add(rows);
+            if (surplus != null) {
+                surplus.subtract(rows);
+            }
+        }
+
+        @Override
+        public long differenceBytes() {
+            return surplus == null ? 0 : surplus.byteSize();
+        }
+
+        @Override
+        public List<RowBatch> difference() {
+            return surplus == null
+                    ? List.of()
+                    : surplus.snapshot().map(Batches::negate).toList();
+        }
+
+        @Override
+        public Pieces<RowBatch> received() {
+            return contents.snapshot();
+        }
+
+        @Override
+        public void forEachMap(Consumer<SpillingMap> visitor) {
+            contents.forEachMap(visitor);
+            if (surplus != null) {
+                surplus.forEachMap(visitor);
+            }
+        }
+    }
+}
