@@ -1,7 +1,5 @@
 package io.freshet.postgres;
 
-import io.freshet.runtime.ForwardingEnv;
-
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.SourceDef;
@@ -9,6 +7,7 @@ import io.freshet.postgres.feed.PostgresFeeder;
 import io.freshet.postgres.log.Feeder;
 import io.freshet.postgres.log.Intake;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.ForwardingEnv;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.NodeStatus;
 import java.time.Duration;
@@ -53,8 +52,7 @@ public final class CaptureNode implements Node {
         this.feeders = chosen != null
                 ? chosen
                 : (loop, source, intake) -> new PostgresFeeder(loop, source, intake, controller, this::shortage);
-        this.maxRowBytes =
-                env.config().setting("postgres.data_bytes", Long.MAX_VALUE);
+        this.maxRowBytes = env.config().setting("postgres.data_bytes", Long.MAX_VALUE);
         // The saved catalog will do until the controller is reached.
         onCatalog(controller.catalog());
         env.every(TIDY_DELAY, this::tidy);
@@ -154,11 +152,15 @@ public final class CaptureNode implements Node {
                         + " MB. Raise postgres.data_bytes, or publish less";
     }
 
-/** The node's loop, for guests: each source's voter and replica get equal parts of the node's memory. */
-private final class SharedMemory extends ForwardingEnv {
-SharedMemory() { super(env); }
+    /** The node's loop, for guests: each source's voter and replica get equal parts of the node's memory. */
+    private final class SharedMemory extends ForwardingEnv {
+        SharedMemory() {
+            super(env);
+        }
 
-@Override
-public long mapMemoryBytes() { return env.mapMemoryBytes() / (2L * Math.max(1, hosted.size())); }
-}
+        @Override
+        public long mapMemoryBytes() {
+            return env.mapMemoryBytes() / (2L * Math.max(1, hosted.size()));
+        }
+    }
 }

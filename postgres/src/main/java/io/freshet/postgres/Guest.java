@@ -1,7 +1,5 @@
 package io.freshet.postgres;
 
-import io.freshet.runtime.disk.DiskMap;
-
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.log.CaptureProtocol;
 import io.freshet.runtime.Env;
@@ -12,6 +10,7 @@ import io.freshet.runtime.config.Role;
 import io.freshet.runtime.disk.Disk;
 import io.freshet.runtime.disk.DiskException;
 import io.freshet.runtime.disk.DiskFile;
+import io.freshet.runtime.disk.DiskMap;
 import io.freshet.source.wire.ReadProtocol;
 import java.util.Collection;
 import java.util.Collections;
@@ -31,13 +30,13 @@ final class Guest extends ForwardingEnv {
     private static final char SEPARATOR = '+';
 
     private final Env node;
-private final NodeSpec self;
+    private final NodeSpec self;
     private final OwnFiles files;
     private volatile boolean closed;
 
     private Guest(Env node, Env loop, NodeSpec self, String prefix) {
-super(loop);
-this.node = node;
+        super(loop);
+        this.node = node;
         this.self = self;
         this.files = new OwnFiles(loop.disk(), prefix);
     }
@@ -85,10 +84,12 @@ this.node = node;
     }
 
     @Override
-public long mapMemoryBytes() { return node.mapMemoryBytes(); }
+    public long mapMemoryBytes() {
+        return node.mapMemoryBytes();
+    }
 
-@Override
-public Disk disk() {
+    @Override
+    public Disk disk() {
         return files;
     }
 
@@ -182,18 +183,26 @@ public Disk disk() {
         }
 
         @Override
-public DiskMap newMap() { return disk.newMap(); }
+        public DiskMap newMap() {
+            return disk.newMap();
+        }
 
-@Override
-public List<DiskMap.SavedFile> saveMap(DiskMap map, String path) { return disk.saveMap(map, pathOf(path)); }
+        @Override
+        public List<DiskMap.SavedFile> saveMap(DiskMap map, String path) {
+            return disk.saveMap(map, pathOf(path));
+        }
 
-@Override
-public @Nullable DiskMap openMap(String path, List<DiskMap.SavedFile> files) { return disk.openMap(pathOf(path), files); }
+        @Override
+        public @Nullable DiskMap openMap(String path, List<DiskMap.SavedFile> files) {
+            return disk.openMap(pathOf(path), files);
+        }
 
-@Override
-public void reclaimMaps() { disk.reclaimMaps(); }
+        @Override
+        public void reclaimMaps() {
+            disk.reclaimMaps();
+        }
 
-private String nameOf(String path) {
+        private String nameOf(String path) {
             return prefix + path.replace('/', SEPARATOR);
         }
 

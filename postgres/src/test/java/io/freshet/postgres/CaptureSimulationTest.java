@@ -77,7 +77,8 @@ class CaptureSimulationTest {
 
         Run(long seed, Flaw flaw) {
             ClusterConfig base = SimClusters.of(List.of(), 1, 1, 1)
-                    .withSetting("consensus.checkpoint_bytes", seed % 2 == 0 ? 4000 : 400_000).withSetting("storage.memory_bytes", seed % 5 < 2 ? 1000 : 1 << 30);
+                    .withSetting("consensus.checkpoint_bytes", seed % 2 == 0 ? 4000 : 400_000)
+                    .withSetting("storage.memory_bytes", seed % 5 < 2 ? 1000 : 1 << 30);
             Stream<NodeSpec> hosts = IntStream.rangeClosed(1, 3)
                     .mapToObj(number -> SimClusters.alone(NodeSpec.capture(number, "simulated", 1)));
             sim = new Simulation(

@@ -134,29 +134,33 @@ class StatementsTest {
         };
 
         resize.accept("s-1", 100 << 20);
-assertThat(count(cramped.commit("UPDATE s.accounts SET balance = 0 WHERE id = 1"))).isEqualTo(1);
-resize.accept("s-2", 100 << 20);
-assertThat(state(cramped.commit("UPDATE s.accounts SET balance = 0 WHERE id = 2"))).isEqualTo("53100");
-assertThat(count(cramped.commit("DELETE FROM s.accounts WHERE id = 1"))).isEqualTo(1);
-assertThat(cramped.select("SELECT * FROM s.accounts")).hasSize(9);
-resize.accept("s-1", 1 << 30);
-assertThat(count(cramped.commit("UPDATE s.accounts SET balance = 0 WHERE id = 2"))).isEqualTo(1);
-}
+        assertThat(count(cramped.commit("UPDATE s.accounts SET balance = 0 WHERE id = 1")))
+                .isEqualTo(1);
+        resize.accept("s-2", 100 << 20);
+        assertThat(state(cramped.commit("UPDATE s.accounts SET balance = 0 WHERE id = 2")))
+                .isEqualTo("53100");
+        assertThat(count(cramped.commit("DELETE FROM s.accounts WHERE id = 1"))).isEqualTo(1);
+        assertThat(cramped.select("SELECT * FROM s.accounts")).hasSize(9);
+        resize.accept("s-1", 1 << 30);
+        assertThat(count(cramped.commit("UPDATE s.accounts SET balance = 0 WHERE id = 2")))
+                .isEqualTo(1);
+    }
 
-@Test
-void aDropOnAFullDiskFreesItsRowsWithoutLoggingThem() {
-SimulatedSource cramped = new SimulatedSource(1, SCHEMA);
-cramped.load("accounts", 1, 8000, id -> new long[] {id, id, id});
-List<String> full = List.of("s-1", "s-2");
-full.forEach(voter -> cramped.sim.node(voter).disk().setCapacity(100 << 20));
-cramped.sim.runFor(Duration.ofSeconds(1));
+    @Test
+    void aDropOnAFullDiskFreesItsRowsWithoutLoggingThem() {
+        SimulatedSource cramped = new SimulatedSource(1, SCHEMA);
+        cramped.load("accounts", 1, 8000, id -> new long[] {id, id, id});
+        List<String> full = List.of("s-1", "s-2");
+        full.forEach(voter -> cramped.sim.node(voter).disk().setCapacity(100 << 20));
+        cramped.sim.runFor(Duration.ofSeconds(1));
 
-Operation drop = new Operation.Drop(cramped.sql.table("accounts"));
-TransactionResult dropped = cramped.sim.await(done -> cramped.writer.begin().commit(List.of(drop), done));
-assertThat(position(dropped)).isEqualTo(TransactionResult.NO_POSITION);
-cramped.sim.node(cramped.primary()).kill();
-assertThat(state(cramped.commit("DELETE FROM s.accounts"))).isEqualTo("42P01");
-}
+        Operation drop = new Operation.Drop(cramped.sql.table("accounts"));
+        TransactionResult dropped =
+                cramped.sim.await(done -> cramped.writer.begin().commit(List.of(drop), done));
+        assertThat(position(dropped)).isEqualTo(TransactionResult.NO_POSITION);
+        cramped.sim.node(cramped.primary()).kill();
+        assertThat(state(cramped.commit("DELETE FROM s.accounts"))).isEqualTo("42P01");
+    }
 
     @Test
     void limitsRefuseClearlyAndDeletingStillWorks() {

@@ -4,7 +4,6 @@ import static io.freshet.cli.CommandException.require;
 
 import io.freshet.cli.CommandException;
 import io.freshet.cli.backup.BackupFolder.Manifest;
-import io.freshet.runtime.real.FileTrees;
 import io.freshet.cli.cluster.Layout;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.status.Admin;
@@ -14,6 +13,7 @@ import io.freshet.plan.TableDef;
 import io.freshet.postgres.server.Urls;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.real.FileTrees;
 import io.freshet.source.Operation;
 import io.freshet.source.SourceReader.TableRows;
 import io.freshet.source.SourceWriter;

@@ -2,9 +2,9 @@ package io.freshet.cli.backup;
 
 import static io.freshet.cli.CommandException.require;
 
-import io.freshet.runtime.real.FileTrees;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.real.FileTrees;
 import io.freshet.store.RestoreMarks;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,7 +1,7 @@
 package io.freshet.cli.cluster;
 
-import io.freshet.runtime.real.FileTrees;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.real.FileTrees;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

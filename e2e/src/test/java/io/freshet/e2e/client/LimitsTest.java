@@ -144,10 +144,9 @@ class LimitsTest {
     }
 
     @Test
-    void openTransactionsShareTheSourcesMemory() throws Exception {
+    void openTransactionsSpillToTheSourcesDisk() throws Exception {
         assertThat(together(i -> "BEGIN; INSERT INTO a.t SELECT -id - " + i + " * 100000, note FROM a.t"))
-                .isSubsetOf(ANSWERS)
-                .contains("53200");
+                .containsOnly("no error");
     }
 
     @Test

@@ -3,9 +3,9 @@ package io.freshet.e2e.commands;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.freshet.runtime.real.FileTrees;
 import io.freshet.core.Frontier;
 import io.freshet.e2e.TestCluster;
+import io.freshet.runtime.real.FileTrees;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

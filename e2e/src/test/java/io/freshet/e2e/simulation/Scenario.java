@@ -106,7 +106,8 @@ final class Scenario {
                         .withSetting("store.move_overlap_ms", 500)
                         .withSetting("source.direct_replicas", seed % 2 == 0 ? 4 : 1)
                         .withSetting("consensus.checkpoint_bytes", shape.nextBoolean() ? 4000 : 400_000)
-                        .withSetting("storage.memory_bytes", seed % 5 < 2 ? 1000 : 1 << 30).withSetting("placement.min_ranges", 2)
+                        .withSetting("storage.memory_bytes", seed % 5 < 2 ? 1000 : 1 << 30)
+                        .withSetting("placement.min_ranges", 2)
                         .withSetting("placement.patience_ms", shape.nextBoolean() ? 500 : 10_000)));
         sim.config().nodes().forEach(node -> sim.node(node.name()).start(this::startNode));
         auditor = sim.tool("auditor");

@@ -1,8 +1,5 @@
 package io.freshet.postgres.log;
 
-import java.util.function.Consumer;
-import io.freshet.storage.SpillingMap;
-
 import io.freshet.consensus.Checkpoint;
 import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.consensus.Restore;
@@ -14,6 +11,8 @@ import io.freshet.source.log.LogEntry;
 import io.freshet.source.state.Overlay;
 import io.freshet.source.state.Table;
 import io.freshet.source.wire.FeedProtocol;
+import io.freshet.storage.SpillingMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +29,7 @@ public final class CaptureVoter implements StateMachine<Boolean> {
         this.env = env;
         this.feeders = feeders;
         this.group = ReplicatedGroup.start(env, this);
-this.tables = new CapturedTables(env, group.storage());
+        this.tables = new CapturedTables(env, group.storage());
         group.serve(FeedProtocol.PROTOCOL, link -> intake().acceptReplica(link));
         group.serve(CaptureProtocol.served(), link -> intake().acceptClient(link));
     }
@@ -69,10 +68,12 @@ this.tables = new CapturedTables(env, group.storage());
     }
 
     @Override
-public void forEachMap(Consumer<SpillingMap> visitor) { tables.database().forEachMap(visitor); }
+    public void forEachMap(Consumer<SpillingMap> visitor) {
+        tables.database().forEachMap(visitor);
+    }
 
-@Override
-public Checkpoint checkpoint() {
+    @Override
+    public Checkpoint checkpoint() {
         return tables.checkpoint();
     }
 

@@ -1,15 +1,11 @@
 package io.freshet.postgres.log;
 
-import java.util.function.Consumer;
-import io.freshet.runtime.disk.DiskMap;
-import io.freshet.storage.SpillingMap;
-import io.freshet.storage.Storage;
-
 import io.freshet.consensus.Checkpoint;
 import io.freshet.consensus.Restore;
 import io.freshet.core.Check;
 import io.freshet.core.codec.Codec;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.disk.DiskMap;
 import io.freshet.source.log.CommittedEntry;
 import io.freshet.source.log.EntryWindow;
 import io.freshet.source.log.LogEntry;
@@ -18,10 +14,13 @@ import io.freshet.source.state.Database;
 import io.freshet.source.state.DatabaseImage;
 import io.freshet.source.state.DatabaseLoader;
 import io.freshet.source.state.Housekeeper;
+import io.freshet.storage.SpillingMap;
+import io.freshet.storage.Storage;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The state that the voters replicate: a copy of the published tables, and the latest entries that led to it. */
@@ -85,10 +84,12 @@ final class CapturedTables {
             }
 
             @Override
-public List<DiskMap> maps() { return image.maps(); }
+            public List<DiskMap> maps() {
+                return image.maps();
+            }
 
-@Override
-public boolean isThreadSafe() {
+            @Override
+            public boolean isThreadSafe() {
                 return true;
             }
         };
@@ -102,13 +103,17 @@ public boolean isThreadSafe() {
             private @Nullable Standing standing;
 
             @Override
-public void open(List<DiskMap> maps) { loader.open(maps); }
+            public void open(List<DiskMap> maps) {
+                loader.open(maps);
+            }
 
-@Override
-public void forEachMap(Consumer<SpillingMap> visitor) { loader.forEachMap(visitor); }
+            @Override
+            public void forEachMap(Consumer<SpillingMap> visitor) {
+                loader.forEachMap(visitor);
+            }
 
-@Override
-public void accept(byte[] piece) {
+            @Override
+            public void accept(byte[] piece) {
                 if (standing != null) {
                     loader.accept(piece);
                 } else if (Preface.CODEC.decode(piece) instanceof Preface.V1(Standing saved)) {

@@ -130,8 +130,12 @@ public final class Intake {
     }
 
     Link.Listener<FeedProtocol.Request> acceptReplica(Link<FeedProtocol.Reply> link) {
-        FeedSession session =
-                new FeedSession(env, link, group, tables.window(), () -> new DatabaseImage(tables.database(), DatabaseImage.Purpose.COPY));
+        FeedSession session = new FeedSession(
+                env,
+                link,
+                group,
+                tables.window(),
+                () -> new DatabaseImage(tables.database(), DatabaseImage.Purpose.COPY));
         feeds.add(session);
         return session;
     }

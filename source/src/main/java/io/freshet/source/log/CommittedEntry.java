@@ -26,7 +26,7 @@ public record CommittedEntry(long parentLineage, LogPoint point, LogEntry entry)
                     case LogEntry.SparseCommits commits -> commits.changes().length;
                     case LogEntry.Piece piece -> piece.changes().length;
                     case LogEntry.Fill fill -> fill.changes().length;
-default -> 0;
+                    default -> 0;
                 };
     }
 }

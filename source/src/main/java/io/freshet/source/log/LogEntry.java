@@ -51,14 +51,14 @@ public sealed interface LogEntry {
     /** The table takes no more writes. */
     record Retire(long tableId) implements LogEntry {}
 
-/** Frees the rows of a retired table, where deleting them would take too much log or has been interrupted. */
-record Purge(long tableId) implements LogEntry {}
+    /** Frees the rows of a retired table, where deleting them would take too much log or has been interrupted. */
+    record Purge(long tableId) implements LogEntry {}
 
-/** Writes rows, with no position, into a captured table that nobody reads yet. */
-record Fill(byte[] changes) implements LogEntry {}
+    /** Writes rows, with no position, into a captured table that nobody reads yet. */
+    record Fill(byte[] changes) implements LogEntry {}
 
-/** Removes a captured table. Its id may be defined again. */
-record Forget(long tableId) implements LogEntry {}
+    /** Removes a captured table. Its id may be defined again. */
+    record Forget(long tableId) implements LogEntry {}
 
     /** Every voter keeps this index from now on, so that the next primary has it too. */
     record Index(long tableId, IndexedColumn column) implements LogEntry {}
@@ -77,8 +77,18 @@ record Forget(long tableId) implements LogEntry {}
         return switch (this) {
             case Commits commits -> new Commits(commits.ends(), commits.changes(), List.of());
             case Seal seal -> new Seal(seal.firstPiece(), List.of());
-            case Piece _, Discard _, Define _, Retire _, Purge _, Fill _, Forget _, Index _, SparseCommits _, SparseSeal _, EmptyCommit _, Bar _ ->
-                this;
+            case Piece _,
+                    Discard _,
+                    Define _,
+                    Retire _,
+                    Purge _,
+                    Fill _,
+                    Forget _,
+                    Index _,
+                    SparseCommits _,
+                    SparseSeal _,
+                    EmptyCommit _,
+                    Bar _ -> this;
         };
     }
 
@@ -89,7 +99,8 @@ record Forget(long tableId) implements LogEntry {}
             case Seal _ -> before + 1;
             case SparseCommits commits -> commits.head();
             case SparseSeal seal -> seal.position();
-            case Piece _, Discard _, Define _, Retire _, Purge _, Fill _, Forget _, Index _, EmptyCommit _, Bar _ -> before;
+            case Piece _, Discard _, Define _, Retire _, Purge _, Fill _, Forget _, Index _, EmptyCommit _, Bar _ ->
+                before;
         };
     }
 }

@@ -99,9 +99,9 @@ public final class Database implements MapOwner {
         } else if (next.entry() instanceof LogEntry.SparseCommits commits) {
             Changes.of(commits.changes()).forEach(this::write);
         } else if (next.entry() instanceof LogEntry.Fill fill) {
-Changes.of(fill.changes()).forEach(this::write);
-}
-applyOwn(next);
+            Changes.of(fill.changes()).forEach(this::write);
+        }
+        applyOwn(next);
     }
 
     /** Applies the next entry on the primary, which has already made the changes of {@link LogEntry.Commits}. */
@@ -118,13 +118,16 @@ applyOwn(next);
                 addReceipt(new Receipts.Issued(commit.receipt(), TransactionResult.NO_POSITION));
             case LogEntry.Bar bar -> receipts.fates().bar(bar.transaction());
             case LogEntry.SparseCommits _, LogEntry.Fill _ -> {}
-case LogEntry.Forget forget -> { tables.remove(forget.tableId()); staged.remove(forget.tableId()); }
+            case LogEntry.Forget forget -> {
+                tables.remove(forget.tableId());
+                staged.remove(forget.tableId());
+            }
             case LogEntry.SparseSeal seal -> publishStaged(seal.firstPiece());
             case LogEntry.Discard _ -> discardStaged();
             case LogEntry.Define define -> table(define.table().id()).define(define.table());
             case LogEntry.Retire retire -> table(retire.tableId()).retire();
             case LogEntry.Purge purge -> table(purge.tableId()).purge();
-case LogEntry.Index index -> addIndex(index.tableId(), index.column());
+            case LogEntry.Index index -> addIndex(index.tableId(), index.column());
         }
         point = next.point();
     }

@@ -55,7 +55,7 @@ public final class DatabaseImage implements Checkpoint {
                 database.firstPiece(),
                 staged,
                 database.receipts().all(),
-                database.receipts().fates().image()));
+                database.receipts().fates().image());
     }
 
     public LogPoint point() {

@@ -85,7 +85,9 @@ public final class DatabaseLoader implements MapOwner {
         ImagePiece.Header saved = Check.notNull(header, "the image's header");
         Database database = new Database(use, saved.point());
         database.firstPiece = saved.firstPiece();
-        if (use == Database.Use.VOTER) { database.receipts().load(saved.receipts(), saved.fates()); }
+        if (use == Database.Use.VOTER) {
+            database.receipts().load(saved.receipts(), saved.fates());
+        }
         saved.tables().forEach(table -> restore(database.table(table.id()), table));
         for (ImagePiece.StagedHeader staged : saved.staged()) {
             SpillingMap entries = map(new ImagePiece.Staged(staged.tableId()));
@@ -113,8 +115,10 @@ public final class DatabaseLoader implements MapOwner {
         }
         if (saved.retired()) {
             table.retire();
-}
-if (Boolean.TRUE.equals(saved.purged())) { table.purge(); }
+        }
+        if (Boolean.TRUE.equals(saved.purged())) {
+            table.purge();
+        }
     }
 
     private SpillingMap map(ImagePiece.MapName name) {

@@ -49,7 +49,8 @@ sealed interface ImagePiece {
             @Nullable TableDef definition,
             boolean retired,
             List<LogEntry.IndexedColumn> indexes,
-            @Nullable Long rowCount, @Nullable Boolean purged) {}
+            @Nullable Long rowCount,
+            @Nullable Boolean purged) {}
 
     record StagedHeader(long tableId, boolean hidesTable, long addedRows) {}
 }

@@ -32,7 +32,7 @@ public final class Table implements MapOwner {
     private long rowCount;
     private @Nullable TableDef definition;
     private boolean retired;
-private boolean purged;
+    private boolean purged;
 
     Table(long id) {
         this.id = id;
@@ -65,20 +65,24 @@ private boolean purged;
     }
 
     /** Marks the table as dropped. */
-public void retire() { retired = true; }
+    public void retire() {
+        retired = true;
+    }
 
-/** Whether its rows are gone without the log having them, so that it has no past either. */
-public boolean isPurged() { return purged; }
+    /** Whether its rows are gone without the log having them, so that it has no past either. */
+    public boolean isPurged() {
+        return purged;
+    }
 
-/** Frees the rows of a dropped table. Changes that were already on their way do nothing. */
-public void purge() {
-retired = true;
-purged = true;
-indexes.clear();
-restore(new SpillingMap(), List.of(), 0);
-}
+    /** Frees the rows of a dropped table. Changes that were already on their way do nothing. */
+    public void purge() {
+        retired = true;
+        purged = true;
+        indexes.clear();
+        restore(new SpillingMap(), List.of(), 0);
+    }
 
-@Override
+    @Override
     public void forEachMap(Consumer<SpillingMap> visitor) {
         visitor.accept(base);
         unmerged.forEach(visitor);

@@ -64,7 +64,7 @@ final class Capacity {
                     "Too many are open. Try again when some have ended.");
         }
         // While a big transaction commits, the primary has it both in its workspace and staged.
-long needed = small ? workspace.byteSize() : 2 * workspace.byteSize() + keptBytes;
+        long needed = small ? workspace.byteSize() : 2 * workspace.byteSize() + keptBytes;
         return tableBytes + needed <= maxBytes
                 ? null
                 : new SqlError(

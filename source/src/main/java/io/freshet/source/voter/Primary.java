@@ -15,7 +15,6 @@ import io.freshet.source.wire.FeedProtocol;
 import io.freshet.source.wire.ProbeProtocol;
 import io.freshet.source.wire.WriterProtocol;
 import io.freshet.storage.SpillingMap;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -46,8 +45,8 @@ final class Primary {
         this.scheduler = new Scheduler(env, group.storage(), database, proposer, acknowledgements, slice);
         if (database.firstPiece() != 0) {
             proposer.propose(new LogEntry.Discard());
-}
-scheduler.purgeDropped();
+        }
+        scheduler.purgeDropped();
     }
 
     long acknowledged() {

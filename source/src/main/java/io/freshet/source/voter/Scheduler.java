@@ -16,6 +16,7 @@ import io.freshet.source.execute.Workspace;
 import io.freshet.source.log.LogEntry;
 import io.freshet.source.state.Database;
 import io.freshet.source.state.Receipts;
+import io.freshet.source.state.Table;
 import io.freshet.source.wire.WriterProtocol;
 import io.freshet.storage.SpillingMap;
 import io.freshet.storage.Storage;
@@ -86,11 +87,15 @@ final class Scheduler {
     }
 
     /** Finishes the drops that an earlier primary began. */
-void purgeDropped() {
-for (Table table : context.database().tables()) { if (table.isRetired() && table.rowCount() > 0) { purge(table); } }
-}
+    void purgeDropped() {
+        for (Table table : context.database().tables()) {
+            if (table.isRetired() && table.rowCount() > 0) {
+                purge(table);
+            }
+        }
+    }
 
-void submit(Submission submission) {
+    void submit(Submission submission) {
         Stamp stamp = submission.run().stamp();
         if (stamp.attempt() == Stamp.Attempt.INQUIRY) {
             forget(submission.transaction()::equals);
@@ -215,14 +220,19 @@ void submit(Submission submission) {
             } else if (call.statement().isDrop()) {
                 context.database().table(call.statement().tableId()).retire();
                 proposer.propose(new LogEntry.Retire(call.statement().tableId()));
-if (!proposer.hasDiskRoom()) { purge(context.database().table(call.statement().tableId())); }
+                if (!proposer.hasDiskRoom()) {
+                    purge(context.database().table(call.statement().tableId()));
+                }
             }
         }
     }
 
-    private void purge(Table table) { table.purge(); proposer.propose(new LogEntry.Purge(table.id())); }
+    private void purge(Table table) {
+        table.purge();
+        proposer.propose(new LogEntry.Purge(table.id()));
+    }
 
-private void awaitDisks() {
+    private void awaitDisks() {
         if (!awaitingDisks) {
             awaitingDisks = true;
             proposer.whenAcknowledged(() -> {

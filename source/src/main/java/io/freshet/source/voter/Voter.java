@@ -46,7 +46,7 @@ public final class Voter implements StateMachine<LogPoint> {
         this.window = new EntryWindow(env);
         this.group = ReplicatedGroup.start(env, this);
         this.housekeeper = new Housekeeper(env, group.storage(), () -> database);
-group.serveWriters(WriterProtocol.PROTOCOL, link -> primary().acceptWriter(link));
+        group.serveWriters(WriterProtocol.PROTOCOL, link -> primary().acceptWriter(link));
         group.serve(ProbeProtocol.PROTOCOL, link -> primary().acceptProbe(link));
         group.serve(FeedProtocol.PROTOCOL, link -> primary().acceptReplica(link));
         env.schedule(REHEARSAL_DELAY, () -> env.offload(Rehearsal::run, () -> {}));
