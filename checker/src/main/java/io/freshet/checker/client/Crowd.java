@@ -6,6 +6,7 @@ import static io.freshet.checker.client.Writer.Style.IMPATIENT;
 import static io.freshet.checker.client.Writer.Style.PATIENT;
 
 import io.freshet.checker.cluster.Gateway;
+import io.freshet.checker.judge.Promise;
 import io.freshet.checker.model.Books;
 import io.freshet.checker.model.Frontier;
 import io.freshet.checker.model.Table;
@@ -77,7 +78,7 @@ public final class Crowd {
             if (!List.of("42883", "0A000").contains(Client.stateOf(e))) {
                 throw e;
             }
-            context.verdict().announce("this build has no pg_current_xact_id()");
+            context.verdict().broken(Promise.XACT_STATUS, "there is no pg_current_xact_id()");
             return false;
         }
     }
