@@ -52,7 +52,7 @@ final class Audit implements AutoCloseable {
         Verdict verdict = setting.verdict();
         Judge judge = new Judge(start, verdict);
         this.context = new Context(gateways, judge, verdict, new Meter());
-        this.crowd = new Crowd(context, lumen, setting.cluster().retention(), random);
+        this.crowd = new Crowd(context, lumen, setting.cluster(), random);
         this.lumen = lumen;
         this.timeline =
                 new PrintWriter(Files.newBufferedWriter(setting.scratch().resolve("timeline.tsv")), true);

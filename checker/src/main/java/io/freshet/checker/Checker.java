@@ -74,6 +74,12 @@ public final class Checker implements Callable<Integer> {
             description = "Use this empty cluster, which agents run on other machines. For cuts, lag and membership.")
     private @Nullable Path agentsFolder;
 
+    @Option(
+            names = "--from-release",
+            paramLabel = "FOLDER",
+            description = "Start the cluster with the release in this folder, until the fault upgrade.")
+    private @Nullable Path release;
+
     @ArgGroup(exclusive = false, heading = "On several machines, run the same command on each:%n")
     private @Nullable Machines machines;
 
@@ -149,7 +155,9 @@ public final class Checker implements Callable<Integer> {
         if (agentsFolder != null) {
             return Cluster.on(agentsFolder);
         }
-        return machines == null ? Cluster.up(folder, upOptions) : Cluster.join(folder, machines.file, machines.host);
+        return machines == null
+                ? Cluster.up(release, folder, upOptions)
+                : Cluster.join(folder, machines.file, machines.host);
     }
 
     /** Runs the clients and the faults, and returns Lumen's load, whose views are recomputed once the cluster is gone. */

@@ -5,12 +5,14 @@ import static io.freshet.checker.client.Writer.Style.HASTY;
 import static io.freshet.checker.client.Writer.Style.IMPATIENT;
 import static io.freshet.checker.client.Writer.Style.PATIENT;
 
+import io.freshet.checker.cluster.Cluster;
 import io.freshet.checker.cluster.Gateway;
 import io.freshet.checker.judge.Promise;
 import io.freshet.checker.model.Books;
 import io.freshet.checker.model.Frontier;
 import io.freshet.checker.model.Table;
 import io.freshet.checker.model.View;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -35,9 +37,9 @@ public final class Crowd {
     private final List<Client> readers = new ArrayList<>();
     private final List<Client> followers = new ArrayList<>();
 
-    public Crowd(Context context, @Nullable LumenLoad lumen, Duration retention, SplittableRandom random)
-            throws SQLException {
-        boolean hasIds = hasTransactionIds(context);
+    public Crowd(Context context, @Nullable LumenLoad lumen, Cluster cluster, SplittableRandom random)
+            throws SQLException, IOException {
+        boolean hasIds = hasTransactionIds(context, cluster.isOfEarlierRelease());
         writers.add(new Writer(context, 0, Writer.Style.RELAY, View.SOURCES, random.split()));
         for (String source : View.SOURCES) {
             for (int id = 1; id <= STYLES.size(); id++) {
@@ -61,7 +63,7 @@ public final class Crowd {
             }
         }
         for (String source : View.SOURCES) {
-            readers.add(new Archivist(context, source, readers.size(), retention, random.split()));
+            readers.add(new Archivist(context, source, readers.size(), cluster.retention(), random.split()));
         }
         for (int home = 0; home < context.gateways().all().size(); home++) {
             readers.add(new Inquirer(context, home));
@@ -70,7 +72,7 @@ public final class Crowd {
         subscribers.forEach(context.meter()::watch);
     }
 
-    private static boolean hasTransactionIds(Context context) throws SQLException {
+    private static boolean hasTransactionIds(Context context, boolean mayLackIds) throws SQLException {
         try (Connection connection = context.gateways().pick(0).connect(Duration.ofSeconds(60))) {
             Reader.query(connection, "SELECT pg_current_xact_id() IS NULL");
             return true;
@@ -78,7 +80,7 @@ public final class Crowd {
             if (!List.of("42883", "0A000").contains(Client.stateOf(e))) {
                 throw e;
             }
-            context.verdict().broken(Promise.XACT_STATUS, "there is no pg_current_xact_id()");
+            context.verdict().check(Promise.XACT_STATUS, mayLackIds, () -> "there is no pg_current_xact_id()");
             return false;
         }
     }

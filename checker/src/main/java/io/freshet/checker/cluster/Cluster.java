@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 public final class Cluster implements AutoCloseable {
     private static final ObjectMapper JSON = new ObjectMapper();
 
-    private final Path command = Path.of(System.getProperty("freshet.root"), "freshet");
+    private final Path thisBuild = Path.of(System.getProperty("freshet.root"), "freshet");
+    private volatile Path command = thisBuild;
     private final Path folder;
     /** This machine's name in the cluster file, or null if the whole cluster is here. */
     private final @Nullable String host;
@@ -33,7 +35,14 @@ public final class Cluster implements AutoCloseable {
 
     /** Starts a new cluster on this machine, with further options for {@code freshet up}. */
     public static Cluster up(Path folder, List<String> options) throws IOException {
+        return up(null, folder, options);
+    }
+
+    /** The same, with the {@code freshet} in an earlier release's folder, until {@link #useThisBuild}. */
+    public static Cluster up(@Nullable Path release, Path folder, List<String> options) throws IOException {
         Cluster cluster = new Cluster(folder, null);
+        cluster.command =
+                release == null ? cluster.thisBuild : release.toAbsolutePath().resolve("freshet");
         cluster.freshet(List.of("up", "--allow-faults"), options);
         return cluster;
     }
@@ -61,6 +70,14 @@ public final class Cluster implements AutoCloseable {
     /** Whether the run's clients are on this machine. Among several, that is the one without nodes. */
     public boolean isDirectedHere() throws IOException {
         return host == null || namesHere().isEmpty();
+    }
+
+    public boolean isOfEarlierRelease() {
+        return !command.equals(thisBuild);
+    }
+
+    public void useThisBuild() {
+        command = thisBuild;
     }
 
     public boolean isHere(Node node) throws IOException {
@@ -152,6 +169,25 @@ public final class Cluster implements AutoCloseable {
             return;
         }
         startAtOnce(namesHere());
+    }
+
+    /** Says in the end whether the cluster came to serve, which it won't if it is killed meanwhile. */
+    public CompletableFuture<Boolean> startAllAside() {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        startAll();
+                        return true;
+                    } catch (IOException _) {
+                        return false;
+                    }
+                },
+                Thread::startVirtualThread);
+    }
+
+    /** Kills every node that {@code up} has started, and returns when they are gone. */
+    public void down() throws IOException {
+        freshet(List.of("down"), List.of());
     }
 
     /** Starts those of the nodes that are on this machine. */

@@ -6,9 +6,12 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 
@@ -18,8 +21,18 @@ public final class Folders {
 
     private Folders() {}
 
-    public static long size(Path folder) {
-        return files(folder).stream().mapToLong(File::length).sum();
+    /** A file with several links counts once. */
+    public static long size(Path folder) throws IOException {
+        Map<Object, Long> sizes = new HashMap<>();
+        for (File file : files(folder)) {
+            try {
+                BasicFileAttributes attributes = Files.readAttributes(file.toPath(), BasicFileAttributes.class);
+                sizes.put(attributes.fileKey(), attributes.size());
+            } catch (NoSuchFileException _) {
+                // A running node has deleted it meanwhile.
+            }
+        }
+        return sizes.values().stream().mapToLong(Long::longValue).sum();
     }
 
     public static void empty(Path folder) throws IOException {
@@ -95,7 +108,7 @@ public final class Folders {
         return files;
     }
 
-    private static List<File> children(File folder) {
+    public static List<File> children(File folder) {
         File[] children = folder.listFiles();
         return children == null ? List.of() : List.of(children);
     }

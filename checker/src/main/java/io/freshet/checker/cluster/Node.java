@@ -1,6 +1,9 @@
 package io.freshet.checker.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
@@ -37,6 +40,21 @@ public record Node(
                 && ProcessHandle.of(pid)
                         .flatMap(process -> process.info().command())
                         .isPresent();
+    }
+
+    /** Whether a thread of its process whose name starts so is computing or waiting for the disk. */
+    public boolean hasRunningThread(String name) {
+        for (File thread : Folders.children(new File("/proc/" + pid + "/task"))) {
+            try {
+                if (Files.readString(thread.toPath().resolve("stat"))
+                        .matches("(?s)\\d+ \\(" + name + ".*\\) [RD] .*")) {
+                    return true;
+                }
+            } catch (IOException _) {
+                // The thread has ended meanwhile.
+            }
+        }
+        return false;
     }
 
     /** What the names of one replicated group's voters have in common. */

@@ -18,9 +18,9 @@ import java.util.regex.Pattern;
 public final class Faults {
     private static final SequencedMap<String, Entry> ALL = catalogue();
 
-    /** These need a cluster that was made for them. */
+    /** These need a cluster that was made for them, as does a blow during a compaction. */
     private static final Set<String> BY_NAME_ONLY =
-            Set.of("behind-log", "restore-stores", "rolling-restart", "backup", "restore-cluster");
+            Set.of("behind-log", "restore-stores", "rolling-restart", "backup", "restore-cluster", "upgrade");
 
     private record Entry(Fault fault, int seconds) {}
 
@@ -54,7 +54,7 @@ public final class Faults {
     public static String draw(SplittableRandom random) {
         List<String> kinds = List.of("*:*", "*:*", "*:*", "*:*@*", "*:*@*", "*");
         List<String> names = matching(kinds.get(random.nextInt(kinds.size()))).stream()
-                .filter(name -> !BY_NAME_ONLY.contains(name))
+                .filter(name -> !BY_NAME_ONLY.contains(name) && !name.endsWith("@compaction"))
                 .toList();
         return names.get(random.nextInt(names.size()));
     }
@@ -95,6 +95,7 @@ public final class Faults {
             all.put("resize/" + nameOf(kind), new Entry(stage -> Membership.resize(stage, kind), 0));
         }
         all.put("rolling-restart", new Entry(Membership::rollingRestart, 0));
+        all.put("upgrade", new Entry(Upgrade::play, 0));
         all.put("backup", new Entry(Restores::backUp, 0));
         all.put("restore-cluster", new Entry(Restores::cluster, 0));
         all.put("replace-voter", new Entry(Scripts::replaceVoter, 35));
@@ -108,7 +109,7 @@ public final class Faults {
         String suffix = during == During.NOTHING ? "" : "@" + nameOf(during);
         for (Blow blow : Blow.values()) {
             for (Target target : Target.values()) {
-                if (target.hasFiles() || !(blow.damagesFiles() || during == During.CHECKPOINT)) {
+                if (target.hasFiles() || !(blow.damagesFiles() || during.isAmbush())) {
                     NodeFault fault = new NodeFault(blow, target, during);
                     all.put(nameOf(blow) + ":" + nameOf(target) + suffix, new Entry(fault, fault.seconds()));
                 }

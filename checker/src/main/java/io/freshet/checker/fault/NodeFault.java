@@ -29,13 +29,18 @@ record NodeFault(Blow blow, Target target, During during) implements Fault {
         REPLACE,
         ALTER,
         CHECKPOINT,
-        TAKEOVER
+        COMPACTION,
+        TAKEOVER;
+
+        boolean isAmbush() {
+            return this == CHECKPOINT || this == COMPACTION;
+        }
     }
 
     @Override
     public Aftermath play(Stage stage) throws IOException {
         Node node = target.pick(stage);
-        if (during != During.CHECKPOINT) {
+        if (!during.isAmbush()) {
             blow.prepare(stage, node);
         }
         Limits usual = target == Target.WORKER ? stage.withoutWorker() : Limits.ONE_NODE;
@@ -63,8 +68,8 @@ record NodeFault(Blow blow, Target target, During during) implements Fault {
                 String source = sourceOf(stage, node);
                 yield interrupt(stage, node, clients -> new Alterer(clients, source), usual);
             }
-            case CHECKPOINT -> {
-                Checkpoints.strike(stage, blow, target, node);
+            case CHECKPOINT, COMPACTION -> {
+                Ambush.valueOf(during.name()).strike(stage, blow, target, node);
                 yield Aftermath.of(usual);
             }
             case TAKEOVER -> duringTakeover(stage, node);
@@ -76,9 +81,9 @@ record NodeFault(Blow blow, Target target, During during) implements Fault {
         boolean isSlowToReturn = blow != Blow.PAUSE
                 && blow != Blow.ISOLATE
                 && (target == Target.STORE_LEADER || target == Target.STORE_FOLLOWER);
-        int wait = during == During.CHECKPOINT ? Checkpoints.WAIT_SECONDS : 0;
+        int wait = during.isAmbush() ? Ambush.WAIT_SECONDS : 0;
         return wait
-                + (during == During.NOTHING || during == During.CHECKPOINT ? 22 : 35)
+                + (during == During.NOTHING || during.isAmbush() ? 22 : 35)
                 + (blow.damagesFiles() ? 5 : 0)
                 + (isSlowToReturn ? 10 : 0);
     }
