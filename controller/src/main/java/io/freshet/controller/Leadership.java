@@ -23,6 +23,7 @@ import io.freshet.plan.SourceDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.net.Calls;
@@ -99,7 +100,7 @@ final class Leadership {
                     name,
                     state.catalog().followed(name).map(followedProbes).orElseGet(() -> SourceProbe.connect(env, name)));
         }
-        int standbys = Math.toIntExact(env.config().setting("standbys", 1));
+        int standbys = Math.toIntExact(env.config().get(ClusterSetting.STANDBYS));
         finder = new MomentFinder(
                 env,
                 probes,

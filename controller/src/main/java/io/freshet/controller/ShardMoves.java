@@ -4,6 +4,7 @@ import io.freshet.controller.placement.Group;
 import io.freshet.plan.Catalog;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.config.ShardMap;
 import io.freshet.store.StoreAdmin;
@@ -20,7 +21,7 @@ final class ShardMoves {
     ShardMoves(Env env, StoreAdmin stores) {
         this.env = env;
         this.stores = stores;
-        this.overlap = Duration.ofMillis(env.config().setting("store.move_overlap_ms", 10_000));
+        this.overlap = env.config().get(ClusterSetting.STORE_MOVE_OVERLAP);
         this.copiedSinceNanos = env.nanoTime();
     }
 

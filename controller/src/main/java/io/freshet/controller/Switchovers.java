@@ -10,6 +10,7 @@ import io.freshet.plan.CatalogChange;
 import io.freshet.plan.Replacements;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.store.StoreInspector;
 import io.freshet.store.ViewStatus;
 import java.time.Duration;
@@ -17,7 +18,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,7 +48,7 @@ final class Switchovers {
         this.state = state;
         this.propose = propose;
         this.stores = new StoreInspector(env);
-        this.keptNanos = TimeUnit.SECONDS.toNanos(env.config().setting("views.retired_seconds", 30));
+        this.keptNanos = env.config().get(ClusterSetting.VIEWS_RETIRED).toNanos();
     }
 
     void advance(List<Group> groups) {

@@ -19,6 +19,7 @@ import io.freshet.mirror.Mirror;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.NodeStatus;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.real.NettyEnv;
 import java.time.Duration;
@@ -28,7 +29,6 @@ import java.util.Optional;
 
 /** A gateway, wired together. It serves real sockets, so it runs only on a real {@link Env}. */
 public final class GatewayNode implements Node {
-    private static final int MAX_DEFAULT_LOOPS = 8;
 
     private final Mirror mirror;
     private final ControllerClient controller;
@@ -47,13 +47,13 @@ public final class GatewayNode implements Node {
         NettyEnv watching = env.fork("monitor");
         Monitor monitor = new Monitor(new Cluster(watching, controller, mirror, meters, throttle, ids));
         Exhibitor exhibitor = new Exhibitor(watching);
-        Users users =
-                new Users(env.config().setting("password", ""), env.config().secret());
+        Users users = new Users(
+                env.config().get(ClusterSetting.PASSWORD), env.config().secret());
         Optional<ClientTls> tls = ClientTls.of(env.config(), env.self());
         CancelKeys cancelKeys = new CancelKeys();
         List<Listener.Server> sql = new ArrayList<>();
         List<Listener.Server> http = new ArrayList<>();
-        for (int i = 1; i <= loopCount(env); i++) {
+        for (int i = 1; i <= env.config().get(ClusterSetting.GATEWAY_LOOPS); i++) {
             NettyEnv loop = env.fork("clients-" + i);
             Cluster cluster = new Cluster(loop, controller, mirror, meters, throttle, ids);
             Feeds feeds = new Feeds(cluster);
@@ -73,14 +73,6 @@ public final class GatewayNode implements Node {
     /** Starts a gateway. Call it on the node's loop. */
     public static Node start(Env env) {
         return new GatewayNode((NettyEnv) env);
-    }
-
-    private static long loopCount(Env env) {
-        int cores = Runtime.getRuntime().availableProcessors();
-        return Math.max(
-                1,
-                env.config()
-                        .setting("gateway.loops", Math.min(cores / 2, Math.clamp(cores / 5, 4, MAX_DEFAULT_LOOPS))));
     }
 
     @Override

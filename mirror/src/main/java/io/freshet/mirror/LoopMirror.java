@@ -15,6 +15,7 @@ import io.freshet.plan.Catalog;
 import io.freshet.plan.Top;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.store.StoreInspector;
 import io.freshet.store.ViewRef;
 import io.freshet.store.ViewStatus;
@@ -36,8 +37,7 @@ final class LoopMirror implements Mirror {
 
     LoopMirror(Env env) {
         this.env = env;
-        this.backlog = new Backlog(env.config()
-                .setting("mirror.backlog_bytes", Runtime.getRuntime().maxMemory() / 8));
+        this.backlog = new Backlog(env.config().get(ClusterSetting.MIRROR_BACKLOG_BYTES));
         this.feeds = new ShardFeeds(env, pins);
         env.execute(() -> {
             feeds.start();

@@ -16,6 +16,7 @@ import io.freshet.dataflow.RangeDataflow;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.admin.Readings;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.store.publish.RangeOutput;
 import io.freshet.worker.exchange.Exchange;
 import io.micrometer.core.instrument.Counter;
@@ -31,8 +32,6 @@ import org.jspecify.annotations.Nullable;
 final class Refresh implements Gate.Listener, Exchange.Listener {
     private static final int PIECE_BYTES = 1 << 20;
 
-    /** A range makes this many rows in about half a second. */
-    private static final long DEFAULT_JOIN_ROWS = 1_000_000;
     /** How many actions are taken before the loop's links get a turn. */
     private static final int ACTIONS_PER_TURN = 4;
 
@@ -102,14 +101,11 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
 
     /** A join that explodes must fail its own run before it takes the worker, and every other run there, with it. */
     static long stateLimitBytes(Env env) {
-        return env.config()
-                        .setting("worker.range_memory_mb", (Runtime.getRuntime().maxMemory() >> 20) * 2 / 5)
-                << 20;
+        return env.config().get(ClusterSetting.WORKER_RANGE_MEMORY_BYTES);
     }
 
     private static Limits limits(Env env, Ending ending) {
-        return new Limits(
-                stateLimitBytes(env), ending::checkpoint, env.config().setting("worker.join_rows", DEFAULT_JOIN_ROWS));
+        return new Limits(stateLimitBytes(env), ending::checkpoint, env.config().get(ClusterSetting.WORKER_JOIN_ROWS));
     }
 
     /** The seq of the last moment computed. */

@@ -9,6 +9,7 @@ import io.freshet.controller.protocol.Work;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.NodeStatus;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.net.Calls;
 import java.util.ArrayDeque;
@@ -30,9 +31,7 @@ public final class WorkerNode implements Node {
 
     private WorkerNode(Env env) {
         this.env = env;
-        this.budget = new StateBudget(env.config()
-                        .setting("worker.memory_mb", (Runtime.getRuntime().maxMemory() >> 20) * 3 / 4)
-                << 20);
+        this.budget = new StateBudget(env.config().get(ClusterSetting.WORKER_MEMORY_BYTES));
         this.id = new WorkerId(env.self().name(), env.random().nextLong());
         Cadence cadence = Cadence.of(env.config());
         this.controller = new LeaderLink<>(

@@ -13,6 +13,7 @@ import io.freshet.plan.TableDef;
 import io.freshet.postgres.server.Urls;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.real.FileTrees;
 import io.freshet.source.Operation;
 import io.freshet.source.SourceReader.TableRows;
@@ -30,7 +31,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** Starts a new cluster with the tables and views of a backup. Whatever was committed after the backup is not in it. */
 public final class NewHistory {
-    private static final String BASE_SETTING = "history.base";
 
     private final BackupFolder backup;
     private final ClusterConfig original;
@@ -56,7 +56,8 @@ public final class NewHistory {
         ClusterConfig fresh = ClusterConfig.of(layout.nodes());
         ClusterConfig config =
                 new ClusterConfig(fresh.version(), fresh.secret(), false, original.settings(), fresh.nodes());
-        LocalCluster cluster = LocalCluster.create(dir, config.withSetting(BASE_SETTING, freshBase()));
+        LocalCluster cluster =
+                LocalCluster.create(dir, config.withSetting(ClusterSetting.HISTORY_BASE.name(), freshBase()));
         try (Admin admin = new Admin(cluster.config())) {
             cluster.up();
             for (String source : original.sources()) {

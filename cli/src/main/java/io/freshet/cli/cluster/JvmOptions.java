@@ -1,6 +1,7 @@
 package io.freshet.cli.cluster;
 
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
 import java.util.ArrayList;
@@ -56,9 +57,11 @@ final class JvmOptions {
         if (crowded || !whole.hasSpareCores()) {
             options.addAll(sharedClasses());
         }
-        for (String setting :
-                List.of("java_options", "java_options." + node.role().label(), "java_options." + node.name())) {
-            Arrays.stream(config.setting(setting, "").split("\\s+"))
+        for (ClusterSetting<String> setting : List.of(
+                ClusterSetting.JAVA_OPTIONS,
+                ClusterSetting.javaOptionsOf(node.role().label()),
+                ClusterSetting.javaOptionsOf(node.name()))) {
+            Arrays.stream(config.get(setting).split("\\s+"))
                     .filter(option -> !option.isEmpty())
                     .forEach(options::add);
         }

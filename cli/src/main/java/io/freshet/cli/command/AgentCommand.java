@@ -1,5 +1,6 @@
 package io.freshet.cli.command;
 
+import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.machines.Agent;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,9 @@ final class AgentCommand extends ClusterCommand {
 
     @Override
     void run() throws IOException {
-        try (Agent agent = new Agent(cluster(), machine, out())) {
+        LocalCluster cluster = cluster();
+        cluster.config().checked();
+        try (Agent agent = new Agent(cluster, machine, out())) {
             Runtime.getRuntime().addShutdownHook(new Thread(agent::stopNodes));
             agent.run();
         }

@@ -88,6 +88,7 @@ final class InitCommand extends ClusterCommand {
         for (Map.Entry<String, String> setting : settings.entrySet()) {
             config = config.withSetting(setting.getKey(), setting.getValue());
         }
+        config.checked();
         ClusterFolder folder = ClusterFolder.create(dir);
         config.save(folder.configFile());
         folder.saveUrl(config);

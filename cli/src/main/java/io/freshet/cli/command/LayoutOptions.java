@@ -40,6 +40,6 @@ final class LayoutOptions {
         for (Map.Entry<String, String> setting : settings.entrySet()) {
             changed = changed.withSetting(setting.getKey(), setting.getValue());
         }
-        return changed;
+        return changed.checked();
     }
 }

@@ -2,6 +2,7 @@ package io.freshet.cli.machines;
 
 import io.freshet.controller.load.RunLoad;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
 import java.util.ArrayList;
@@ -20,8 +21,8 @@ final class RestartOrder {
     RestartOrder(ClusterConfig config, int machinesAtOnce) {
         this.left = new ArrayList<>(config.nodes());
         this.machinesAtOnce = machinesAtOnce;
-        this.hasStandbys =
-                config.setting("standbys", 1) > 0 && config.active(Role.WORKER).size() > 1;
+        this.hasStandbys = config.get(ClusterSetting.STANDBYS) > 0
+                && config.active(Role.WORKER).size() > 1;
     }
 
     boolean isDone() {

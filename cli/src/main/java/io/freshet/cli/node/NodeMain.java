@@ -40,7 +40,7 @@ public final class NodeMain {
         if (owner != null) {
             endWith(owner);
         }
-        NodeProcess.start(ClusterConfig.load(clusterFile), name, folder, env -> {
+        NodeProcess.start(ClusterConfig.load(clusterFile).checked(), name, folder, env -> {
                     env.onMembership(() -> endIfRemoved(env));
                     return start(env);
                 })

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.roll.Heard;
@@ -88,7 +89,8 @@ public record ClusterStatus(List<Node> nodes, List<Source> sources, List<ViewSta
     }
 
     private static boolean encrypts(ClusterConfig config) {
-        return config.names(Role.GATEWAY).stream().anyMatch(name -> Tls.isOn("client_tls", config.node(name), config));
+        return config.names(Role.GATEWAY).stream()
+                .anyMatch(name -> Tls.isOn(ClusterSetting.CLIENT_TLS, config.node(name), config));
     }
 
     private static Node node(LocalCluster cluster, NodeSpec node, @Nullable NodeStatus answer) {

@@ -2,6 +2,7 @@ package io.freshet.cli.status;
 
 import io.freshet.bench.wire.Endpoint;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.tls.Tls;
@@ -16,20 +17,19 @@ import java.util.SequencedMap;
 /** How the cluster's first user connects. */
 public final class Logins {
     private static final String USER_AND_DATABASE = "freshet";
-    private static final String PASSWORD_SETTING = "password";
 
     private Logins() {}
 
     public static ClusterConfig withNewPassword(ClusterConfig config) {
         byte[] password = new byte[16];
         new SecureRandom().nextBytes(password);
-        return config.withSetting(PASSWORD_SETTING, HexFormat.of().formatHex(password));
+        return config.withSetting(ClusterSetting.PASSWORD.name(), HexFormat.of().formatHex(password));
     }
 
     /** The gateways by name, in the cluster file's order. */
     public static SequencedMap<String, Endpoint> gateways(ClusterConfig config) {
         SequencedMap<String, Endpoint> gateways = new LinkedHashMap<>();
-        String password = config.setting(PASSWORD_SETTING, "");
+        String password = config.get(ClusterSetting.PASSWORD);
         for (String name : config.names(Role.GATEWAY)) {
             gateways.put(
                     name,
@@ -53,7 +53,7 @@ public final class Logins {
     public static String consoleUrl(ClusterConfig config) {
         Map.Entry<String, Endpoint> first = gateways(config).firstEntry();
         NodeSpec gateway = config.node(first.getKey());
-        String scheme = Tls.isOn("client_tls", gateway, config) ? "https" : "http";
+        String scheme = Tls.isOn(ClusterSetting.CLIENT_TLS, gateway, config) ? "https" : "http";
         return scheme + "://" + credentials(first.getValue()) + "@" + gateway.host() + ":" + gateway.httpPort() + "/";
     }
 

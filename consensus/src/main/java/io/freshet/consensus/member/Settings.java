@@ -2,6 +2,7 @@ package io.freshet.consensus.member;
 
 import io.freshet.consensus.raft.RaftEngine;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.ClusterSetting;
 import java.time.Duration;
 
 /**
@@ -13,14 +14,14 @@ import java.time.Duration;
  */
 record Settings(RaftEngine.Tuning tuning, Duration batchInterval, long checkpointBytes, long diskReserveBytes) {
     static Settings of(ClusterConfig config) {
-        long checkpointBytes = config.setting("consensus.checkpoint_bytes", 64 << 20);
+        long checkpointBytes = config.get(ClusterSetting.CONSENSUS_CHECKPOINT_BYTES);
         return new Settings(
                 new RaftEngine.Tuning(
-                        Duration.ofMillis(config.setting("consensus.failure_timeout_ms", 350)),
-                        config.setting("consensus.memory_bytes", Math.min(checkpointBytes, 24 << 20))),
-                Duration.ofNanos(1000 * config.setting("consensus.batch_micros", 1000)),
+                        config.get(ClusterSetting.CONSENSUS_FAILURE_TIMEOUT),
+                        Math.min(checkpointBytes, config.get(ClusterSetting.CONSENSUS_MEMORY_BYTES))),
+                config.get(ClusterSetting.CONSENSUS_BATCH),
                 checkpointBytes,
-                config.setting("consensus.disk_reserve_bytes", 256L << 20));
+                config.get(ClusterSetting.CONSENSUS_DISK_RESERVE_BYTES));
     }
 
     int segmentBytes() {

@@ -7,6 +7,7 @@ import io.freshet.core.Moment;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Stage;
 import io.freshet.runtime.Timer;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.source.SourceProbe;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The setting {@code moments.interval_ms} is the time between attempts.
  */
 public final class MomentFinder {
-    private static final long DEFAULT_INTERVAL_MILLIS = 40;
+
     /** While nothing is committed, moments only keep the reported lag honest, so fewer will do. */
     private static final long IDLE_INTERVAL_MICROS = 200_000;
     /** How long a request for a fresh moment waits for one that has every source that isn't silent. */
@@ -95,9 +96,8 @@ public final class MomentFinder {
         this.delays = Stage.MOMENT.recorder(env);
         probes.forEach(this::add);
         loggedAt.put(Frontier.TIME, tickMicros.getAsLong());
-        long interval = env.config().setting("moments.interval_ms", DEFAULT_INTERVAL_MILLIS);
-        this.pacing = new Pacing(
-                interval * 1000, Math.clamp(env.config().setting("moments.step_percent", 85), 20, 100) / 100.0);
+        long interval = env.config().get(ClusterSetting.MOMENTS_INTERVAL).toMillis();
+        this.pacing = new Pacing(interval * 1000, env.config().get(ClusterSetting.MOMENTS_STEP_PERCENT) / 100.0);
         this.ticker = env.every(Duration.ofMillis(interval), this::tick);
     }
 

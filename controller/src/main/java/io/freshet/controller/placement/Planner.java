@@ -8,6 +8,7 @@ import io.freshet.plan.Catalog;
 import io.freshet.plan.FollowedTables;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.ShardMap;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,8 +42,6 @@ public final class Planner {
     private static final Duration MERGE_AFTER_BREAK = Duration.ofMinutes(30);
     /** One group is examined for a move this often, so that hundreds of them never hold up a moment. */
     private static final Duration EXAMINE_EVERY = Duration.ofMillis(100);
-
-    private static final long DEFAULT_PATIENCE_MILLIS = 10_000;
 
     /**
      * The cluster as it stands.
@@ -371,8 +370,7 @@ public final class Planner {
                             each.members().stream().map(member -> member.run().id()))
                     .collect(Collectors.toSet()));
             RunFactory factory = new RunFactory(situation, List.of(), copies, random);
-            Duration patience =
-                    Duration.ofMillis(situation.config().setting("placement.patience_ms", DEFAULT_PATIENCE_MILLIS));
+            Duration patience = situation.config().get(ClusterSetting.PLACEMENT_PATIENCE);
             rebalancer
                     .examine(group, factory, now, patience)
                     .filter(move -> isCalm() || move.reason() == Rebalancer.Reason.DRAIN)

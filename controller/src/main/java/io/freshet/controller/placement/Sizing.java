@@ -2,6 +2,7 @@ package io.freshet.controller.placement;
 
 import io.freshet.core.Check;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.ClusterSetting;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -37,9 +38,9 @@ final class Sizing {
 
     /** Sizes these groups, by id, for a cluster of so many workers, of which one run can have {@code mostRanges}. */
     Sizing(ClusterConfig config, Map<Long, Demand> demands, int workers, int mostRanges) {
-        this.rangeRows = Math.max(config.setting("placement.range_rows", 2_000_000), 1);
-        this.spreadRows = Math.max(config.setting("placement.spread_rows", 2000), 1);
-        this.leastRanges = config.setting("placement.min_ranges", 1);
+        this.rangeRows = config.get(ClusterSetting.PLACEMENT_RANGE_ROWS);
+        this.spreadRows = config.get(ClusterSetting.PLACEMENT_SPREAD_ROWS);
+        this.leastRanges = config.get(ClusterSetting.PLACEMENT_MIN_RANGES);
         this.mostRanges = Math.max(mostRanges, 1);
         this.spreads = workers > FEW_WORKERS;
         this.demands = demands;

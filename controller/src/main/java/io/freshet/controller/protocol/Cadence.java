@@ -1,6 +1,7 @@
 package io.freshet.controller.protocol;
 
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.Role;
 import java.time.Duration;
 
@@ -21,7 +22,9 @@ public record Cadence(int slowness) {
     public static Cadence of(ClusterConfig config) {
         int workers = config.names(Role.WORKER).size();
         return new Cadence(
-                config.setting("standbys", 1) == 0 ? 1 : Math.clamp(Math.ceilDiv(workers, WORKERS_A_STEP), 1, SLOWEST));
+                config.get(ClusterSetting.STANDBYS) == 0
+                        ? 1
+                        : Math.clamp(Math.ceilDiv(workers, WORKERS_A_STEP), 1, SLOWEST));
     }
 
     /** How often a range looks for changes to report. Range 0 speaks for its run, so it never slows down. */

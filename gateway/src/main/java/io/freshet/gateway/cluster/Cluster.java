@@ -19,6 +19,7 @@ import io.freshet.plan.SourceDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.postgres.log.CaptureClient;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.source.SourceProbe;
 import io.freshet.source.SourceReader;
 import io.freshet.source.SourceWriter;
@@ -37,10 +38,6 @@ public final class Cluster {
 
     /** A view that is this close is not waiting, whatever holds up one of its group's runs. */
     private static final long FRESH_MILLIS = 1000;
-
-    /** Each connection may hold a little memory that nothing else counts. */
-    private static final long DEFAULT_MAX_CONNECTIONS =
-            Math.min(100_000, Runtime.getRuntime().maxMemory() / (32 << 10));
 
     private static final Duration HEAD_TIMEOUT = Duration.ofSeconds(2);
 
@@ -71,8 +68,8 @@ public final class Cluster {
         this.mirror = mirror;
         this.meters = meters;
         this.throttle = throttle;
-        this.historyBase = env.config().setting("history.base", 0);
-        this.maxConnections = env.config().setting("gateway.max_connections", DEFAULT_MAX_CONNECTIONS);
+        this.historyBase = env.config().get(ClusterSetting.HISTORY_BASE);
+        this.maxConnections = env.config().get(ClusterSetting.GATEWAY_MAX_CONNECTIONS);
     }
 
     public Env env() {

@@ -6,6 +6,7 @@ import io.freshet.core.Moment;
 import io.freshet.mirror.Mirror;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.store.ViewStatus;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
@@ -38,7 +39,7 @@ public final class Throttle {
                         () -> paces.values().stream().filter(Pace::isLimited).count())
                 .description("Sources whose writers are being slowed down, because views can't keep up")
                 .register(env.metrics());
-        if (!env.config().setting("gateway.throttle", "on").equals("off")) {
+        if (env.config().get(ClusterSetting.GATEWAY_THROTTLE) == ClusterSetting.Switch.ON) {
             env.every(TICK, this::tick);
         }
     }

@@ -1,6 +1,7 @@
 package io.freshet.gateway.net;
 
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.tls.Identity;
 import io.freshet.runtime.tls.Tls;
@@ -18,7 +19,7 @@ import java.util.regex.Pattern;
 
 /** TLS for a gateway's clients. Where it is on, it is the only way in. Any thread may use it. */
 public final class ClientTls {
-    private static final String SETTING = "client_tls";
+
     private static final Pattern SIGNATURE_HASH = Pattern.compile("SHA(256|384|512)with.*");
 
     /** Every subscriber of a failed gateway may be in the queue. */
@@ -34,11 +35,11 @@ public final class ClientTls {
 
     /** The gateway's TLS, if the settings call for it: with its clients' own certificate, its machine's, or a made-up one. */
     public static Optional<ClientTls> of(ClusterConfig config, NodeSpec gateway) {
-        if (!Tls.isOn(SETTING, gateway, config)) {
+        if (!Tls.isOn(ClusterSetting.CLIENT_TLS, gateway, config)) {
             return Optional.empty();
         }
-        Tls.Pair given = Tls.Pair.of(config, SETTING)
-                .or(() -> Tls.Pair.of(config, "tls"))
+        Tls.Pair given = Tls.Pair.of(config, ClusterSetting.CLIENT_TLS_CERTIFICATE, ClusterSetting.CLIENT_TLS_KEY)
+                .or(() -> Tls.Pair.of(config, ClusterSetting.TLS_CERTIFICATE, ClusterSetting.TLS_KEY))
                 .orElse(null);
         if (given != null) {
             return Optional.of(new ClientTls(given.forServer(), given.leaf()));

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * @param version the file's format, {@link #VERSION}
  * @param secret what nodes prove to each other before they talk
  * @param allowFaults whether nodes obey {@code freshet fault}
- * @param settings named values that override defaults; each module documents its own
+ * @param settings the {@link ClusterSetting}s that have been given, as they were written
  * @param layout null if the nodes were listed by {@code freshet up} or by hand
  * @param epoch how many times the nodes have changed since the cluster began
  * @param shards null until the first change; see {@link #shardMap}
@@ -170,6 +170,20 @@ public record ClusterConfig(
         Map<String, String> changed = new TreeMap<>(settings);
         changed.put(name, value.toString());
         return new ClusterConfig(version, secret, allowFaults, changed, layout, epoch, nodes, shards);
+    }
+
+    /** A setting's value, or its default. */
+    public <T> T get(ClusterSetting<T> setting) {
+        return setting.read(settings.get(setting.name()));
+    }
+
+    /**
+     * This cluster, if all its settings exist and have values that they allow. Whatever takes settings from a user or
+     * starts nodes calls it. Reading a file doesn't, so that a cluster can still be stopped after a bad edit.
+     */
+    public ClusterConfig checked() {
+        settings.forEach((name, value) -> ClusterSetting.check(name, value, this));
+        return this;
     }
 
     /** A setting that is a whole number. */

@@ -1,6 +1,7 @@
 package io.freshet.runtime.real;
 
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.tls.Identity;
 import io.freshet.runtime.tls.Tls;
@@ -27,8 +28,6 @@ import org.jspecify.annotations.Nullable;
  * the middle has to show a different one, and then neither proof holds.
  */
 final class LinkEncryption {
-    /** The setting: {@code on}, {@code off}, or {@code auto} to encrypt links to any address but loopback. */
-    static final String SETTING = "link_tls";
 
     private static final String PROTOCOL = "TLSv1.3";
 
@@ -42,10 +41,10 @@ final class LinkEncryption {
 
     LinkEncryption(ClusterConfig config) {
         this.config = config;
-        this.issued = Tls.file(config, "tls.ca")
+        this.issued = Tls.file(config, ClusterSetting.TLS_CA)
                 .map(authority -> new Issued(
                         authority,
-                        Tls.Pair.of(config, "tls")
+                        Tls.Pair.of(config, ClusterSetting.TLS_CERTIFICATE, ClusterSetting.TLS_KEY)
                                 .orElseThrow(() -> new IllegalArgumentException(
                                         "the setting tls.ca needs tls.certificate and tls.key too"))))
                 .orElse(null);
@@ -58,7 +57,7 @@ final class LinkEncryption {
 
     /** What this node accepts links with, if they are encrypted. Both ends work that out from the cluster file. */
     Optional<SslContext> forListener(NodeSpec self) {
-        if (!Tls.isOn(SETTING, self, config)) {
+        if (!Tls.isOn(ClusterSetting.LINK_TLS, self, config)) {
             return Optional.empty();
         }
         SslContextBuilder builder;
@@ -73,7 +72,7 @@ final class LinkEncryption {
 
     /** Encrypts a new link, if the node that it goes to expects that. */
     void addTo(Channel channel, NodeSpec target) {
-        if (Tls.isOn(SETTING, target, config)) {
+        if (Tls.isOn(ClusterSetting.LINK_TLS, target, config)) {
             channel.pipeline()
                     .addLast(
                             issued == null

@@ -3,6 +3,7 @@ package io.freshet.runtime.tls;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.NodeSpec;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
@@ -40,13 +41,14 @@ public final class Tls {
      *
      */
     public record Pair(File certificate, File key) {
-        /** The files that {@code PREFIX.certificate} and {@code PREFIX.key} name, if they are set. */
-        public static Optional<Pair> of(ClusterConfig config, String prefix) {
-            Optional<File> certificate = file(config, prefix + ".certificate");
-            Optional<File> key = file(config, prefix + ".key");
+        /** The files that two settings name, if they are set. */
+        public static Optional<Pair> of(
+                ClusterConfig config, ClusterSetting<String> ofCertificate, ClusterSetting<String> ofKey) {
+            Optional<File> certificate = file(config, ofCertificate);
+            Optional<File> key = file(config, ofKey);
             if (certificate.isPresent() != key.isPresent()) {
                 throw new IllegalArgumentException(
-                        "set both " + prefix + ".certificate and " + prefix + ".key, or neither");
+                        "set both " + ofCertificate.name() + " and " + ofKey.name() + ", or neither");
             }
             return certificate.map(file -> new Pair(file, key.orElseThrow()));
         }
@@ -93,23 +95,21 @@ public final class Tls {
     }
 
     /** Whether a setting of {@code auto}, {@code on} or {@code off} calls for TLS where this node listens. */
-    public static boolean isOn(String name, NodeSpec listener, ClusterConfig config) {
-        String setting = config.setting(name, "auto");
-        return switch (setting) {
-            case "on" -> true;
-            case "off" -> false;
-            case "auto" -> !isLoopback(listener.host());
-            default ->
-                throw new IllegalArgumentException("setting " + name + " must be auto, on or off, not " + setting);
+    public static boolean isOn(
+            ClusterSetting<ClusterSetting.Encryption> setting, NodeSpec listener, ClusterConfig config) {
+        return switch (config.get(setting)) {
+            case ON -> true;
+            case OFF -> false;
+            case AUTO -> !isLoopback(listener.host());
         };
     }
 
     /** The file that a setting names, if it is set. */
-    public static Optional<File> file(ClusterConfig config, String name) {
-        String path = config.setting(name, "");
+    public static Optional<File> file(ClusterConfig config, ClusterSetting<String> setting) {
+        String path = config.get(setting);
         if (!path.isEmpty() && !Files.isReadable(Path.of(path))) {
             throw new IllegalArgumentException(
-                    "setting " + name + ": " + path + " is missing, or this user may not read it");
+                    "setting " + setting.name() + ": " + path + " is missing, or this user may not read it");
         }
         return path.isEmpty() ? Optional.empty() : Optional.of(new File(path));
     }

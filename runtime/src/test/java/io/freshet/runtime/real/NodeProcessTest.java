@@ -10,6 +10,7 @@ import io.freshet.runtime.Env;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.admin.AdminClient;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.net.Link;
@@ -104,7 +105,7 @@ class NodeProcessTest {
     @ParameterizedTest
     @ValueSource(strings = {"on", "off"})
     void messagesOfAnySizeArriveInOrderAndBeforeTheClose(String tls) throws Exception {
-        config = config.withSetting(LinkEncryption.SETTING, tls);
+        config = config.withSetting("link_tls", tls);
         start("worker-1");
         Client client = new Client(tool(config), ECHO);
         for (int i = 0; i < 2000; i++) {
@@ -122,7 +123,7 @@ class NodeProcessTest {
         Path files = Files.createTempDirectory(folder, "tls");
         trusted.save(files.resolve("ca.crt"), files.resolve("ca.key"));
         own.save(files.resolve("tls.crt"), files.resolve("tls.key"));
-        return config.withSetting(LinkEncryption.SETTING, "on")
+        return config.withSetting("link_tls", "on")
                 .withSetting("tls.ca", files.resolve("ca.crt"))
                 .withSetting("tls.certificate", files.resolve("tls.crt"))
                 .withSetting("tls.key", files.resolve("tls.key"));
@@ -206,7 +207,7 @@ class NodeProcessTest {
     @Test
     void linksAreEncryptedByDefaultBeyondLoopback() {
         assertThat(List.of("127.0.0.1", "::1", "localhost", "192.0.2.7", "db.example"))
-                .map(host -> Tls.isOn(LinkEncryption.SETTING, NodeSpec.worker(1, host, 1), config))
+                .map(host -> Tls.isOn(ClusterSetting.LINK_TLS, NodeSpec.worker(1, host, 1), config))
                 .containsExactly(false, false, false, true, true);
     }
 

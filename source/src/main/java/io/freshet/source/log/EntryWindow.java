@@ -2,6 +2,7 @@ package io.freshet.source.log;
 
 import io.freshet.core.Check;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.config.ClusterSetting;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +13,6 @@ public final class EntryWindow {
     /** Entries stay for good while they take less than this. */
     private static final long MIN_BYTES = 8 << 20;
 
-    private static final long MAX_BYTES = 256 << 20;
     /** However big it is, an entry stays until those who keep up have had it. */
     private static final long MIN_AGE_NANOS = Duration.ofMillis(40).toNanos();
 
@@ -35,8 +35,8 @@ public final class EntryWindow {
         this.env = env;
         this.base = LogPoint.origin(env.config());
         this.last = base;
-        long share = Math.min(MAX_BYTES, Runtime.getRuntime().maxMemory() / 8);
-        this.maxBytes = env.config().setting("source.window_bytes", share);
+
+        this.maxBytes = env.config().get(ClusterSetting.SOURCE_WINDOW_BYTES);
     }
 
     /** Forgets every entry, and goes on after this point. */

@@ -2,6 +2,7 @@ package io.freshet.source.log;
 
 import io.freshet.core.Hashing;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.ClusterSetting;
 
 /**
  * Where a copy of the log stands after some entry.
@@ -13,7 +14,7 @@ import io.freshet.runtime.config.ClusterConfig;
 public record LogPoint(long sequence, long head, long lineage) {
     /** The point of an empty log. A cluster that was restored from a backup starts in a fresh range of positions. */
     public static LogPoint origin(ClusterConfig config) {
-        long base = config.setting("history.base", 0);
+        long base = config.get(ClusterSetting.HISTORY_BASE);
         return new LogPoint(0, base, base);
     }
 

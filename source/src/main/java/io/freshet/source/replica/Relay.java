@@ -3,6 +3,7 @@ package io.freshet.source.replica;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.net.Link;
@@ -54,7 +55,7 @@ final class Relay {
 
     /** The replicas that should feed this one, best first; or none, if the primary should. */
     static List<String> feedersOf(NodeSpec self, ClusterConfig config) {
-        int direct = (int) Math.max(1, config.setting("source.direct_replicas", FAN_OUT));
+        int direct = config.get(ClusterSetting.SOURCE_DIRECT_REPLICAS).intValue();
         List<NodeSpec> earlier = config.active(Role.REPLICA).stream()
                 .filter(node -> node.group().equals(self.group()))
                 .takeWhile(node -> !node.name().equals(self.name()))

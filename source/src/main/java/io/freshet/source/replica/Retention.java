@@ -1,6 +1,7 @@
 package io.freshet.source.replica;
 
 import io.freshet.runtime.Env;
+import io.freshet.runtime.config.ClusterSetting;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -20,8 +21,8 @@ final class Retention {
     Retention(Env env, ReplicaLog log) {
         this.env = env;
         this.log = log;
-        this.keptMicros = TimeUnit.SECONDS.toMicros(env.config().setting("source.retention_seconds", 15 * 60));
-        this.maxBytes = env.config().setting("source.retention_bytes", 8L << 30);
+        this.keptMicros = TimeUnit.MICROSECONDS.convert(env.config().get(ClusterSetting.SOURCE_RETENTION));
+        this.maxBytes = env.config().get(ClusterSetting.SOURCE_RETENTION_BYTES);
     }
 
     /** The mark at which the log should start. Entries after {@code replayed} are always wanted. */

@@ -3,6 +3,7 @@ package io.freshet.source.voter;
 import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.net.Outcome;
 import io.freshet.source.log.Changes;
 import io.freshet.source.log.LogEntry;
@@ -15,7 +16,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 
 /**
@@ -50,7 +50,7 @@ final class Proposer {
         this.group = group;
         this.database = database;
         this.acknowledgements = acknowledgements;
-        this.busyIntervalNanos = TimeUnit.MICROSECONDS.toNanos(env.config().setting("source.batch_micros", 2000));
+        this.busyIntervalNanos = env.config().get(ClusterSetting.SOURCE_BATCH).toNanos();
         this.head = database.point().head();
         this.nextFlushNanos = env.nanoTime();
     }

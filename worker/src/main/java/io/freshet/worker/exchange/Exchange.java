@@ -4,6 +4,7 @@ import io.freshet.controller.placement.Run;
 import io.freshet.core.KeyRange;
 import io.freshet.core.Moment;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.store.publish.RangeOutput;
 import java.time.Duration;
 import java.util.List;
@@ -16,8 +17,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Exchange {
     private static final Duration OVERDUE = Duration.ofSeconds(1);
-    /** One more than the most ranges that one sends to in a hop. */
-    private static final int FAN_OUT = 8;
 
     /** Hears from the other ranges. */
     public interface Listener {
@@ -45,7 +44,8 @@ public final class Exchange {
     private long waitingSince;
 
     public Exchange(Env env, Run run, KeyRange self, Listener listener) {
-        Routes routes = new Routes(self, Math.clamp(env.config().setting("worker.fan_out", FAN_OUT), 2, 1024));
+        Routes routes =
+                new Routes(self, env.config().get(ClusterSetting.WORKER_FAN_OUT).intValue());
         this.env = env;
         this.run = run;
         this.listener = listener;
