@@ -2,10 +2,12 @@ package io.freshet.checker.client;
 
 import io.freshet.checker.cluster.Pause;
 import io.freshet.checker.judge.Inquiries;
+import io.freshet.checker.model.Table;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** Asks a gateway for the outcome of each transaction whose id a writer kept, until it has been decided. */
 final class Inquirer extends Client {
@@ -18,10 +20,24 @@ final class Inquirer extends Client {
         Pause.millis(100);
         Inquiries inquiries = context.judge().inquiries();
         for (Inquiries.Inquiry inquiry : inquiries.undecided().reversed()) {
-            try (Statement sql = connection().createStatement();
-                    ResultSet row = sql.executeQuery("SELECT pg_xact_status('" + inquiry.xid() + "')")) {
-                inquiries.told(label(), inquiry, row.next() ? row.getString(1) : null);
+            String status = ask(inquiry);
+            if (Inquiries.IN_PROGRESS.equals(status) && inquiry.isAcknowledged()) {
+                // A gateway that is cut off can't tell that from a source with no quorum. This read shows that it
+                // isn't.
+                Reader.query(
+                        connection(),
+                        "SELECT count(*) FROM "
+                                + Table.WRITERS.in(inquiry.ledger().source()));
+                status = ask(inquiry);
             }
+            inquiries.told(label(), inquiry, status);
+        }
+    }
+
+    private @Nullable String ask(Inquiries.Inquiry inquiry) throws SQLException {
+        try (Statement sql = connection().createStatement();
+                ResultSet row = sql.executeQuery("SELECT pg_xact_status('" + inquiry.xid() + "')")) {
+            return row.next() ? row.getString(1) : null;
         }
     }
 }

@@ -7,8 +7,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Transactions whose ids are known, and what {@code pg_xact_status()} says of them, against the sources' logs. */
 public final class Inquiries {
+    public static final String IN_PROGRESS = "in progress";
+
     /** A transaction whose client has had its answer. */
     public record Inquiry(String xid, Ledger ledger, Attempt attempt) {
+        public boolean isAcknowledged() {
+            return attempt.outcome().join() instanceof Attempt.Acknowledged;
+        }
+
         @Override
         public String toString() {
             return "transaction " + xid + ", " + attempt;
@@ -40,16 +46,16 @@ public final class Inquiries {
         verdict.note(client + " was told " + status + " of " + inquiry);
         boolean isPossible = switch (inquiry.attempt().outcome().join()) {
             case Attempt.Acknowledged _ -> "committed".equals(status);
-            case Attempt.Refused _ -> "aborted".equals(status) || "in progress".equals(status);
+            case Attempt.Refused _ -> "aborted".equals(status) || IN_PROGRESS.equals(status);
             case Attempt.Unknown _ ->
-                status != null && List.of("committed", "aborted", "in progress").contains(status);
+                status != null && List.of("committed", "aborted", IN_PROGRESS).contains(status);
         };
         verdict.check(Promise.XACT_STATUS, isPossible, () -> client + " was told " + status + " of " + inquiry);
-        if (!isPossible || !"in progress".equals(status)) {
+        if (!isPossible || !IN_PROGRESS.equals(status)) {
             undecided.remove(inquiry);
         }
         if (isPossible
-                && !"in progress".equals(status)
+                && !IN_PROGRESS.equals(status)
                 && inquiry.attempt().outcome().join() instanceof Attempt.Unknown) {
             claims.add(new Claim(client, inquiry, "committed".equals(status)));
         }

@@ -117,6 +117,10 @@ public final class Ledger {
         tickets.headMap(horizon).clear();
     }
 
+    public String source() {
+        return source;
+    }
+
     public long readUpTo() {
         return readUpTo;
     }
