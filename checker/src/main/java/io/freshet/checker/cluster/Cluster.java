@@ -2,6 +2,7 @@ package io.freshet.checker.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.File;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -187,6 +188,15 @@ public final class Cluster implements AutoCloseable {
 
     /** Kills every node that {@code up} has started, and returns when they are gone. */
     public void down() throws IOException {
+        // The command takes a second to start, which would miss the moment.
+        for (File file : Folders.children(folder.resolve("run").toFile())) {
+            String pid = file.getName().endsWith(".pid") ? Files.readString(file.toPath()).strip() : "";
+            if (pid.matches("\\d+")) {
+                ProcessHandle.of(Long.parseLong(pid))
+                        .filter(process -> process.info().commandLine().orElse("").contains(folder.toString()))
+                        .ifPresent(ProcessHandle::destroyForcibly);
+            }
+        }
         freshet(List.of("down"), List.of());
     }
 
