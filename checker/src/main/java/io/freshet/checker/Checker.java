@@ -15,6 +15,7 @@ import io.freshet.checker.judge.Promise;
 import io.freshet.checker.judge.Tally;
 import io.freshet.checker.judge.Verdict;
 import io.freshet.checker.measure.Footprint;
+import io.freshet.checker.measure.Footprints;
 import io.freshet.checker.model.Frontier;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -194,7 +195,6 @@ public final class Checker implements Callable<Integer> {
     private void host(Programme programme, Stage.Setting setting) throws IOException {
         Inspector inspector = new Inspector(setting.cluster(), setting.verdict());
         play(programme, inspector, (name, status, random) -> {
-            setting.verdict().announce("FAULT " + name + ", " + Footprint.of(status.nodes(Node::runsHere)));
             Faults.named(name).play(new Stage(setting, status, null, random));
             setting.verdict().tally().end(name);
             return true;
@@ -203,10 +203,23 @@ public final class Checker implements Callable<Integer> {
     }
 
     private void play(Programme programme, Inspector inspector, Programme.Player player) throws IOException {
+        Verdict verdict = inspector.verdict();
+        Footprints footprints = new Footprints();
+        long start = System.nanoTime();
+        Programme.Player measuring = (name, status, random) -> {
+            Footprint footprint = Footprint.of(status.nodes(Node::runsHere));
+            footprints.add(Duration.ofNanos(System.nanoTime() - start), footprint);
+            verdict.announce("FAULT " + name + ", " + footprint);
+            return player.play(name, status, random);
+        };
         if (machines == null) {
-            programme.playInTurn(inspector, player);
+            programme.playInTurn(inspector, measuring);
         } else {
-            programme.playByClock(machines.start, inspector, player);
+            programme.playByClock(machines.start, inspector, measuring);
+        }
+        verdict.announce(footprints.toString());
+        if (footprints.canBeJudged()) {
+            verdict.check(Promise.LEVEL, footprints.areLevel(), () -> "the nodes keep growing: " + footprints);
         }
     }
 

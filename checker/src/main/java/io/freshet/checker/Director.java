@@ -7,7 +7,6 @@ import io.freshet.checker.fault.Faults;
 import io.freshet.checker.fault.Stage;
 import io.freshet.checker.judge.Promise;
 import io.freshet.checker.judge.Verdict;
-import io.freshet.checker.measure.Footprint;
 import io.freshet.checker.measure.Meter;
 import io.freshet.checker.measure.Waits;
 import java.io.IOException;
@@ -35,7 +34,6 @@ final class Director implements Programme.Player {
     @Override
     public boolean play(String name, Status status, SplittableRandom random) throws IOException {
         Meter meter = context.meter();
-        verdict.announce("FAULT " + name + ", " + Footprint.of(status.nodes()));
         meter.takeReasons();
         Waits waits = meter.open();
         Fault.Aftermath aftermath = Faults.named(name).play(new Stage(setting, status, context, random));

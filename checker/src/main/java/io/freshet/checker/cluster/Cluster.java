@@ -2,9 +2,9 @@ package io.freshet.checker.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.File;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -190,10 +190,13 @@ public final class Cluster implements AutoCloseable {
     public void down() throws IOException {
         // The command takes a second to start, which would miss the moment.
         for (File file : Folders.children(folder.resolve("run").toFile())) {
-            String pid = file.getName().endsWith(".pid") ? Files.readString(file.toPath()).strip() : "";
+            String pid = file.getName().endsWith(".pid")
+                    ? Files.readString(file.toPath()).strip()
+                    : "";
             if (pid.matches("\\d+")) {
                 ProcessHandle.of(Long.parseLong(pid))
-                        .filter(process -> process.info().commandLine().orElse("").contains(folder.toString()))
+                        .filter(process ->
+                                process.info().commandLine().orElse("").contains(folder.toString()))
                         .ifPresent(ProcessHandle::destroyForcibly);
             }
         }

@@ -30,5 +30,6 @@ public enum Promise {
     TRUE_LAG,
     STATUS_ANSWERS,
     RECOVERS,
-    STAYS_UP
+    STAYS_UP,
+    LEVEL
 }

@@ -32,6 +32,14 @@ public record Footprint(SortedMap<String, Long> memoryMb, SortedMap<String, Long
         }
     }
 
+    long totalMemoryMb() {
+        return total(memoryMb);
+    }
+
+    long totalDiskMb() {
+        return total(diskMb);
+    }
+
     @Override
     public String toString() {
         return "memory %d MB %s, disk %d MB %s".formatted(total(memoryMb), memoryMb, total(diskMb), diskMb);
