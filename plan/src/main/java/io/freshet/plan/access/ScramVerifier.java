@@ -2,9 +2,10 @@ package io.freshet.plan.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.ibm.icu.text.StringPrep;
+import com.ibm.icu.text.StringPrepParseException;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
-import java.text.Normalizer;
 import java.util.Base64;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -48,8 +49,7 @@ public record ScramVerifier(int iterations, byte[] salt, byte[] storedKey, byte[
     }
 
     private static ScramVerifier derive(String password, byte[] salt, int iterations) {
-        // Clients apply SASLprep, whose effect on a password that it accepts is this normal form.
-        char[] prepared = Normalizer.normalize(password, Normalizer.Form.NFKC).toCharArray();
+        char[] prepared = prepare(password).toCharArray();
         try {
             byte[] salted = SecretKeyFactory.getInstance("PBKDF2With" + HMAC)
                     .generateSecret(new PBEKeySpec(prepared, salt, iterations, 256))
@@ -57,6 +57,17 @@ public record ScramVerifier(int iterations, byte[] salt, byte[] storedKey, byte[
             return new ScramVerifier(iterations, salt, sha256(hmac(salted, "Client Key")), hmac(salted, "Server Key"));
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("every JDK has PBKDF2", e);
+        }
+    }
+
+    /** As PostgreSQL and its clients do, it takes a password as it is if SASLprep refuses it or leaves nothing. */
+    private static String prepare(String password) {
+        try {
+            String prepared =
+                    StringPrep.getInstance(StringPrep.RFC4013_SASLPREP).prepare(password, StringPrep.DEFAULT);
+            return prepared.isEmpty() ? password : prepared;
+        } catch (StringPrepParseException e) {
+            return password;
         }
     }
 
