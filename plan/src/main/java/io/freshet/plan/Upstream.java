@@ -6,7 +6,7 @@ import java.util.List;
  * What ties a table to its original in PostgreSQL. When the copy can no longer be trusted, another table with another id
  * takes its place, and these identities say which is which.
  *
- * @param relation the id of the first copy. Grants and views belong to it, so they outlast a copy.
+ * @param relation the same for all its copies. Grants and views belong to it, so they outlast a copy.
  * @param columnIds the identity of the column at each place
  * @param retypes how often a column has changed its type and kept its values
  * @param copiedAt the position from which the copy is whole, or {@link #COPYING}; 0 if its rows came as logged changes

@@ -51,7 +51,8 @@ public final class CaptureNode implements Node {
         this.controller = new ControllerClient(env, this::onCatalog);
         this.feeders = chosen != null
                 ? chosen
-                : (loop, source, intake) -> new PostgresFeeder(loop, source, intake, controller, this::shortage);
+                : (loop, source, intake) ->
+                        new PostgresFeeder(loop, env.config(), source, intake, controller, this::shortage);
         this.maxRowBytes = env.config().setting("postgres.data_bytes", Long.MAX_VALUE);
         // The saved catalog will do until the controller is reached.
         onCatalog(controller.catalog());

@@ -20,7 +20,6 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What the statements about a source do on its servers. Every method blocks, and refuses with a {@link SqlException}. */
@@ -54,7 +53,7 @@ public final class PostgresSources {
             SourceDef source = new SourceDef(id, name, asked.servers(), publication, passed.position(), 0);
             List<CatalogChange> changes = new ArrayList<>(List.of(new CatalogChange.CreateSource(source)));
             List<String> notices = new ArrayList<>(passed.notices());
-            for (Followed each : Schema.follow(source, passed.publication().layout(), Map.of())) {
+            for (Followed each : Schema.first(source, passed.publication().layout())) {
                 changes.add(new CatalogChange.CreateTable(each.table()));
                 if (!each.table().name().equals(each.published().name())) {
                     notices.add("table " + each.published() + " appears as "
@@ -99,7 +98,7 @@ public final class PostgresSources {
      */
     public void setHold(SourceDef source, @Nullable String owner, boolean installed) {
         SourceDef.Server server = owner == null ? primaryOf(source) : Urls.parse("USING", owner, config);
-        Hold hold = new Hold(source);
+        Hold hold = Hold.of(source, config);
         try {
             on(server, TIMEOUT, session -> {
                 if (installed) {
@@ -163,7 +162,7 @@ public final class PostgresSources {
 
     private List<String> clean(SourceDef source, List<SourceDef.Server> servers, boolean withHold) {
         Slot slot = Slot.of(source, config);
-        Hold hold = new Hold(source);
+        Hold hold = Hold.of(source, config);
         List<String> left = new ArrayList<>();
         for (SourceDef.Server server : servers) {
             if (tryOn(server, slot::drop, "SELECT pg_drop_replication_slot('" + slot.name() + "')", left) && withHold) {

@@ -85,8 +85,8 @@ final class ModelFeeder implements Feeder {
         Origin origin = new Origin(
                 before != null && flaw == Flaw.IGNORES_PROMOTIONS ? before.timeline() : cluster.primary().timeline,
                 0,
-                new byte[0],
-                0);
+                0,
+                new byte[0]);
         if (before == null
                 || (cluster.replayed > standing.head() && env.random().nextInt(150) == 0)) {
             snapshot(origin);
@@ -99,7 +99,7 @@ final class ModelFeeder implements Feeder {
         if (!commits.isEmpty() && env.random().nextInt(10) == 0) {
             append(new Command.Piece(
                     addEdit(commits.getFirst(), new RowBuilder()).toBytes()));
-            append(new Command.Seal(commits.getFirst().position, commits.getFirst().xid));
+            append(new Command.Seal(commits.getFirst().position, commits.getFirst().xid, null));
         } else if (cluster.replayed > standing.head()) {
             RowBuilder edits = new RowBuilder();
             int[] ends = commits.stream()
@@ -110,7 +110,8 @@ final class ModelFeeder implements Feeder {
                     commits.stream().mapToInt(commit -> commit.xid).toArray(),
                     ends,
                     edits.toBytes(),
-                    cluster.replayed));
+                    cluster.replayed,
+                    null));
         }
     }
 

@@ -122,8 +122,12 @@ final class Following implements AutoCloseable {
 
     /** Reads from Freshet, no earlier than every commit so far. */
     List<String> read(String query) {
+        return run("SET freshet.min_frontier = '" + positionAfterCommits() + "'", query);
+    }
+
+    String positionAfterCommits() {
         write("SELECT pg_logical_emit_message(true, 'test', 'after every commit, even an asynchronous one')");
-        return run("SET freshet.min_frontier = '" + position() + "'", query);
+        return position();
     }
 
     /** Makes a view of a query in which {@code $} stands for the source's schema. */

@@ -118,7 +118,7 @@ class PostgresMomentsTest {
     private static boolean isHeld(Following source) {
         return !source.query(
                         source.primary,
-                        "SELECT 1 FROM pg_locks WHERE locktype = 'advisory' AND mode = 'ExclusiveLock' AND granted")
+                        "SELECT 1 FROM pg_locks WHERE locktype = 'relation' AND mode = 'ExclusiveLock' AND granted")
                 .isEmpty();
     }
 

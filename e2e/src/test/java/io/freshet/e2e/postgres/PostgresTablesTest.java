@@ -194,8 +194,8 @@ class PostgresTablesTest {
             source.assertSame("ddl_all", ALL);
 
             source.write("ALTER TABLE t DROP c", "DELETE FROM t WHERE id = 2");
-            Following.awaitStall("ddl_all", "materialized view ddl_all depends on it");
-            run("DROP MATERIALIZED VIEW ddl_all");
+            assertThatThrownBy(() -> source.read("SELECT * FROM ddl_all"))
+                    .hasMessageContainingAll("55000", "ddl_all", "column c of ddl.t has been dropped");
             source.assertSame("ddl_kept", kept);
 
             source.write(

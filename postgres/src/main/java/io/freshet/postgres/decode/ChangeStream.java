@@ -26,32 +26,34 @@ public final class ChangeStream implements AutoCloseable {
     private static final int DATA_HEADER_BYTES = 25;
     private static final int REPLY_WANTED_AT = 17;
 
+    /**
+     * What to decode, and where to put it.
+     *
+     * @param describedAt how far the server had come when it described the tables
+     * @param outbox restarted at the log's head
+     * @param log gives where the committed log stands
+     */
+    public record Job(
+            List<Followed> tables, long describedAt, Overlap overlap, Outbox outbox, Supplier<Standing> log) {}
+
     private final Session session;
     private final CopyDual copy;
     private final Outbox outbox;
     private final Supplier<Standing> log;
     private final Thread thread;
     private volatile @Nullable Exception failure;
+    private volatile boolean confirming;
     private long statusAtNanos = System.nanoTime();
 
     /**
-     * Starts after the position that the outbox was restarted at, or later if the slot is: the caller must check.
+     * Starts where the overlap does, or later if the slot is: the caller must check.
      *
      * @param session opened for replication; the stream closes it
-     * @param log gives where the committed log stands
      */
-    public ChangeStream(
-            Session session,
-            Slot slot,
-            String publication,
-            List<Followed> tables,
-            Outbox outbox,
-            Disk disk,
-            Supplier<Standing> log)
-            throws SQLException {
+    public ChangeStream(Session session, Slot slot, String publication, Job job, Disk disk) throws SQLException {
         this.session = session;
-        this.outbox = outbox;
-        this.log = log;
+        this.outbox = job.outbox();
+        this.log = job.log();
         session.execute(SENDER_TIMEOUT);
         session.setTimeout(SILENCE);
         this.copy = session.copies()
@@ -59,18 +61,23 @@ public final class ChangeStream implements AutoCloseable {
                         "START_REPLICATION SLOT %s LOGICAL %s (proto_version '2', streaming 'on', publication_names %s)"
                                 .formatted(
                                         slot.name(),
-                                        Session.lsn(outbox.decoded()),
+                                        Session.lsn(job.overlap().start()),
                                         Session.literal(Session.identifier(publication))));
         this.thread = Thread.ofPlatform()
                 .daemon()
                 .name(Thread.currentThread().getName() + "-decode")
                 .start(() -> {
-                    try (Decoder decoder = new Decoder(tables, outbox, disk, log, this::awaitRoom)) {
+                    try (Decoder decoder = new Decoder(job, disk, this::awaitRoom)) {
                         read(decoder);
                     } catch (SQLException | InterruptedException | RuntimeException e) {
                         failure = e;
                     }
                 });
+    }
+
+    /** Lets the slot be moved, which until now was evidence of how old the server's files are. */
+    public void startConfirming() {
+        confirming = true;
     }
 
     /** Throws whatever has ended the stream. */
@@ -95,7 +102,12 @@ public final class ChangeStream implements AutoCloseable {
     }
 
     private void read(Decoder decoder) throws SQLException, InterruptedException {
-        for (byte[] frame = copy.readFromCopy(); frame != null; frame = copy.readFromCopy()) {
+        CopyFrames frames = new CopyFrames(session, copy);
+        while (true) {
+            byte[] frame = frames.nextMessage(DATA_HEADER_BYTES + decoder.changeHeaderBytes());
+            if (frame == null) {
+                throw new SQLException("the server ended the stream");
+            }
             ByteBuffer message = ByteBuffer.wrap(frame);
             if (frame[0] == 'w') {
                 decoder.onMessage(message.position(DATA_HEADER_BYTES));
@@ -104,7 +116,6 @@ public final class ChangeStream implements AutoCloseable {
             }
             sendStatus(frame[0] == 'k' && frame[REPLY_WANTED_AT] != 0);
         }
-        throw new SQLException("the server ended the stream");
     }
 
     private void awaitRoom() throws SQLException, InterruptedException {
@@ -116,7 +127,7 @@ public final class ChangeStream implements AutoCloseable {
     private void sendStatus(boolean asked) throws SQLException {
         if (asked || System.nanoTime() - statusAtNanos >= STATUS_PERIOD.toNanos()) {
             statusAtNanos = System.nanoTime();
-            long safe = log.get().head();
+            long safe = confirming ? log.get().head() : 0;
             byte[] status = ByteBuffer.allocate(STATUS_BYTES)
                     .put((byte) 'r')
                     .putLong(safe)

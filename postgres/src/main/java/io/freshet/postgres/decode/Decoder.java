@@ -1,22 +1,18 @@
 package io.freshet.postgres.decode;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.freshet.core.Check;
 import io.freshet.core.row.RowBuilder;
-import io.freshet.postgres.log.Command;
+import io.freshet.postgres.log.Mark;
 import io.freshet.postgres.log.Standing;
 import io.freshet.runtime.disk.Disk;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Supplier;
 
 /** Reads version 2 of {@code pgoutput}'s protocol, and puts each committed transaction into the outbox. */
-final class Decoder implements AutoCloseable {
+final class Decoder implements AutoCloseable, Senders.Findings {
     private static final int PIECE_BYTES = 128 << 10;
 
     /** Waits until the outbox has room. */
@@ -24,8 +20,9 @@ final class Decoder implements AutoCloseable {
         void await() throws SQLException, InterruptedException;
     }
 
-    private final Long2ObjectMap<Followed> followed = new Long2ObjectOpenHashMap<>();
-    private final Long2ObjectMap<EditEncoder> encoders = new Long2ObjectOpenHashMap<>();
+    private final Senders senders;
+    private final long describedAt;
+    private final Overlap overlap;
     private final Outbox outbox;
     private final Spools spools;
     private final Room room;
@@ -33,40 +30,53 @@ final class Decoder implements AutoCloseable {
     private final RowBuilder edits = new RowBuilder();
     private final Fields oldFields = new Fields();
     private final Fields newFields = new Fields();
+    private final LongSet doubted = new LongOpenHashSet();
     private boolean inTransaction;
     private boolean inPieces;
+    /** Whether the log has passed this transaction, which is then only compared. */
+    private boolean taken;
+    /** Whether it has a change at all. An empty one is sent only if it happens to be streamed. */
+    private boolean changed;
+
     private int xid;
+    private long commitStart;
     /** The most that the rows can come to which the log will add to these edits. */
     private long oldRowBytes;
 
-    Decoder(List<Followed> tables, Outbox outbox, Disk disk, Supplier<Standing> log, Room room) {
-        this.log = log;
-        this.outbox = outbox;
+    Decoder(ChangeStream.Job job, Disk disk, Room room) {
+        this.log = job.log();
+        this.outbox = job.outbox();
+        this.overlap = job.overlap();
+        this.describedAt = job.describedAt();
+        this.senders = new Senders(job.tables(), this);
         this.spools = new Spools(disk);
         this.room = room;
-        for (Followed table : tables) {
-            followed.put(table.published().oid(), table);
-            table.published().leaves().forEach(leaf -> followed.put(leaf.oid(), table));
-        }
+    }
+
+    /** How many bytes of a change come before its tuples: its type, its transaction if that is streamed, and its relation. */
+    int changeHeaderBytes() {
+        return 1 + (spools.isOpen() ? 2 : 1) * Integer.BYTES;
     }
 
     /** The server has sent every transaction that committed up to here, unless it is in the middle of one. */
     void onProgress(long position) {
         if (!inTransaction) {
             outbox.reach(position);
+            overlap.reach(position);
         }
     }
 
     void onMessage(ByteBuffer message) throws SQLException, InterruptedException {
         byte type = message.get();
+        int at = message.position();
         switch (type) {
-            case 'B' -> begin(message.getInt(message.position() + 2 * Long.BYTES));
+            case 'B' -> begin(message.getInt(at + 2 * Long.BYTES), message.getLong(at));
             case 'C' -> commit(message);
             case 'S' -> spools.open(message.getInt());
             case 'E' -> spools.pause();
             case 'A' -> spools.rollBack(message.getInt(), message.getInt());
             case 'c' -> {
-                begin(message.getInt());
+                begin(message.getInt(), message.getLong(at + Integer.BYTES + 1));
                 spools.replay(xid, this::onContent);
                 commit(message);
             }
@@ -82,48 +92,85 @@ final class Decoder implements AutoCloseable {
     }
 
     @Override
+    public void doubt(Followed table, String reason) {
+        if (!taken && doubted.add(table.id())) {
+            outbox.add(new Outbox.Doubt(table.id(), commitStart, reason), 0);
+        }
+    }
+
+    @Override
+    public void stranger() {
+        outbox.add(new Outbox.Stranger(), 0);
+    }
+
+    @Override
     public void close() {
         spools.close();
     }
 
-    private void begin(int transaction) {
+    private void begin(int transaction, long itsCommitStart) {
         inTransaction = true;
         xid = transaction;
+        commitStart = itsCommitStart;
+        taken = overlap.covers(commitStart);
+        overlap.reach(commitStart);
     }
 
     private void commit(ByteBuffer message) throws SQLException, InterruptedException {
         long end = message.getLong(message.position() + 1 + Long.BYTES);
-        Check.that(end > outbox.decoded(), "the server sent the commit at %d after position %d", end, outbox.decoded());
-        if (inPieces) {
-            finishPiece();
-            outbox.seal(end, xid);
-        } else if (edits.length() > 0) {
-            outbox.commit(end, xid, edits, oldRowBytes);
-            room.await();
-        } else {
+        Mark mark = new Mark(commitStart, end, xid, message.getLong(message.position() + 1 + 2 * Long.BYTES));
+        Check.that(
+                taken || end > outbox.decoded(),
+                "the server sent the commit at %d after position %d",
+                end,
+                outbox.decoded());
+        if (!changed) {
             outbox.reach(end);
+        } else if (taken) {
+            overlap.meet(mark);
+        } else if (inPieces) {
+            finishPiece();
+            outbox.seal(mark);
+        } else {
+            outbox.commit(mark, edits, oldRowBytes);
+            room.await();
         }
+        overlap.reach(end);
         edits.clear();
+        doubted.clear();
         oldRowBytes = 0;
         inTransaction = false;
         inPieces = false;
+        changed = false;
     }
 
     private void onContent(byte type, ByteBuffer message, boolean rolledBack)
             throws SQLException, InterruptedException {
         if (type == 'R') {
             // The server counts a description as sent even if its subtransaction is rolled back.
-            onRelation(message);
-        } else if (!rolledBack && type == 'T') {
+            outbox.add(new Outbox.Description(xid), 0);
+            senders.describe(message, commitStart < describedAt);
+            return;
+        }
+        changed |= !rolledBack;
+        if (rolledBack || taken) {
+            return;
+        }
+        if (type == 'T') {
             onTruncate(message);
-        } else if (!rolledBack) {
+        } else {
             onChange(type, message);
         }
     }
 
     private void onChange(byte type, ByteBuffer message) throws SQLException, InterruptedException {
-        EditEncoder encoder = encoders.get(Integer.toUnsignedLong(message.getInt()));
+        Senders.Sender sender = senders.next(message);
+        if (sender == null) {
+            return;
+        }
+        EditEncoder encoder = sender.encoder();
         if (encoder == null) {
+            doubt(sender.table(), "it had other columns, types or keys for a while");
             return;
         }
         Fields old = message.get() == 'N' ? null : oldFields.readTuple(message);
@@ -135,35 +182,17 @@ final class Decoder implements AutoCloseable {
             message.position(message.position() + (old == null ? 0 : 1));
             encoder.update(old, newFields.readTuple(message), edits);
         }
+        if (encoder.wasSurprised()) {
+            doubt(sender.table(), "a change to it does not suit its description");
+        }
         if (type != 'I') {
-            oldRowBytes += 2L * Math.max(encoder.widestRow(), log.get().widestRow(encoder.tableId()));
+            oldRowBytes += 2L
+                    * Math.max(
+                            encoder.widestRow(),
+                            log.get().widestRow(sender.table().id()));
         }
         if (edits.length() >= PIECE_BYTES || oldRowBytes >= Standing.MOST_CHANGE_BYTES) {
             finishPiece();
-        }
-    }
-
-    private void onRelation(ByteBuffer message) {
-        long oid = Integer.toUnsignedLong(message.getInt());
-        Followed table = followed.get(oid);
-        if (table == null) {
-            return;
-        }
-        text(message);
-        text(message);
-        message.get();
-        List<String> names = new ArrayList<>();
-        for (int count = message.getShort(); count > 0; count--) {
-            message.get();
-            names.add(text(message));
-            message.getLong();
-        }
-        // Older changes lack the columns added since, or have those dropped since. Both at once may be a renaming.
-        if (!names.containsAll(table.columnNames()) && !table.columnNames().containsAll(names)) {
-            encoders.remove(oid);
-            invalidate("the columns of " + table.published() + " were changed more than once");
-        } else {
-            encoders.put(oid, new EditEncoder(table.table(), names));
         }
     }
 
@@ -171,35 +200,21 @@ final class Decoder implements AutoCloseable {
         int count = message.getInt();
         message.get();
         for (int i = 0; i < count; i++) {
-            Followed table = followed.get(Integer.toUnsignedLong(message.getInt()));
-            if (table != null && table.published().partitioned()) {
-                invalidate("partitions of " + table.published() + " were truncated");
-            } else if (table != null) {
+            Senders.Sender sender = senders.next(message);
+            if (sender != null && sender.table().published().partitioned()) {
+                doubt(sender.table(), "partitions of it were truncated");
+            } else if (sender != null) {
                 finishPiece();
-                outbox.add(new Outbox.Truncation(table.table().id()), 0);
+                outbox.add(new Outbox.Truncation(sender.table().id(), commitStart), 0);
             }
         }
     }
 
-    private void invalidate(String reason) {
-        outbox.add(new Outbox.Ready(new Command.Invalidate(reason)), 0);
-    }
-
     private void finishPiece() throws SQLException, InterruptedException {
         inPieces = true;
-        outbox.add(new Outbox.Ready(new Command.Piece(edits.toBytes())), edits.length());
+        outbox.add(new Outbox.Piece(edits.toBytes(), commitStart), edits.length());
         edits.clear();
         oldRowBytes = 0;
         room.await();
-    }
-
-    private static String text(ByteBuffer message) {
-        int end = message.position();
-        while (message.get(end) != 0) {
-            end++;
-        }
-        byte[] bytes = new byte[end - message.position()];
-        message.get(bytes).get();
-        return new String(bytes, UTF_8);
     }
 }

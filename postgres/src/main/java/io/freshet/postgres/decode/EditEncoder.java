@@ -6,42 +6,51 @@ import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Slice;
 import io.freshet.expr.Datum;
+import io.freshet.expr.TypeKind;
 import io.freshet.expr.value.ValueType;
 import io.freshet.plan.TableDef;
 import io.freshet.postgres.log.Edits;
-import io.freshet.postgres.server.Layout;
-import io.freshet.source.state.KeyEncoder;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the edits of one table from rows whose fields have given names. */
 public final class EditEncoder {
+    static final int MOST_ROW_BYTES = 16 << 20;
+
     private static final int NOT_SENT = -1;
-    private static final int MOST_ROW_BYTES = 16 << 20;
+    private static final int DIGEST_BYTES = 16;
 
     private final TableDef table;
+    private final int fieldCount;
     private final int[] fieldOfPlace;
-    private final boolean[] inKey;
+    private final int[] keyPlaces;
     private final ValueType[] types;
-    private final KeyEncoder keys;
-    private final KeyEncoder oldKeys;
+    /** For the columns that hold enums, whose labels are stored as text. */
+    private final @Nullable ValueType[] labelChecks;
+
+    private final MessageDigest sha = sha256();
     private final RowBuilder row = new RowBuilder();
-    private final RowBuilder oldRow = new RowBuilder();
+    private final RowBuilder key = new RowBuilder();
+    private final RowBuilder oldKey = new RowBuilder();
     private final Fields line = new Fields();
     private int widestRow;
+    private boolean surprised;
 
     public EditEncoder(TableDef table, List<String> fieldNames) {
         this.table = table;
+        this.fieldCount = fieldNames.size();
         this.fieldOfPlace = table.columns().stream()
                 .mapToInt(column -> fieldNames.indexOf(column.name()))
                 .toArray();
+        this.keyPlaces = table.primaryKey().stream().mapToInt(Integer::intValue).toArray();
         this.types = table.types().stream()
-                .map(type -> ValueType.of(Layout.Column.storedAs(type)))
+                .map(type -> ValueType.of(type.storedAs()))
                 .toArray(ValueType[]::new);
-        this.inKey = new boolean[types.length];
-        table.primaryKey().forEach(place -> inKey[place] = true);
-        this.keys = KeyEncoder.ofPrimaryKey(table);
-        this.oldKeys = KeyEncoder.ofPrimaryKey(table);
+        this.labelChecks = table.types().stream()
+                .map(type -> type.scalar().kind() == TypeKind.ENUM ? ValueType.of(type) : null)
+                .toArray(ValueType[]::new);
     }
 
     /** Adds the insert of one line of COPY's text format, which is spoilt. */
@@ -49,82 +58,149 @@ public final class EditEncoder {
         insert(line.readLine(copied), out);
     }
 
-    long tableId() {
-        return table.id();
-    }
-
     /** The size of the biggest row so far. */
     int widestRow() {
         return widestRow;
     }
 
-    void insert(Fields fields, RowBuilder out) {
-        Slice encoded = encode(fields, fields, false, row);
-        Edits.insert(out, table.id(), keys.ofRow(encoded), encoded);
+    /** Whether a row since the last call could not have come from the table as it is described. */
+    boolean wasSurprised() {
+        boolean was = surprised;
+        surprised = false;
+        return was;
     }
 
-    /** @param old has the key's old values, if the server sent them */
+    void insert(Fields fields, RowBuilder out) {
+        if (fits(fields)) {
+            Slice encoded = encode(fields, fields);
+            Edits.insert(out, table.id(), keyOf(fields, fields, key), encoded);
+        }
+    }
+
+    /** @param old has the key's old values or the whole old row, if the server sent them */
     void update(@Nullable Fields old, Fields fields, RowBuilder out) {
-        Slice encoded = encode(fields, old == null ? fields : old, false, row);
-        Slice key = keys.ofRow(encoded);
-        Edits.update(out, table.id(), old == null ? key : keyOf(old), key, encoded);
+        surprised |= old == null && keyPlaces.length == 0;
+        if (fits(fields)) {
+            Fields before = old == null ? fields : old;
+            Slice previous = old == null ? null : oldKeyOf(old);
+            Slice encoded = encode(fields, before);
+            Slice next = keyOf(fields, before, key);
+            Edits.update(out, table.id(), previous == null ? next : previous, next, encoded);
+        }
     }
 
     void delete(Fields old, RowBuilder out) {
-        Edits.delete(out, table.id(), keyOf(old));
-    }
-
-    private Slice keyOf(Fields old) {
-        return oldKeys.ofRow(encode(old, old, true, oldRow));
-    }
-
-    private Slice encode(Fields fields, Fields old, boolean keyOnly, RowBuilder out) {
-        out.clear();
-        for (int place = 0; place < types.length; place++) {
-            int field = fieldOfPlace[place];
-            if (keyOnly && !inKey[place]) {
-                out.addNull();
-            } else if (field == NOT_SENT) {
-                table.backfillOf(place).addTo(out);
-            } else {
-                // A key that is kept out of line is sent with the old row, changed or not.
-                add(inKey[place] && fields.length(field) == Fields.UNCHANGED ? old : fields, field, place, out);
-            }
+        if (fits(old)) {
+            Edits.delete(out, table.id(), oldKeyOf(old));
         }
-        widestRow = Math.max(widestRow, out.length());
+    }
+
+    private boolean fits(Fields fields) {
+        surprised |= fields.count() != fieldCount;
+        return fields.count() == fieldCount;
+    }
+
+    private Slice oldKeyOf(Fields old) {
+        if (keyPlaces.length == 0) {
+            encode(old, old);
+        }
+        return keyOf(old, old, oldKey);
+    }
+
+    /**
+     * The server sends an old key whenever its bytes change, so its text tells rows apart whatever their types and
+     * collations, and even if Freshet can't read it. With no key, the row that was last encoded stands for one.
+     */
+    private Slice keyOf(Fields fields, Fields old, RowBuilder out) {
+        out.clear();
+        if (keyPlaces.length == 0) {
+            sha.update(row.data(), 0, row.length());
+            out.addBytes(sha.digest(), 0, DIGEST_BYTES);
+        }
+        for (int place : keyPlaces) {
+            int field = fieldOfPlace[place];
+            // A key that is kept out of line is sent with the old row, changed or not.
+            Fields from = fields.length(field) == Fields.UNCHANGED ? old : fields;
+            surprised |= from.length(field) < 0;
+            out.addBytes(from.data(), from.offset(field), Math.max(0, from.length(field)));
+        }
         return Slice.of(out);
     }
 
-    private void add(Fields fields, int field, int place, RowBuilder out) {
+    private Slice encode(Fields fields, Fields old) {
+        row.clear();
+        for (int place = 0; place < types.length; place++) {
+            int field = fieldOfPlace[place];
+            if (field == NOT_SENT) {
+                table.backfillOf(place).addTo(row);
+            } else {
+                add(keyPlaces.length == 0 && fields.length(field) == Fields.UNCHANGED ? old : fields, field, place);
+            }
+        }
+        widestRow = Math.max(widestRow, row.length());
+        return Slice.of(row);
+    }
+
+    private void add(Fields fields, int field, int place) {
         switch (fields.length(field)) {
-            case Fields.NULL -> out.addNull();
-            case Fields.UNCHANGED -> Edits.addUnchanged(out);
-            default -> parse(fields, field, place, out);
+            case Fields.NULL -> row.addNull();
+            case Fields.UNCHANGED -> Edits.addUnchanged(row);
+            case Fields.TOO_LONG -> refuseLength(place);
+            default -> parse(fields, field, place);
         }
     }
 
     /** A value that Freshet's type can't hold, such as an array of arrays, fails only the views that read it. */
-    private void parse(Fields fields, int field, int place, RowBuilder out) {
+    private void parse(Fields fields, int field, int place) {
         try {
             Datum value = types[place].parse(fields.data(), fields.offset(field), fields.length(field));
-            if (value instanceof Datum.Bytes && out.length() + value.bytes().length > MOST_ROW_BYTES) {
-                refuse(place, "makes its row bigger than " + (MOST_ROW_BYTES >> 20) + " MB", out);
+            checkLabels(fields, field, place);
+            if (value instanceof Datum.Bytes && row.length() + value.bytes().length > MOST_ROW_BYTES) {
+                refuseLength(place);
             } else {
-                value.addTo(out);
+                value.addTo(row);
             }
         } catch (SqlException e) {
-            refuse(place, "can't be mapped to " + table.columns().get(place).type(), out);
+            if (e.state() == SqlState.CHARACTER_NOT_IN_REPERTOIRE) {
+                refuse(place, e.state(), "is not valid UTF-8");
+            } else {
+                refuse(
+                        place,
+                        SqlState.FEATURE_NOT_SUPPORTED,
+                        "can't be mapped to " + table.columns().get(place).type());
+            }
         }
     }
 
-    private void refuse(int place, String reason, RowBuilder out) {
-        SqlError error = new SqlError(
-                SqlState.FEATURE_NOT_SUPPORTED,
-                "column " + table.qualifiedName() + "."
-                        + table.columns().get(place).name() + " has a value that " + reason);
-        if (inKey[place]) {
-            throw error.toException();
+    /** A label that was added and then renamed leaves no other trace. */
+    private void checkLabels(Fields fields, int field, int place) {
+        ValueType check = labelChecks[place];
+        try {
+            if (check != null) {
+                check.parse(fields.data(), fields.offset(field), fields.length(field));
+            }
+        } catch (SqlException e) {
+            surprised = true;
         }
-        out.addError(error);
+    }
+
+    private void refuseLength(int place) {
+        refuse(place, SqlState.PROGRAM_LIMIT_EXCEEDED, "makes its row bigger than " + (MOST_ROW_BYTES >> 20) + " MB");
+    }
+
+    private void refuse(int place, SqlState state, String reason) {
+        row.addError(new SqlError(
+                state,
+                "column " + table.qualifiedName() + "."
+                        + table.columns().get(place).name() + " has a value that " + reason,
+                "Update or delete that row in PostgreSQL."));
+    }
+
+    private static MessageDigest sha256() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every JDK has SHA-256", e);
+        }
     }
 }

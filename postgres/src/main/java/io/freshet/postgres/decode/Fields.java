@@ -7,6 +7,9 @@ import java.nio.ByteBuffer;
 final class Fields {
     static final int NULL = -1;
     static final int UNCHANGED = -2;
+    static final int TOO_LONG = -3;
+    /** Stands for a value that was left out: as its kind in a tuple, and after a backslash in a line. */
+    static final byte TOO_LONG_MARK = '!';
 
     private final IntArrayList offsets = new IntArrayList();
     private final IntArrayList lengths = new IntArrayList();
@@ -20,6 +23,7 @@ final class Fields {
             int length = switch (message.get()) {
                 case 'n' -> NULL;
                 case 'u' -> UNCHANGED;
+                case TOO_LONG_MARK -> TOO_LONG;
                 default -> message.getInt();
             };
             add(message.position(), length);
@@ -33,15 +37,19 @@ final class Fields {
         start(line);
         int start = 0;
         int end = 0;
-        boolean isNull = false;
+        int absence = 0;
         for (int at = 0; at < line.length; at++) {
             byte next = line[at];
             if (next == '\t' || next == '\n') {
-                add(start, isNull ? NULL : end - start);
+                add(start, absence != 0 ? absence : end - start);
                 start = end;
-                isNull = false;
+                absence = 0;
             } else if (next == '\\') {
-                isNull = line[++at] == 'N';
+                absence = switch (line[++at]) {
+                    case 'N' -> NULL;
+                    case TOO_LONG_MARK -> TOO_LONG;
+                    default -> 0;
+                };
                 line[end++] = unescaped(line[at]);
             } else {
                 line[end++] = next;
@@ -54,11 +62,15 @@ final class Fields {
         return data;
     }
 
+    int count() {
+        return lengths.size();
+    }
+
     int offset(int field) {
         return offsets.getInt(field);
     }
 
-    /** The field's length, or {@link #NULL} or {@link #UNCHANGED}. */
+    /** The field's length, or {@link #NULL}, {@link #UNCHANGED} or {@link #TOO_LONG}. */
     int length(int field) {
         return lengths.getInt(field);
     }

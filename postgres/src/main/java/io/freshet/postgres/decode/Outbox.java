@@ -2,6 +2,7 @@ package io.freshet.postgres.decode;
 
 import io.freshet.core.row.RowBuilder;
 import io.freshet.postgres.log.Command;
+import io.freshet.postgres.log.Mark;
 import io.freshet.postgres.log.Standing;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What has been decoded and not yet logged, between the thread that reads the server and the one that feeds the log.
@@ -19,12 +21,27 @@ public final class Outbox {
     private static final int BATCH_BYTES = 256 << 10;
     private static final int MOST_BYTES = 4 << 20;
 
+    /** Where one has {@code committed}, that is where its transaction's commit record begins. */
     public sealed interface Item {}
 
-    public record Ready(Command command) implements Item {}
+    public record Whole(Command.Commits commits) implements Item {}
+
+    /** Part of a big transaction. */
+    public record Piece(byte[] edits, long committed) implements Item {}
 
     /** The big transaction on its way deletes all of a table's rows. */
-    public record Truncation(long tableId) implements Item {}
+    public record Truncation(long tableId, long committed) implements Item {}
+
+    public record Seal(Mark mark) implements Item {}
+
+    /** A transaction did something to a table that its edits don't say. */
+    public record Doubt(long tableId, long committed, String reason) implements Item {}
+
+    /** A transaction wrote to a relation that is not described. */
+    public record Stranger() implements Item {}
+
+    /** The server has described a relation for this transaction, as it does after any DDL. */
+    public record Description(int xid) implements Item {}
 
     /**
      * What is to be appended next.
@@ -47,6 +64,8 @@ public final class Outbox {
 
     private long bytes;
     private long oldRowBytes;
+    private @Nullable Mark mark;
+    private boolean woken;
 
     /** Forgets what was decoded. Decoding starts again after this position. */
     public synchronized void restart(long head) {
@@ -63,6 +82,12 @@ public final class Outbox {
         wakeIfDue();
     }
 
+    /** Ends the wait for the next batch. */
+    public synchronized void wake() {
+        woken = true;
+        notifyAll();
+    }
+
     /** Waits until a verdict or the size of the batch calls for it, but no longer than this. */
     public synchronized Batch take(Duration patience) throws InterruptedException {
         long deadline = System.nanoTime() + patience.toNanos();
@@ -71,6 +96,7 @@ public final class Outbox {
         }
         closeCommits();
         wanted.removeIf(position -> position <= decoded);
+        woken = false;
         Batch batch = new Batch(List.copyOf(items), decoded, ticket);
         items.clear();
         bytes = 0;
@@ -96,19 +122,23 @@ public final class Outbox {
         wakeIfDue();
     }
 
-    synchronized void commit(long position, int xid, RowBuilder transaction, long itsOldRowBytes) {
-        positions.add(position);
-        xids.add(xid);
-        ends.add(edits.addEncoded(transaction.data(), 0, transaction.length()).length());
+    synchronized void commit(Mark commit, RowBuilder transaction, long itsOldRowBytes) {
+        mark = commit;
+        if (transaction.length() > 0) {
+            positions.add(commit.end());
+            xids.add(commit.xid());
+            ends.add(edits.addEncoded(transaction.data(), 0, transaction.length())
+                    .length());
+        }
         bytes += transaction.length();
-        reach(position);
+        reach(commit.end());
         oldRowBytes += itsOldRowBytes;
         if (edits.length() >= BATCH_BYTES || oldRowBytes >= Standing.MOST_CHANGE_BYTES) {
             closeCommits();
         }
     }
 
-    /** Adds a part of a big transaction. */
+    /** Adds something of the transaction that is being decoded. */
     synchronized void add(Item item, int size) {
         closeCommits();
         items.add(item);
@@ -116,16 +146,17 @@ public final class Outbox {
         wakeIfDue();
     }
 
-    synchronized void seal(long position, int xid) {
-        add(new Ready(new Command.Seal(position, xid)), 0);
-        itemised = position;
-        reach(position);
+    synchronized void seal(Mark commit) {
+        add(new Seal(commit), 0);
+        itemised = commit.end();
+        reach(commit.end());
     }
 
     private void closeCommits() {
         if (decoded > itemised) {
-            items.add(new Ready(new Command.Commits(
-                    positions.toLongArray(), xids.toIntArray(), ends.toIntArray(), edits.toBytes(), decoded)));
+            items.add(new Whole(new Command.Commits(
+                    positions.toLongArray(), xids.toIntArray(), ends.toIntArray(), edits.toBytes(), decoded, mark)));
+            mark = null;
             itemised = decoded;
             positions.clear();
             xids.clear();
@@ -136,7 +167,7 @@ public final class Outbox {
     }
 
     private boolean isDue() {
-        return bytes >= BATCH_BYTES || (!wanted.isEmpty() && wanted.element() <= decoded);
+        return woken || bytes >= BATCH_BYTES || (!wanted.isEmpty() && wanted.element() <= decoded);
     }
 
     private void wakeIfDue() {

@@ -4,6 +4,7 @@ import io.freshet.core.row.RowBuilder;
 import io.freshet.postgres.server.Layout;
 import io.freshet.postgres.server.Session;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -16,10 +17,11 @@ import org.postgresql.copy.CopyOut;
 public final class TableCopier {
     private static final int PIECE_BYTES = 256 << 10;
     private static final long RANGE_PAGES = 2048;
+    private static final long SESSION_PAGES = 128;
 
     /** Takes rows of one table as inserts, from any thread. It may block. */
     public interface Sink {
-        void accept(byte[] edits) throws SQLException, InterruptedException;
+        void accept(long tableId, byte[] edits) throws SQLException, InterruptedException;
     }
 
     /** @param weight the pages that it has in all of the table's partitions, about */
@@ -30,9 +32,11 @@ public final class TableCopier {
     private final AtomicLong copiedWeight = new AtomicLong();
     private final AtomicLong rows = new AtomicLong();
 
-    /** @param pages each leaf's size, which only guides the split: the last range of a table has no end */
-    public TableCopier(List<Followed> tables, Map<Long, Long> pages) {
+    /** The leaves' sizes only guide the split: the last range of a table has no end. */
+    public TableCopier(List<Followed> tables, Session session) throws SQLException {
+        Map<Long, Long> pages = pagesOf(tables, session);
         for (Followed table : tables) {
+            String filter = filterOf(table.published(), session);
             List<Long> sizes = table.published().leaves().stream()
                     .map(leaf -> pages.getOrDefault(leaf.oid(), 0L))
                     .toList();
@@ -41,15 +45,31 @@ public final class TableCopier {
             long count = Math.max(1, Math.min(longest, Math.ceilDiv(total, RANGE_PAGES)));
             for (long i = 0; i < count; i++) {
                 String end = i == count - 1 ? "" : " AND ctid < '(" + longest * (i + 1) / count + ",0)'";
-                ranges.add(new Range(table, "ctid >= '(" + longest * i / count + ",0)'" + end, 1 + total / count));
+                ranges.add(new Range(
+                        table, filter + " AND ctid >= '(" + longest * i / count + ",0)'" + end, 1 + total / count));
             }
         }
         totalWeight = ranges.stream().mapToLong(Range::weight).sum();
     }
 
-    /** How many sessions could be kept busy. */
-    public int rangeCount() {
-        return ranges.size();
+    /** The size of each of the tables' leaves. It waits for any that is being altered. */
+    public static Map<Long, Long> pagesOf(List<Followed> tables, Session session) throws SQLException {
+        List<Long> leaves = tables.stream()
+                .flatMap(table -> table.published().leaves().stream())
+                .map(Layout.Leaf::oid)
+                .toList();
+        Map<Long, Long> pages = new HashMap<>();
+        session.all(
+                        "SELECT leaf, pg_relation_size(leaf) / current_setting('block_size')::int FROM unnest("
+                                + Session.oids(leaves) + ") leaf",
+                        row -> Map.entry(row.getLong(1), row.getLong(2)))
+                .forEach(size -> pages.put(size.getKey(), size.getValue()));
+        return pages;
+    }
+
+    /** How many sessions could be kept busy for longer than it takes to open one. */
+    public long worthSessions() {
+        return Math.min(ranges.size(), Math.ceilDiv(totalWeight, SESSION_PAGES));
     }
 
     public long rows() {
@@ -68,30 +88,48 @@ public final class TableCopier {
         }
     }
 
+    /** The publication's condition on the table's rows, which may differ from one partition to the next. */
+    private static String filterOf(Layout.Table table, Session session) throws SQLException {
+        Map<Long, List<Long>> leaves = table.leaves().stream()
+                .filter(leaf -> leaf.filter() != 0)
+                .collect(Collectors.groupingBy(
+                        Layout.Leaf::filter, Collectors.mapping(Layout.Leaf::oid, Collectors.toList())));
+        return leaves.isEmpty()
+                ? "true"
+                : String.join(
+                        " AND ",
+                        session.all(
+                                "SELECT oid, pg_get_expr(prqual, prrelid) FROM pg_publication_rel WHERE oid = ANY ("
+                                        + Session.oids(leaves.keySet()) + ")",
+                                row -> "(tableoid <> ALL ("
+                                        + Session.oids(leaves.getOrDefault(row.getLong(1), List.of())) + ") OR "
+                                        + row.getString(2) + ")"));
+    }
+
     private void copy(Session session, Range range, Sink sink) throws SQLException, InterruptedException {
         List<String> names = range.table().columnNames();
         Layout.Table published = range.table().published();
         CopyOut lines = session.copies()
-                .copyOut("COPY (SELECT %s FROM %s WHERE %s AND %s) TO STDOUT"
+                .copyOut("COPY (SELECT %s FROM %s WHERE %s) TO STDOUT"
                         .formatted(
                                 names.stream().map(Session::identifier).collect(Collectors.joining(", ")),
                                 published.from(),
-                                range.condition(),
-                                published.filter()));
+                                range.condition()));
         EditEncoder encoder = new EditEncoder(range.table().table(), names);
         RowBuilder edits = new RowBuilder();
         long gathered = 0;
-        for (byte[] line = lines.readFromCopy(); line != null; line = lines.readFromCopy()) {
+        CopyFrames frames = new CopyFrames(session, lines);
+        for (byte[] line = frames.nextLine(); line != null; line = frames.nextLine()) {
             encoder.insertLine(line, edits);
             gathered++;
             if (edits.length() >= PIECE_BYTES) {
-                sink.accept(edits.toBytes());
+                sink.accept(range.table().id(), edits.toBytes());
                 rows.addAndGet(gathered);
                 edits.clear();
                 gathered = 0;
             }
         }
-        sink.accept(edits.toBytes());
+        sink.accept(range.table().id(), edits.toBytes());
         rows.addAndGet(gathered);
     }
 }

@@ -5,89 +5,99 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.FollowedTables;
 import io.freshet.plan.SourceDef;
-import io.freshet.plan.TableDef;
-import io.freshet.postgres.decode.Followed;
-import io.freshet.postgres.server.Layout;
+import io.freshet.plan.ViewDef;
+import io.freshet.sql.bind.Replanner;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.EnumSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
-import java.util.stream.Collectors;
 
-/**
- * Keeps Freshet's catalog in step with the server's. A table or column leaves the catalog before its values stop
- * coming, and enters it only once the log has them, so no view ever reads one that is not kept.
- */
+/** Keeps Freshet's catalog in step with the log's {@link Ledger}, and the views with the tables. */
 record CatalogSync(SourceDef source, ControllerClient controller) {
-    /** Checks with the controller's quorum that this is still the source's definition. */
-    void confirm() throws Stall, InterruptedException {
-        Catalog catalog = await(controller.refreshCatalog());
-        if (!catalog.followed(source.name()).equals(Optional.of(source))) {
-            throw Stall.waiting("the source is being changed");
-        }
-    }
+    private static final Duration POLL = Duration.ofMillis(5);
+    private static final Duration RETRY = Duration.ofMillis(25);
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+    /** What a change is refused with when a statement has come between its planning and its commit. */
+    private static final Set<SqlState> RACES =
+            EnumSet.of(SqlState.SERIALIZATION_FAILURE, SqlState.UNDEFINED_TABLE, SqlState.UNDEFINED_COLUMN);
 
-    /** The source's tables, as this node last heard of them. */
-    Map<Long, TableDef> tables() {
-        Map<Long, TableDef> tables = new LinkedHashMap<>();
-        controller.catalog().tablesOf(source.name()).forEach(table -> tables.put(table.id(), table));
-        return tables;
-    }
-
-    /** Drops what the server no longer publishes. It stalls while a view reads any of that. */
-    void dropGone(Layout layout, Map<Long, TableDef> known) throws Stall, InterruptedException {
-        Map<Long, Layout.Table> published =
-                layout.tables().stream().collect(Collectors.toMap(table -> table.idIn(source), table -> table));
-        List<CatalogChange> changes = new ArrayList<>();
-        for (TableDef listed : tables().values()) {
-            Layout.Table now = published.get(listed.id());
-            if (now == null) {
-                changes.add(new CatalogChange.DropTable(listed.id()));
-            } else if (!Schema.withoutGone(listed, now).equals(listed)) {
-                changes.add(
-                        new CatalogChange.AlterTable(Schema.withoutGone(known.getOrDefault(listed.id(), listed), now)));
-            }
-        }
-        commit(changes);
-    }
-
-    /** Adds the tables and columns that the catalog lacks. */
-    void addNew(List<Followed> followed) throws Stall, InterruptedException {
-        Map<Long, TableDef> listed = tables();
-        List<CatalogChange> changes = new ArrayList<>();
-        for (Followed each : followed) {
-            TableDef known = listed.get(each.table().id());
-            if (known == null) {
-                changes.add(new CatalogChange.CreateTable(each.table()));
-            } else if (known.revision() < each.table().revision()) {
-                changes.add(new CatalogChange.AlterTable(each.table()));
-            }
-        }
-        commit(changes);
-    }
-
-    private void commit(List<CatalogChange> changes) throws Stall, InterruptedException {
-        if (!changes.isEmpty()) {
-            confirm();
-            await(controller.changeCatalog(changes));
-        }
-    }
-
-    private static Catalog await(CompletableFuture<Catalog> answer) throws Stall, InterruptedException {
+    /** Checks with the controller's quorum that this is still the source's definition, and gives the catalog. */
+    Catalog confirm() throws Stall, InterruptedException {
         try {
-            return answer.get();
-        } catch (ExecutionException e) {
-            if (e.getCause() instanceof SqlException refusal
-                    && refusal.state() == SqlState.DEPENDENT_OBJECTS_STILL_EXIST) {
-                throw Stall.stopped("something that a view reads was dropped, renamed or retyped in PostgreSQL ("
-                        + refusal.getMessage() + "). Drop that view, or undo the change");
+            Catalog catalog = controller.refreshCatalog().get();
+            if (!catalog.followed(source.name()).equals(Optional.of(source))) {
+                throw Stall.waiting("the source is being changed");
             }
-            throw Stall.waiting(
-                    String.valueOf(e.getCause() == null ? e : e.getCause().getMessage()));
+            return catalog;
+        } catch (ExecutionException e) {
+            throw stallFor(e);
         }
+    }
+
+    /** The catalog as this node last heard of it. */
+    Catalog latest() {
+        return controller.catalog();
+    }
+
+    /** Returns once the catalog has these tables, and no store will show more of a view that was planned for others. */
+    void publish(Ledger ledger) throws Stall, InterruptedException {
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        while (latest().revisionOf(source) != ledger.revision()) {
+            Catalog catalog = confirm();
+            List<CatalogChange.Replanned> views = Replanner.replan(
+                    catalog.withTables(source.name(), ledger.definitions()), source.name(), Schema::newId);
+            try {
+                controller
+                        .changeCatalog(List.of(new CatalogChange.FollowTables(
+                                source.id(), ledger.revision(), ledger.definitions(), views)))
+                        .get();
+            } catch (ExecutionException e) {
+                if (!(e.getCause() instanceof SqlException refusal && RACES.contains(refusal.state()))
+                        || System.nanoTime() - deadline > 0) {
+                    throw stallFor(e);
+                }
+                Thread.sleep(RETRY);
+            }
+        }
+        while (hasStaleViews(latest())) {
+            if (System.nanoTime() - deadline > 0) {
+                throw Stall.waiting("a view store has yet to switch the views whose tables were altered");
+            }
+            Thread.sleep(POLL);
+        }
+    }
+
+    /** Names each of the source's views that can't be planned, with all that depend on it. */
+    static List<String> failures(Catalog catalog, SourceDef source) {
+        List<String> failures = new ArrayList<>();
+        FollowedTables tables = new FollowedTables(catalog);
+        for (ViewDef view : catalog.views()) {
+            if (view.sources().contains(source.name())) {
+                tables.failureOf(view)
+                        .ifPresent(reason -> failures.add(
+                                view.failure() != null
+                                        ? reason
+                                        : "materialized view " + view.name() + " fails, because " + reason));
+            }
+        }
+        return failures;
+    }
+
+    /** Only a view that is being replaced can be stale, since the catalog takes no other. */
+    private boolean hasStaleViews(Catalog catalog) {
+        FollowedTables tables = new FollowedTables(catalog);
+        return catalog.replacements().drafts().stream()
+                .flatMap(draft -> catalog.viewOfRelation(draft.relation()).stream())
+                .anyMatch(view -> view.sources().contains(source.name()) && tables.isStale(view.plan()));
+    }
+
+    private static Stall stallFor(ExecutionException failure) {
+        return Stall.waiting(String.valueOf(
+                failure.getCause() == null ? failure : failure.getCause().getMessage()));
     }
 }

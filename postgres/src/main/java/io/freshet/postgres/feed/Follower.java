@@ -1,32 +1,30 @@
 package io.freshet.postgres.feed;
 
-import io.freshet.core.Check;
 import io.freshet.plan.SourceDef;
-import io.freshet.plan.TableDef;
 import io.freshet.postgres.decode.ChangeStream;
-import io.freshet.postgres.decode.Followed;
+import io.freshet.postgres.decode.Overlap;
 import io.freshet.postgres.log.Command;
-import io.freshet.postgres.log.Intake;
-import io.freshet.postgres.log.Origin;
 import io.freshet.postgres.log.Standing;
 import io.freshet.postgres.server.CatalogWatch;
 import io.freshet.postgres.server.Layout;
-import io.freshet.postgres.server.Publication;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
+import io.freshet.postgres.server.Slot;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One try at following one server: from wherever the log stands, until something changes or breaks. */
+/** One try at following one server: from wherever the log stands, until it must be left or something breaks. */
 final class Follower {
     private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
-    /** A catalog query can wait behind DDL. A server that has fallen silent is its lookout's to notice. */
+    /** A server that has fallen silent is its lookout's to notice. */
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+    private static final Duration POLL = Duration.ofMillis(20);
 
     private final Workbench bench;
     private final SourceDef source;
@@ -46,64 +44,82 @@ final class Follower {
             throws SQLException, Stall, InterruptedException {
         Session control = sessions.openForReplication(server, TIMEOUT);
         CatalogWatch watch = new CatalogWatch(control, source.publication());
-        bench.leftOut().accept(watch.publication().problems());
-        String reason = snapshotReason != null ? snapshotReason : gapTo(watch.publication());
-        if (reason != null) {
-            // No slot may be made for a source that has been dropped.
-            bench.catalog().confirm();
-        }
-        List<Followed> tables = define(watch.publication().layout());
+        bench.leftOut().accept(watch.publication().leftOut());
+        String reason = snapshotReason != null
+                ? snapshotReason
+                : reasonForSnapshot(watch.publication().layout());
         if (reason != null) {
             LOG.info("Taking a snapshot of source {} from {}, because {}", source.name(), server, reason);
-            new Snapshot(bench, sessions, server).take(control, watch, tables);
+            new Snapshot(bench, sessions, server).take(control, watch);
         }
-        bench.catalog().addNew(tables);
-        long head = bench.log().flush().head();
-        bench.outbox().restart(head);
+        try (Copies copies = new Copies(bench, server)) {
+            TableKeeper keeper = new TableKeeper(bench, control, copies);
+            Standing log = bench.log().standing();
+            if (log.misfitTable() != null
+                    && !keeper.follow(watch.refresh(true), Map.of(log.misfitTable(), String.valueOf(log.invalid())))) {
+                return "its log has stopped";
+            }
+            Pump pump = new Pump(bench, server, control, watch, keeper, copies, beforeVerdicts);
+            Optional<String> end = Optional.empty();
+            while (end.isEmpty()) {
+                keeper.resume();
+                end = stream(control, keeper, pump);
+            }
+            return end.get();
+        }
+    }
+
+    /** Returns nothing if decoding is only to start again, for tables that have changed. */
+    private Optional<String> stream(Session control, TableKeeper keeper, Pump pump)
+            throws SQLException, Stall, InterruptedException {
+        Standing log = bench.log().flush();
+        Overlap overlap = new Overlap(log);
+        bench.outbox().restart(log.head());
         Session reading = sessions.openForReplication(server, TIMEOUT);
         bench.slot().release(control);
-        try (ChangeStream stream = new ChangeStream(
-                reading,
-                bench.slot(),
-                source.publication(),
-                tables,
+        ChangeStream.Job job = new ChangeStream.Job(
+                keeper.ledger().tables(),
+                keeper.origin().describedAt(),
+                overlap,
                 bench.outbox(),
-                bench.env().disk(),
-                bench.log()::standing)) {
+                bench.log()::standing);
+        try (ChangeStream stream = new ChangeStream(
+                reading, bench.slot(), source.publication(), job, bench.env().disk())) {
             // A stream silently starts at its slot if that is ahead. Now that it has the slot, nobody else can move it.
-            if (bench.slot().state(control).filter(state -> state.reaches(head)).isEmpty()) {
-                return "its slot has moved";
+            Slot.State slot = bench.slot()
+                    .state(control)
+                    .filter(state -> state.reaches(log.head()))
+                    .orElse(null);
+            if (slot == null) {
+                return Optional.of("its slot has moved");
             }
-            LOG.info("Decoding source {} from {}, after position {}", source.name(), server, head);
-            bench.progress().accept(Progress.streaming(server));
-            return new Pump(bench, server, control, watch, beforeVerdicts).run(stream);
+            while (!overlap.await(POLL)) {
+                Pump.check(stream, source);
+                if (!bench.servers().within(TIMEOUT).survives(keeper.origin().timeline(), log.head())) {
+                    return Optional.of("its history has forked");
+                }
+            }
+            return switch (overlap.finding(slot.confirmed())) {
+                case ERASED -> throw Survey.erased(source, log);
+                case UNPROVEN -> {
+                    bench.log().append(new Command.Invalidate("the server's log may not be the one that was followed"));
+                    yield Optional.of("its history is in doubt");
+                }
+                case SAME -> {
+                    LOG.info("Decoding source {} from {}, after position {}", source.name(), server, log.head());
+                    stream.startConfirming();
+                    yield pump.run(stream, log.head());
+                }
+            };
         }
     }
 
-    private @Nullable String gapTo(Publication publication) {
-        Standing log = bench.log().standing();
-        Origin origin = Check.notNull(log.origin(), "the origin");
-        return Schema.gapBetween(
-                source, Layout.CODEC.decode(origin.layout()), publication, log.head() >= origin.describedAt());
-    }
-
-    private List<Followed> define(Layout layout) throws Stall, InterruptedException {
-        List<TableDef> logged = bench.log().read(Intake::definitions);
-        bench.catalog().dropGone(layout, known(logged));
-        List<Followed> tables = Schema.follow(source, layout, known(logged));
-        for (Followed each : tables) {
-            if (!logged.contains(each.table())) {
-                bench.log().append(new Command.Define(each.table()));
-            }
+    private @Nullable String reasonForSnapshot(Layout layout) {
+        Ledger ledger = Ledger.of(bench.log().standing()).orElse(null);
+        if (ledger == null) {
+            return "an earlier release kept too little to prove its copy right";
         }
-        return tables;
-    }
-
-    /** The log is the first to have an added column, and the catalog the first to lose a dropped one. */
-    private Map<Long, TableDef> known(List<TableDef> logged) {
-        Map<Long, TableDef> known = bench.catalog().tables();
-        logged.forEach(table ->
-                known.merge(table.id(), table, (one, other) -> one.revision() > other.revision() ? one : other));
-        return known;
+        // The slot may hold changes from a time when the publication did not exist, which the server refuses to decode.
+        return ledger.stamp().equals(layout.stamp()) ? null : "the publication itself was altered";
     }
 }

@@ -1,54 +1,90 @@
 package io.freshet.postgres.feed;
 
-import io.freshet.plan.SourceDef;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Slot;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A standby can make a slot only at a record of the running transactions, which a busy primary writes every 15 s and an
- * idle one never. So the primary is asked for one while a slot is being made.
+ * Makes an idle primary write to its log, when something waits for that. A standby can make a slot only at a record of the
+ * running transactions, which a busy primary writes every 15 s and an idle one never.
  */
-record Hastener(Sessions sessions, Servers servers) {
+final class Hastener {
     private static final Logger LOG = LoggerFactory.getLogger(Hastener.class);
-    private static final Duration FIRST_PAUSE = Duration.ofMillis(20);
-    private static final Duration PAUSE = Duration.ofMillis(300);
+    private static final Duration FIRST_PAUSE = Duration.ofMillis(10);
+    private static final Duration LONGEST_PAUSE = Duration.ofMillis(300);
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
     private static final String MAY_ASK = "SELECT has_function_privilege('pg_log_standby_snapshot()', 'EXECUTE')";
 
-    Slot.Start create(Slot slot, Session session, boolean withSnapshot) throws SQLException, InterruptedException {
-        Thread asking = Thread.ofVirtual().start(this::keepAsking);
+    interface Creation {
+        Slot.Start run() throws SQLException, InterruptedException;
+    }
+
+    private final Sessions sessions;
+    private final Servers servers;
+    private final Semaphore nudging = new Semaphore(1);
+
+    Hastener(Sessions sessions, Servers servers) {
+        this.sessions = sessions;
+        this.servers = servers;
+    }
+
+    /** Asks the primary for such records for as long as a slot is being made. */
+    Slot.Start create(Creation creation) throws SQLException, InterruptedException {
+        Thread asking = Thread.ofVirtual().start(() -> {
+            for (Duration pause = FIRST_PAUSE;
+                    rest(pause);
+                    pause = Collections.min(List.of(pause.multipliedBy(2), LONGEST_PAUSE))) {
+                ask(true);
+            }
+        });
         try {
-            return slot.create(session, withSnapshot);
+            return creation.run();
         } finally {
             asking.interrupt();
         }
     }
 
-    private void keepAsking() {
-        try {
-            for (Thread.sleep(FIRST_PAUSE); ; Thread.sleep(PAUSE)) {
-                Sighting primary = servers.within(TIMEOUT).primary();
-                if (primary != null) {
-                    ask(primary.server());
-                }
-            }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
+    /** Has the primary's log move on, unless that was asked for a moment ago. It does not wait. */
+    void nudge() {
+        if (nudging.tryAcquire()) {
+            Thread.ofVirtual().start(() -> {
+                ask(false);
+                rest(FIRST_PAUSE.multipliedBy(10));
+                nudging.release();
+            });
         }
     }
 
-    private void ask(SourceDef.Server primary) {
-        try (Session session = sessions.open(primary, TIMEOUT)) {
+    private void ask(boolean forSlot) {
+        Sighting primary = servers.within(TIMEOUT).primary();
+        if (primary == null) {
+            return;
+        }
+        try (Session session = sessions.open(primary.server(), TIMEOUT)) {
             // Without the grant, writing anything at all makes the primary log one within 15 s.
-            boolean granted = session.one(MAY_ASK, row -> row.getBoolean(1));
-            session.execute((granted ? "SELECT pg_log_standby_snapshot(); " : "") + Slot.FLUSH_LOG);
+            if (forSlot && session.one(MAY_ASK, row -> row.getBoolean(1))) {
+                session.execute("SELECT pg_log_standby_snapshot()");
+            }
+            session.execute(Slot.FLUSH_LOG);
         } catch (SQLException e) {
-            LOG.debug("Could not hasten a slot: {}", Sessions.describe(e));
+            LOG.debug("Could not make the primary write: {}", Sessions.describe(e));
+        }
+    }
+
+    private static boolean rest(Duration pause) {
+        try {
+            Thread.sleep(pause);
+            return true;
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return false;
         }
     }
 }

@@ -1,10 +1,13 @@
 package io.freshet.postgres.feed;
 
 import io.freshet.core.storage.RowMapView;
+import io.freshet.plan.TableDef;
 import io.freshet.postgres.log.Command;
 import io.freshet.postgres.log.Intake;
 import io.freshet.postgres.log.Standing;
 import io.freshet.runtime.Env;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
@@ -14,11 +17,13 @@ import java.util.function.Function;
 /** An {@link Intake} for threads that may block. Once the feeder has stopped, calls block until they are interrupted. */
 final class LogWriter {
     private static final int BYTES_IN_FLIGHT = 4 << 20;
+    private static final int FILLS_IN_FLIGHT = 4;
     private static final long ROWS_IN_A_SWEEP = 2048;
 
     private final Env env;
     private final Intake intake;
     private final Semaphore room = new Semaphore(BYTES_IN_FLIGHT);
+    private final Semaphore fills = new Semaphore(FILLS_IN_FLIGHT);
     private volatile Standing standing;
     private boolean stopped;
 
@@ -36,16 +41,44 @@ final class LogWriter {
 
     /** Returns once the command is on its way. */
     void append(Command command) throws InterruptedException {
+        append(command, () -> {});
+    }
+
+    private void append(Command command, Runnable whenApplied) throws InterruptedException {
         byte[] encoded = Command.CODEC.encode(command);
         int size = Math.min(encoded.length, BYTES_IN_FLIGHT);
-        room.acquire(size);
+        try {
+            room.acquire(size);
+        } catch (InterruptedException e) {
+            whenApplied.run();
+            throw e;
+        }
         post(log -> {
             log.append(encoded);
             log.whenApplied(() -> {
                 standing = log.standing();
                 room.release(size);
+                whenApplied.run();
             });
         });
+    }
+
+    /** Defines those of the tables that the log does not have so. */
+    void define(List<TableDef> tables) throws InterruptedException {
+        Set<TableDef> logged = Set.copyOf(read(Intake::definitions));
+        for (TableDef table : tables) {
+            if (!logged.contains(table)) {
+                append(new Command.Define(table));
+            }
+        }
+    }
+
+    /** Edits a table that is being copied. Only a little of that is on its way at once, since commits wait behind it. */
+    void fill(long tableId, byte[] edits) throws InterruptedException {
+        if (edits.length > 0) {
+            fills.acquire();
+            append(new Command.Fill(tableId, edits), fills::release);
+        }
     }
 
     /** Deletes a table's rows, or those that the snapshot has not loaded, a few thousand to a command. */

@@ -2,6 +2,7 @@ package io.freshet.postgres.feed;
 
 import io.freshet.controller.client.ControllerClient;
 import io.freshet.core.Check;
+import io.freshet.plan.Catalog;
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.decode.Outbox;
 import io.freshet.postgres.log.Command;
@@ -9,10 +10,12 @@ import io.freshet.postgres.log.Feeder;
 import io.freshet.postgres.log.Intake;
 import io.freshet.postgres.log.SourceStatus;
 import io.freshet.postgres.log.Standing;
+import io.freshet.postgres.server.Hold;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Slot;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
+import io.freshet.runtime.config.ClusterConfig;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,9 +65,19 @@ public final class PostgresFeeder implements Feeder {
     private volatile @Nullable Try current;
     private long followedAtNanos = System.nanoTime();
 
-    /** @param shortage says, on any thread, why the node has no room for more rows, or gives null */
+    // The loop's own.
+    private List<String> failures = List.of();
+    private long failuresVersion = -1;
+
+    /**
+     * Starts.
+     *
+     * @param cluster the node's own configuration, which unlike the loop's knows the cluster's history
+     * @param shortage says, on any thread, why the node has no room for more rows, or gives null
+     */
     public PostgresFeeder(
             Env env,
+            ClusterConfig cluster,
             SourceDef source,
             Intake intake,
             ControllerClient controller,
@@ -71,9 +85,9 @@ public final class PostgresFeeder implements Feeder {
         this.env = env;
         this.intake = intake;
         this.watching = new Sessions(env.config());
-        Slot slot = Slot.of(source, env.config());
+        Slot slot = Slot.of(source, cluster);
         LogWriter log = new LogWriter(env, intake);
-        Servers servers = new Servers(source, watching, slot, log::standing, this::onLost);
+        Servers servers = new Servers(source, watching, slot, Hold.of(source, cluster), log::standing, this::onLost);
         Hastener hastener = new Hastener(watching, servers);
         this.bench = new Workbench(
                 env,
@@ -151,10 +165,14 @@ public final class PostgresFeeder implements Feeder {
                 stall = Stall.waiting("reading "
                         + Check.notNull(current, "the try").server() + " failed (" + Sessions.describe(e) + ")");
             }
-            boolean copied = progress.copier() != null;
+            boolean copied = progress.state() == SourceStatus.State.SNAPSHOTTING && progress.copier() != null;
             pause = progress.state() == SourceStatus.State.STREAMING ? FIRST_RETRY : pause;
             if (!Objects.equals(stall.getMessage(), progress.activity())) {
                 LOG.warn("Source {} can't go on: {}", bench.source().name(), stall.getMessage());
+            }
+            if (stall.isForGood()) {
+                bench.log().append(new Command.Stop(String.valueOf(stall.getMessage())));
+                bench.log().flush();
             }
             progress = Progress.stalled(stall);
             bench.log().append(new Command.Discard());
@@ -197,8 +215,15 @@ public final class PostgresFeeder implements Feeder {
     }
 
     private void report() {
+        Catalog catalog = bench.catalog().latest();
+        if (catalog.version() != failuresVersion) {
+            failuresVersion = catalog.version();
+            failures = CatalogSync.failures(catalog, bench.source());
+        }
         SourceStatus status = progress.toStatus(
-                bench.servers().within(LONGEST_RETRY), bench.servers().latest(), leftOut);
+                bench.servers().within(LONGEST_RETRY),
+                bench.servers().latest(),
+                Stream.concat(leftOut.stream(), failures.stream()).toList());
         meters.show(status, intake.standing().head());
         intake.report(status);
     }

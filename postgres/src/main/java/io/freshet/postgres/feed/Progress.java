@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * What a feeder is doing.
  *
  * @param activity why it is not streaming
- * @param copier that of the snapshot in progress
+ * @param copier that of the snapshot in progress, or of tables that are being copied beside the stream
  */
 record Progress(
         SourceStatus.State state,
@@ -33,15 +33,15 @@ record Progress(
         return new Progress(SourceStatus.State.SNAPSHOTTING, activity, server, copier);
     }
 
-    static Progress streaming(SourceDef.Server server) {
-        return new Progress(SourceStatus.State.STREAMING, null, server, null);
+    static Progress streaming(SourceDef.Server server, @Nullable TableCopier copier) {
+        return new Progress(SourceStatus.State.STREAMING, null, server, copier);
     }
 
     SourceStatus toStatus(Survey survey, List<Sighting> latest, List<String> leftOut) {
         Sighting primary = survey.primary();
         return new SourceStatus(
                 state,
-                copier == null
+                copier == null || activity == null
                         ? activity
                         : activity + " is " + copier.percent() + "% done, at " + copier.rows() + " rows",
                 primary == null

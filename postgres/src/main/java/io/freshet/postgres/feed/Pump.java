@@ -1,19 +1,28 @@
 package io.freshet.postgres.feed;
 
-import io.freshet.core.Check;
+import io.freshet.core.row.RowBuilder;
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.decode.ChangeStream;
 import io.freshet.postgres.decode.Outbox;
 import io.freshet.postgres.log.Command;
-import io.freshet.postgres.log.Origin;
+import io.freshet.postgres.log.Mark;
 import io.freshet.postgres.log.Standing;
 import io.freshet.postgres.log.Timeline;
+import io.freshet.postgres.log.Visibility;
 import io.freshet.postgres.server.CatalogWatch;
 import io.freshet.postgres.server.Layout;
 import io.freshet.postgres.server.Session;
+import io.freshet.postgres.server.Sessions;
+import io.freshet.source.log.Changes;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,63 +34,101 @@ final class Pump {
     private static final Duration PATIENCE = Duration.ofMillis(100);
     private static final Duration RECENTLY = Duration.ofSeconds(1);
     private static final Duration OTHERS_PATIENCE = Duration.ofMillis(50);
+    private static final Duration VISIBILITY_POLL = Duration.ofMillis(2);
+    /** The classes of error that the server raises for a value, and would raise again. */
+    private static final Set<String> UNSENDABLE = Set.of("22", "54", "XX");
+
+    private enum Outcome {
+        GO_ON,
+        /** The batch was decoded for other tables than there are now. */
+        DECODE_AGAIN,
+        PUBLICATION_ALTERED,
+        LOG_STOPPED,
+        FORKED
+    }
 
     private final Workbench bench;
     private final SourceDef.Server server;
     private final Session control;
     private final CatalogWatch watch;
+    private final TableKeeper keeper;
+    private final Copies copies;
     private final Runnable beforeVerdicts;
-    private Origin origin;
+    private final ServerChoice choice;
     private long appended;
     private long witnessed;
-    /** Where another server stood a while ago. */
-    private @Nullable Sighting rival;
+    /** Whether the log has some pieces of a big transaction, and not yet its seal. */
+    private boolean inPieces;
 
-    Pump(Workbench bench, SourceDef.Server server, Session control, CatalogWatch watch, Runnable beforeVerdicts) {
+    Pump(
+            Workbench bench,
+            SourceDef.Server server,
+            Session control,
+            CatalogWatch watch,
+            TableKeeper keeper,
+            Copies copies,
+            Runnable beforeVerdicts) {
         this.bench = bench;
         this.server = server;
         this.control = control;
         this.watch = watch;
+        this.keeper = keeper;
+        this.copies = copies;
         this.beforeVerdicts = beforeVerdicts;
-        this.origin = Check.notNull(bench.log().standing().origin(), "the origin");
-        this.appended = bench.log().standing().head();
+        this.choice = new ServerChoice(server);
     }
 
-    /** Returns when the source must be looked at afresh, with the reason. */
-    String run(ChangeStream stream) throws SQLException, Stall, InterruptedException {
-        follow();
-        String end = null;
-        while (end == null) {
-            Outbox.Batch batch = bench.outbox().take(PATIENCE);
+    /** Throws whatever has ended the stream. */
+    static void check(ChangeStream stream, SourceDef source) throws SQLException, Stall {
+        try {
             stream.check();
-            bench.checkRoom();
-            if (!batch.items().isEmpty() || batch.ticket() > witnessed) {
-                end = pass(batch);
+        } catch (SQLException e) {
+            if (UNSENDABLE.stream().anyMatch(String.valueOf(e.getSQLState())::startsWith)) {
+                throw Stall.stopped("PostgreSQL can't send a change (" + Sessions.describe(e)
+                        + "). Mend the row, and run " + Survey.resync(source));
             }
-            end = end != null ? end : reasonToLeave();
+            throw e;
         }
-        return end;
     }
 
-    private @Nullable String pass(Outbox.Batch batch) throws SQLException, InterruptedException {
-        Layout before = watch.publication().layout();
-        if (watch.refresh()) {
-            boolean alike = Schema.decodesAlike(
-                    bench.source(), before, watch.publication().layout());
-            if (!alike || Schema.gapBetween(bench.source(), before, watch.publication(), true) != null) {
-                return "its tables were altered";
+    /** Returns why the source must be looked at afresh, or nothing if only the stream must start again. */
+    Optional<String> run(ChangeStream stream, long head) throws SQLException, Stall, InterruptedException {
+        appended = head;
+        for (boolean first = true; ; first = false) {
+            bench.progress().accept(Progress.streaming(server, copies.copier()));
+            Outbox.Batch batch = bench.outbox().take(first ? Duration.ZERO : PATIENCE);
+            checkRoom();
+            boolean due = first || !batch.items().isEmpty() || batch.ticket() > witnessed || !copies.isEmpty();
+            Outcome outcome = due ? pass(batch) : Outcome.GO_ON;
+            if (outcome == Outcome.DECODE_AGAIN) {
+                abandonPieces();
+                return Optional.empty();
             }
-            follow();
+            String end = switch (outcome) {
+                case FORKED -> "its history has forked";
+                case PUBLICATION_ALTERED -> "its publication was altered";
+                case GO_ON, LOG_STOPPED, DECODE_AGAIN -> reasonToLeave();
+            };
+            if (end != null) {
+                return Optional.of(end);
+            }
+            check(stream, bench.source());
+            if (appended < keeper.ledger().copiedAt()) {
+                bench.hastener().nudge();
+            }
         }
-        bench.leftOut().accept(watch.publication().problems());
+    }
+
+    private Outcome pass(Outbox.Batch batch) throws SQLException, Stall, InterruptedException {
+        Outcome outcome = followTables(batch.items());
+        if (outcome != Outcome.GO_ON) {
+            return outcome;
+        }
         if (!continuesHistory(control.timeline(), batch)) {
-            return "its history has forked";
+            return Outcome.FORKED;
         }
         for (Outbox.Item item : batch.items()) {
-            switch (item) {
-                case Outbox.Ready(Command command) -> bench.log().append(command);
-                case Outbox.Truncation(long tableId) -> bench.log().sweep(tableId, false);
-            }
+            append(item);
         }
         appended = batch.upto();
         witnessed = batch.ticket();
@@ -89,32 +136,113 @@ final class Pump {
             beforeVerdicts.run();
             log.witnessed(batch.ticket());
         });
-        return null;
+        return inPieces || keeper.advance(appended) ? Outcome.GO_ON : Outcome.LOG_STOPPED;
     }
 
-    /** Records the layout that the changes from now on are read by. */
-    private void follow() throws SQLException, InterruptedException {
-        if (!Layout.CODEC.decode(origin.layout()).equals(watch.publication().layout())) {
-            long position = control.position();
-            origin = new Origin(
-                    origin.timeline(),
-                    origin.resyncs(),
-                    Layout.CODEC.encode(watch.publication().layout()),
-                    position);
-            bench.log().append(new Command.Follow(origin));
+    private Outcome followTables(List<Outbox.Item> items) throws SQLException, Stall, InterruptedException {
+        Map<Long, String> doubts = new HashMap<>();
+        Set<Integer> describing = new HashSet<>();
+        boolean strangers = false;
+        for (Outbox.Item item : items) {
+            if (item instanceof Outbox.Doubt doubt && !copies.has(doubt.tableId())) {
+                doubts.put(doubt.tableId(), doubt.reason());
+            } else if (item instanceof Outbox.Description(int xid)) {
+                describing.add(xid);
+            }
+            strangers |= item instanceof Outbox.Stranger;
+        }
+        awaitVisible(describing);
+        List<CopyJob> locked = copies.locked();
+        Layout layout = watch.refresh(strangers);
+        bench.leftOut()
+                .accept(
+                        copies.isEmpty()
+                                ? watch.publication().leftOut()
+                                : Stream.concat(watch.publication().leftOut().stream(), copies.troubles().stream())
+                                        .toList());
+        Ledger before = keeper.ledger();
+        if (!layout.stamp().equals(before.stamp())) {
+            return Outcome.PUBLICATION_ALTERED;
+        }
+        // A stranger that has gone again may have been a partition or a child, so no frontier may fall within its life.
+        boolean changed = strangers || !doubts.isEmpty() || !keeper.agreesWith(layout);
+        if (changed && !keeper.follow(layout, doubts)) {
+            return Outcome.LOG_STOPPED;
+        }
+        copies.verify(locked);
+        return !changed || before.decodesAlike(keeper.ledger()) ? Outcome.GO_ON : Outcome.DECODE_AGAIN;
+    }
+
+    /** A primary sends a commit before its catalog shows it, and for as long as a synchronous standby keeps it waiting. */
+    private void awaitVisible(Set<Integer> xids) throws SQLException, InterruptedException {
+        while (!xids.isEmpty()) {
+            xids.removeIf(
+                    control.one("SELECT pg_current_snapshot()", row -> Visibility.parse(row.getString(1)))::hadEnded);
+            if (!xids.isEmpty()) {
+                Thread.sleep(VISIBILITY_POLL);
+            }
+        }
+    }
+
+    private void append(Outbox.Item item) throws InterruptedException {
+        switch (item) {
+            case Outbox.Whole(Command.Commits commits) ->
+                bench.log().append(copies.isEmpty() ? commits : divert(commits));
+            case Outbox.Piece(byte[] edits, long committed) -> {
+                inPieces = true;
+                bench.log()
+                        .append(new Command.Piece(
+                                copies.isEmpty()
+                                        ? edits
+                                        : copies.divert(Changes.of(edits), committed, new RowBuilder())
+                                                .toBytes()));
+            }
+            case Outbox.Seal(Mark mark) -> {
+                inPieces = false;
+                bench.log().append(new Command.Seal(mark.end(), mark.xid(), mark));
+            }
+            case Outbox.Truncation(long tableId, long committed)
+            when copies.has(tableId) -> copies.doubt(tableId, committed);
+            case Outbox.Truncation truncation -> bench.log().sweep(truncation.tableId(), false);
+            case Outbox.Doubt doubt -> copies.doubt(doubt.tableId(), doubt.committed());
+            case Outbox.Stranger _, Outbox.Description _ -> {}
+        }
+    }
+
+    private Command.Commits divert(Command.Commits commits) {
+        RowBuilder others = new RowBuilder();
+        int[] ends = new int[commits.ends().length];
+        for (int i = 0; i < ends.length; i++) {
+            Changes edits = new Changes(commits.edits(), i == 0 ? 0 : commits.ends()[i - 1], commits.ends()[i]);
+            ends[i] = copies.divert(edits, commits.positions()[i] - 1, others).length();
+        }
+        return new Command.Commits(
+                commits.positions(), commits.xids(), ends, others.toBytes(), commits.upto(), commits.mark());
+    }
+
+    /** The transaction will come again, and some of it is in the backlogs. */
+    private void abandonPieces() throws InterruptedException {
+        if (inPieces) {
+            inPieces = false;
+            bench.log().append(new Command.Discard());
+            copies.close();
+        }
+    }
+
+    private void checkRoom() throws Stall, InterruptedException {
+        if (bench.shortage().get() != null) {
+            keeper.forgetUnused(Duration.ZERO);
+            bench.checkRoom();
         }
     }
 
     private boolean continuesHistory(Timeline now, Outbox.Batch batch) throws SQLException, InterruptedException {
-        if (!now.equals(origin.timeline())) {
-            if (!now.isAfter(origin.timeline())
-                    || Lookout.forks(control, now)
-                                    .getOrDefault(origin.timeline().number(), -1L)
-                            < appended) {
+        Timeline logged = keeper.origin().timeline();
+        if (!now.equals(logged)) {
+            if (!now.isAfter(logged) || Lookout.forks(control, now).getOrDefault(logged.number(), -1L) < appended) {
                 return false;
             }
-            origin = origin.on(now);
-            bench.log().append(new Command.Follow(origin));
+            keeper.moveTo(now);
         }
         if (batch.ticket() > witnessed) {
             // Another standby may be the one that is promoted.
@@ -132,32 +260,8 @@ final class Pump {
             return log.invalid();
         }
         Survey survey = bench.servers().within(RECENTLY);
-        if (!survey.survives(origin.timeline(), appended)) {
-            return "its history has forked";
-        }
-        Sighting own = survey.answering().stream()
-                .filter(seen -> seen.server().equals(server))
-                .findFirst()
-                .orElse(null);
-        if (own != null && !own.standby() && own.takesAnyStandby()) {
-            return own + " would take Freshet for a synchronous standby";
-        }
-        Sighting best = survey.withSlot(log.head())
-                .filter(seen -> seen.standby() && !seen.server().equals(server))
-                .findFirst()
-                .orElse(null);
-        if (best == null) {
-            rival = null;
-            return null;
-        }
-        if (own == null || !own.standby()) {
-            return best.position() >= Math.max(log.head(), origin.describedAt()) ? best + " can take over" : null;
-        }
-        if (rival == null || own.position() >= rival.position()) {
-            rival = best;
-        }
-        return own.position() < rival.position() && own.atNanos() - rival.atNanos() >= RECENTLY.toNanos()
-                ? best + " is ahead"
-                : null;
+        return survey.survives(keeper.origin().timeline(), appended)
+                ? choice.reasonToLeave(survey, log.head(), keeper.origin().describedAt())
+                : "its history has forked";
     }
 }

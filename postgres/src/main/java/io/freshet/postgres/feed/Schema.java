@@ -1,172 +1,226 @@
 package io.freshet.postgres.feed;
 
-import io.freshet.core.SqlException;
+import io.freshet.core.Check;
+import io.freshet.core.Hashing;
 import io.freshet.expr.Datum;
-import io.freshet.expr.value.ValueType;
+import io.freshet.expr.SqlType;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
+import io.freshet.plan.Upstream;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.server.Layout;
-import io.freshet.postgres.server.Publication;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** What DDL on the server means for Freshet's tables. */
+/**
+ * Makes Freshet's tables for a layout out of those that there were. A table whose rows can be kept is altered to match.
+ * Any other gets a new id, so that no plan for the old copy ever reads the new one, and keeps only its identity.
+ */
 public final class Schema {
     private static final String USUAL_SCHEMA = "public";
+    /** Lower ids are kept for what is built in. */
+    private static final long LEAST_ID = 1L << 62;
 
-    private Schema() {}
+    private final SourceDef source;
+    private final Map<Long, Followed> byOid = new HashMap<>();
+    private final Map<String, TableDef> byName = new HashMap<>();
 
-    /** Freshet's tables for a layout: the known ones, altered to match, and new ones for the rest. */
-    public static List<Followed> follow(SourceDef source, Layout layout, Map<Long, TableDef> known) {
-        Set<String> taken = new HashSet<>();
-        layout.tables().stream()
-                .map(table -> known.get(table.idIn(source)))
-                .filter(Objects::nonNull)
-                .forEach(table -> taken.add(table.name()));
-        List<Followed> followed = new ArrayList<>();
-        for (Layout.Table table : layout.tables().stream()
-                .sorted(Comparator.comparing(each -> !each.schema().equals(USUAL_SCHEMA)))
-                .toList()) {
-            TableDef before = known.get(table.idIn(source));
-            followed.add(new Followed(
-                    table,
-                    before == null ? define(source, table, taken) : withAdded(withoutGone(before, table), table)));
-        }
-        return followed;
+    private Schema(SourceDef source) {
+        this.source = source;
     }
 
-    /** The table without the columns that the server has dropped, renamed or given another type. */
-    static TableDef withoutGone(TableDef table, Layout.Table published) {
-        TableDef next = table;
-        for (int place : table.visiblePlaces()) {
-            ColumnDef column = table.columns().get(place);
-            if (published
-                    .column(column.name())
-                    .filter(now -> now.storedAs().equals(Layout.Column.storedAs(column.type())))
-                    .isEmpty()) {
-                next = next.withoutColumn(place);
-            }
-        }
-        return next;
+    /** The tables of a new source. No moment comes before its first snapshot, so they can be read at any. */
+    public static List<Followed> first(SourceDef source, Layout layout) {
+        return new Schema(source)
+                .follow(layout, 0, _ -> Optional.empty()).stream()
+                        .map(table -> table.with(table.upstream().copied(0)))
+                        .toList();
+    }
+
+    /** For a server whose oids mean what they did when these were described. */
+    static Schema byIdentity(SourceDef source, List<Followed> known) {
+        Schema schema = new Schema(source);
+        known.forEach(table -> schema.byOid.put(table.published().oid(), table));
+        return schema;
+    }
+
+    /** For a server that may have been restored or replaced since these were defined. */
+    static Schema byName(SourceDef source, List<TableDef> known) {
+        Schema schema = new Schema(source);
+        known.forEach(table -> schema.byName.put(table.name(), table));
+        return schema;
+    }
+
+    static long newId() {
+        return ThreadLocalRandom.current().nextLong(LEAST_ID, Long.MAX_VALUE);
     }
 
     /**
-     * Why the decoded changes can't take the rows from one layout to the next, or null if they can.
+     * The tables, in the layout's order.
      *
-     * @param caughtUp whether the log has passed the instant at which {@code before} was read
+     * @param position where the server stood once it had given the layout
+     * @param keptSince for a table whose stored rows are to be kept, its description where the log stands
      */
-    static @Nullable String gapBetween(SourceDef source, Layout before, Publication now, boolean caughtUp) {
-        if (!before.stamp().equals(now.layout().stamp())) {
-            return "the publication was altered";
+    List<Followed> follow(Layout layout, long position, Function<Layout.Table, Optional<Layout.Table>> keptSince) {
+        Map<Long, String> names = namesOf(layout);
+        Map<Long, Followed> tables = new LinkedHashMap<>();
+        for (Layout.Table table : layout.tables()) {
+            String name = Check.notNull(names.get(table.oid()), "the table's name");
+            Followed known = byOid.get(table.oid());
+            TableDef before = known == null ? byName.get(name) : known.table();
+            List<Integer> places = table.columns().stream()
+                    .map(column -> placeOf(column, known, before))
+                    .toList();
+            Layout.Table since = before == null ? null : keptSince.apply(table).orElse(null);
+            TableDef altered = before == null || since == null ? null : alter(before, name, table, places);
+            tables.put(
+                    table.oid(),
+                    altered == null
+                            ? new Followed(table, define(before, name, table, places), null)
+                            : new Followed(table, altered, table.equals(since) ? null : since));
         }
-        for (Layout.Table table : now.layout().tables()) {
-            Layout.Table old = before.table(table.oid())
-                    .filter(each -> each.idIn(source) == table.idIn(source))
-                    .orElse(null);
-            if (old == null
-                    || !old.stamp().equals(table.stamp())
-                    || !old.filter().equals(table.filter())) {
-                return table + " is new in the publication";
-            }
-            if (table.partitioned() && !keepsPartitions(old, table, now.pages())) {
-                return "partitions of " + table + " were attached, detached, dropped or truncated";
-            }
-            if (!keepsValues(old, table, caughtUp)) {
-                return "the values in " + table + " were changed by DDL";
-            }
-        }
-        return null;
-    }
-
-    /** Whether a decoder for one layout does for the other. */
-    static boolean decodesAlike(SourceDef source, Layout one, Layout other) {
-        Function<Layout, List<?>> shape = layout -> layout.tables().stream()
-                .map(table -> List.of(
-                        table.idIn(source),
-                        table.leaves().stream().map(Layout.Leaf::oid).toList(),
-                        table.columns().stream()
-                                .map(column -> List.of(column.name(), column.storedAs()))
-                                .toList()))
+        return tables.values().stream()
+                .map(table -> withHeirs(table, tables, position))
                 .toList();
-        return shape.apply(one).equals(shape.apply(other));
     }
 
-    /** A new partition that has no page can't have brought rows with it. */
-    private static boolean keepsPartitions(Layout.Table old, Layout.Table table, Map<Long, Long> pages) {
-        return table.leaves().containsAll(old.leaves())
-                && table.leaves().stream()
-                        .allMatch(leaf -> old.leaves().contains(leaf) || pages.getOrDefault(leaf.oid(), 0L) == 0);
-    }
-
-    private static boolean keepsValues(Layout.Table old, Layout.Table table, boolean caughtUp) {
-        boolean rewritten = !table.leaves().containsAll(old.leaves());
-        int added = 0;
-        for (Layout.Column column : table.columns()) {
-            Layout.Column was = old.column(column.name()).orElse(null);
-            boolean kept = was == null
-                    ? column.number() > old.highestColumn()
-                            && !rewritten
-                            && caughtUp
-                            && backfillOf(column).isPresent()
-                    : was.number() == column.number()
-                            && was.storedAs().equals(column.storedAs())
-                            && column.labels().containsAll(was.labels())
-                            && (!rewritten || was.stamp().equals(column.stamp()));
-            if (!kept) {
-                return false;
+    /** A table keeps its name for as long as it has the same one on the server. */
+    private Map<Long, String> namesOf(Layout layout) {
+        Map<Long, String> names = new HashMap<>();
+        for (Layout.Table table : layout.tables()) {
+            Followed known = byOid.get(table.oid());
+            if (known != null && known.published().sqlName().equals(table.sqlName())) {
+                names.put(table.oid(), known.table().name());
+            } else if (byName.containsKey(table.schema() + "_" + table.name())
+                    && layout.tables().stream()
+                            .noneMatch(other -> other.name().equals(table.schema() + "_" + table.name()))) {
+                names.put(table.oid(), table.schema() + "_" + table.name());
             }
-            added += was == null ? 1 : 0;
         }
-        // A column that came and went meanwhile may have had a new one's name.
-        return added == 0 || added == table.highestColumn() - old.highestColumn();
+        Set<String> taken = new HashSet<>(names.values());
+        for (Layout.Table table : layout.tables().stream()
+                .sorted(Comparator.comparing(each -> !each.schema().equals(USUAL_SCHEMA)))
+                .toList()) {
+            names.computeIfAbsent(
+                    table.oid(),
+                    _ -> Stream.iterate(table.name(), name -> table.schema() + "_" + name)
+                            .filter(taken::add)
+                            .findFirst()
+                            .orElseThrow());
+        }
+        return names;
+    }
+
+    /** Where the column was in the table's last definition, or -1. */
+    private static int placeOf(Layout.Column column, @Nullable Followed known, @Nullable TableDef before) {
+        Optional<String> name = known == null
+                ? Optional.of(column.name())
+                : known.published().column(column.number()).map(Layout.Column::name);
+        return before == null || name.isEmpty() ? -1 : ColumnDef.indexOf(before.columns(), name.get());
+    }
+
+    /** The table with its stored rows as they are, or null if they can't be laid out so. */
+    private @Nullable TableDef alter(TableDef before, String name, Layout.Table table, List<Integer> places) {
+        TableDef next = before;
+        for (int place : before.visiblePlaces()) {
+            next = places.contains(place) ? next : next.withoutColumn(place);
+        }
+        List<ColumnDef> columns = new ArrayList<>(next.columns());
+        List<Datum> backfill = new ArrayList<>(next.backfill());
+        List<Long> ids = new ArrayList<>(
+                IntStream.range(0, columns.size()).mapToObj(before::columnId).toList());
+        int retypes = before.upstream() == null ? 0 : before.upstream().retypes();
+        for (int i = 0; i < places.size(); i++) {
+            Layout.Column column = table.columns().get(i);
+            if (places.get(i) < 0) {
+                columns.add(columnOf(table, column));
+                backfill.add(Evidence.backfillOf(column).orElse(Datum.NULL));
+                ids.add(Hashing.combine(identityOf(table), column.number()));
+            } else {
+                SqlType was =
+                        columns.set(places.get(i), columnOf(table, column)).type();
+                if (!Evidence.areStoredAlike(was, column.type())) {
+                    return null;
+                }
+                retypes += was.equals(column.type()) ? 0 : 1;
+            }
+        }
+        Upstream upstream = new Upstream(
+                before.relation(),
+                ids,
+                retypes,
+                before.upstream() == null ? 0 : before.upstream().copiedAt(),
+                before.heirs());
+        TableDef altered = new TableDef(
+                before.id(), before.source(), name, columns, before.primaryKey(), backfill, next.dropped(), upstream);
+        boolean inOrder = altered.visibleColumns()
+                .equals(table.columns().stream()
+                        .map(column -> columnOf(table, column))
+                        .toList());
+        return inOrder && keyOf(table, columns).equals(before.primaryKey()) ? altered : null;
+    }
+
+    private TableDef define(@Nullable TableDef before, String name, Layout.Table table, List<Integer> places) {
+        List<ColumnDef> columns =
+                table.columns().stream().map(column -> columnOf(table, column)).toList();
+        List<Long> ids = IntStream.range(0, places.size())
+                .mapToObj(i -> before == null || places.get(i) < 0
+                        ? Hashing.combine(
+                                identityOf(table), table.columns().get(i).number())
+                        : before.columnId(places.get(i)))
+                .toList();
+        return new TableDef(newId(), source.name(), name, columns, keyOf(table, columns))
+                .with(new Upstream(
+                        before == null ? identityOf(table) : before.relation(),
+                        ids,
+                        0,
+                        Upstream.COPYING,
+                        Upstream.Heirs.NONE));
+    }
+
+    /** The same again for a table that has left the publication and come back. A restore may give its oid to another. */
+    private long identityOf(Layout.Table table) {
+        return Hashing.combine(Hashing.combine(source.id(), source.resyncs()), table.oid()) >>> 2 | LEAST_ID;
+    }
+
+    private static Followed withHeirs(Followed table, Map<Long, Followed> all, long position) {
+        List<Long> relations = new ArrayList<>();
+        List<String> unfollowed = new ArrayList<>();
+        for (Layout.Heir heir : table.published().heirs()) {
+            Followed followed = all.get(heir.oid());
+            if (followed == null) {
+                unfollowed.add(heir.name());
+            } else {
+                relations.add(followed.table().relation());
+            }
+        }
+        Upstream.Heirs was = table.table().heirs();
+        boolean same =
+                was.relations().equals(relations) && was.unfollowed().equals(unfollowed) && was.since() <= position;
+        return same ? table : table.with(table.upstream().with(new Upstream.Heirs(relations, unfollowed, position)));
     }
 
     /** NOT NULL can be dropped under a view, so only the key is declared to be. */
-    private static TableDef define(SourceDef source, Layout.Table table, Set<String> taken) {
-        String name = table.name();
-        while (!taken.add(name)) {
-            name = table.schema() + "_" + name;
-        }
-        List<ColumnDef> columns = table.columns().stream()
-                .map(column ->
-                        new ColumnDef(column.name(), column.type(), table.key().contains(column.name()), null))
-                .toList();
-        List<Integer> key = table.key().stream()
+    private static ColumnDef columnOf(Layout.Table table, Layout.Column column) {
+        return new ColumnDef(column.name(), column.type(), table.key().contains(column.name()), null);
+    }
+
+    private static List<Integer> keyOf(Layout.Table table, List<ColumnDef> columns) {
+        return table.key().stream()
                 .map(part -> ColumnDef.indexOf(columns, part))
                 .toList();
-        return new TableDef(table.idIn(source), source.name(), name, columns, key);
-    }
-
-    private static TableDef withAdded(TableDef table, Layout.Table published) {
-        TableDef next = table;
-        for (Layout.Column column : published.columns()) {
-            if (ColumnDef.indexOf(table.columns(), column.name()) < 0) {
-                next = next.withColumn(
-                        ColumnDef.of(column.name(), column.type()),
-                        backfillOf(column).orElse(Datum.NULL));
-            }
-        }
-        return next;
-    }
-
-    /** The column's value in the rows that are older than it, if Freshet's type can hold that. */
-    private static Optional<Datum> backfillOf(Layout.Column column) {
-        try {
-            String text = column.inOlderRows();
-            return Optional.of(
-                    text == null ? Datum.NULL : ValueType.of(column.storedAs()).parse(text));
-        } catch (SqlException e) {
-            return Optional.empty();
-        }
     }
 }

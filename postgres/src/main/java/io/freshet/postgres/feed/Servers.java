@@ -24,11 +24,17 @@ final class Servers {
     private final Map<SourceDef.Server, Lookout> lookouts = new LinkedHashMap<>();
     private final Supplier<Standing> log;
 
-    Servers(SourceDef source, Sessions sessions, Slot slot, Supplier<Standing> log, Consumer<SourceDef.Server> onLost) {
+    Servers(
+            SourceDef source,
+            Sessions sessions,
+            Slot slot,
+            Hold hold,
+            Supplier<Standing> log,
+            Consumer<SourceDef.Server> onLost) {
         this.source = source;
         this.log = log;
         for (SourceDef.Server server : source.servers()) {
-            lookouts.put(server, new Lookout(server, sessions, slot, new Hold(source), () -> onLost.accept(server)));
+            lookouts.put(server, new Lookout(server, sessions, slot, hold, () -> onLost.accept(server)));
         }
     }
 

@@ -1,82 +1,107 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.plan.Catalog;
 import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.decode.TableCopier;
 import io.freshet.postgres.log.Command;
-import io.freshet.postgres.log.Intake;
 import io.freshet.postgres.log.Origin;
 import io.freshet.postgres.server.CatalogWatch;
 import io.freshet.postgres.server.Layout;
 import io.freshet.postgres.server.Publication;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
-import io.freshet.postgres.server.Slot;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletionService;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorCompletionService;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Makes a new slot, and replaces the log's tables with those of the snapshot that it exports. Nothing of it shows until
+ * Makes a new slot, and replaces all the log's tables with those of the snapshot that it exports. Nothing of it shows until
  * its last command, so a failure anywhere before that leaves the tables as they were, and the next try starts afresh.
  */
 final class Snapshot {
-    private static final long DEFAULT_SESSIONS = 4;
-
     private final Workbench bench;
+    private final LogWriter log;
     private final Sessions sessions;
     private final SourceDef.Server server;
+    private final @Nullable Origin before;
     private final String title;
 
     Snapshot(Workbench bench, Sessions sessions, SourceDef.Server server) {
         this.bench = bench;
+        this.log = bench.log();
         this.sessions = sessions;
         this.server = server;
-        this.title = bench.log().standing().origin() == null ? "the first snapshot" : "a new snapshot";
+        this.before = log.standing().origin();
+        this.title = before == null ? "the first snapshot" : "a new snapshot";
     }
 
     /** @param control the session that {@code watch} belongs to */
-    void take(Session control, CatalogWatch watch, List<Followed> tables)
-            throws SQLException, Stall, InterruptedException {
-        LogWriter log = bench.log();
-        Publication publication = watch.publication();
-        TableCopier copier = new TableCopier(tables, publication.pages());
+    void take(Session control, CatalogWatch watch) throws SQLException, Stall, InterruptedException {
+        // No slot may be made for a source that has been dropped.
+        Catalog catalog = bench.catalog().confirm();
         bench.progress()
                 .accept(Progress.snapshotting(
                         server, title + " waits for the transactions that were running to end", null));
-        List<Session> copying = new ArrayList<>();
-        try (Session exporter = sessions.openForReplication(server, Duration.ZERO)) {
-            Slot.Start start = bench.hastener().create(bench.slot(), exporter, true);
-            checkAhead(start.position(), log.standing().head());
-            long wanted = Math.min(
-                    copier.rangeCount(), bench.env().config().setting("postgres.snapshot_sessions", DEFAULT_SESSIONS));
-            while (copying.size() < wanted) {
-                copying.add(enter(start, copying.isEmpty() ? tables : List.of()));
-            }
-            // TRUNCATE and rewrites would hide rows from the snapshot. The locks keep out any that has not yet
-            // happened.
-            if (watch.refresh()) {
+        try (Session exporter = sessions.openForReplication(server, Duration.ZERO);
+                Export export = new Export(
+                        bench,
+                        sessions,
+                        server,
+                        bench.hastener().create(() -> bench.slot().create(exporter, true)))) {
+            long position = export.position();
+            checkAhead(position, log.standing().head());
+            Layout layout = Publication.describeWithin(
+                            export.session(), bench.source().publication())
+                    .layout();
+            Ledger ledger = ledgerFor(layout, position, catalog);
+            TableCopier copier = export.prepare(ledger.tables());
+            if (!Set.copyOf(watch.refresh(true).tables()).containsAll(layout.tables())) {
                 throw Stall.waiting("the tables were altered as " + title + " began");
             }
             bench.progress().accept(Progress.snapshotting(server, title, copier));
-            copy(copier, copying);
-            copying.forEach(Session::close);
-            for (TableDef table : log.read(Intake::definitions)) {
-                log.sweep(table.id(), true);
-            }
-            byte[] layout = Layout.CODEC.encode(publication.layout());
+            log.define(ledger.definitions());
+            load(export, copier, ledger);
             log.append(new Command.Replace(
-                    start.position(),
-                    new Origin(control.timeline(), bench.source().resyncs(), layout, start.position())));
+                    position, new Origin(control.timeline(), bench.source().resyncs(), position, ledger.encode())));
             log.flush();
+        }
+    }
+
+    /** Every table that can keep its id does, so that its views go on and take only the difference. */
+    private Ledger ledgerFor(Layout layout, long position, Catalog catalog) {
+        SourceDef source = bench.source();
+        Optional<Ledger> last = Ledger.of(log.standing());
+        Schema schema = last.isPresent() && before != null && before.resyncs() == source.resyncs()
+                ? Schema.byIdentity(source, last.get().tables())
+                : Schema.byName(source, last.map(Ledger::definitions).orElse(catalog.tablesOf(source.name())));
+        List<Followed> tables = schema.follow(layout, position, Optional::of).stream()
+                .map(table -> table.with(table.upstream()
+                        .copied(before == null ? 0 : Math.min(table.upstream().copiedAt(), position))))
+                .toList();
+        return new Ledger(
+                Math.max(catalog.revisionOf(source), last.map(Ledger::revision).orElse(0L)) + 1,
+                layout.stamp(),
+                tables);
+    }
+
+    /** Rows that have no key can't be matched with the stored ones, so those all go first. */
+    private void load(Export export, TableCopier copier, Ledger ledger)
+            throws SQLException, Stall, InterruptedException {
+        Map<Boolean, List<TableDef>> byKeyless = ledger.definitions().stream()
+                .collect(Collectors.partitioningBy(table -> table.primaryKey().isEmpty()));
+        for (TableDef table : byKeyless.getOrDefault(true, List.of())) {
+            log.sweep(table.id(), false);
+        }
+        export.copy(copier, (_, edits) -> log.append(new Command.Load(edits)));
+        for (TableDef table : byKeyless.getOrDefault(false, List.of())) {
+            log.sweep(table.id(), true);
         }
     }
 
@@ -86,51 +111,5 @@ final class Snapshot {
             throw Stall.stopped("the server's log ends before position " + head + " (" + Session.lsn(head)
                     + "), which views have reached. Call pg_switch_wal() on the primary until it is past that");
         }
-    }
-
-    private Session enter(Slot.Start start, List<Followed> locked) throws SQLException {
-        Session session = sessions.open(server, Duration.ZERO);
-        session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT "
-                + Session.literal(start.snapshot()));
-        for (Followed table : locked) {
-            session.execute("LOCK TABLE " + table.published().from() + " IN ACCESS SHARE MODE");
-        }
-        return session;
-    }
-
-    private void copy(TableCopier copier, List<Session> copying) throws SQLException, Stall, InterruptedException {
-        ExecutorService threads = Executors.newCachedThreadPool(Thread.ofPlatform()
-                .daemon()
-                .name(Thread.currentThread().getName() + "-copy-", 1)
-                .factory());
-        try {
-            CompletionService<Boolean> ended = new ExecutorCompletionService<>(threads);
-            List<Future<Boolean>> working = copying.stream()
-                    .map(session -> ended.submit(() -> {
-                        copier.work(session, this::load);
-                        return true;
-                    }))
-                    .toList();
-            for (int left = working.size(); left > 0; left--) {
-                ended.take().get();
-            }
-        } catch (ExecutionException e) {
-            bench.checkRoom();
-            throw e.getCause() instanceof SQLException failure
-                    ? failure
-                    : new SQLException(String.valueOf(e.getCause()), e);
-        } finally {
-            // No row of this try may reach the log after the next has begun.
-            copying.forEach(Session::abort);
-            threads.shutdownNow();
-            threads.close();
-        }
-    }
-
-    private void load(byte[] edits) throws SQLException, InterruptedException {
-        if (bench.shortage().get() != null) {
-            throw new SQLException("out of memory");
-        }
-        bench.log().append(new Command.Load(edits));
     }
 }

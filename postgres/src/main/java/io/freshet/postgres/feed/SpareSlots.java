@@ -75,7 +75,7 @@ final class SpareSlots {
             } else if (usable) {
                 slot.advance(session, head);
             } else {
-                hastener.create(slot, session, false);
+                hastener.create(() -> slot.create(session, false));
             }
         }
     }

@@ -47,6 +47,9 @@ record Survey(
                     ? new Choice(past(source.describedAt(), forSnapshot()), "it is new")
                     : new Choice(forSnapshot(), "an operator asked for one");
         }
+        if (log.stop() != null) {
+            throw Stall.stopped(log.stop());
+        }
         long kept = keptOf(log, origin.timeline());
         if (kept < log.head()) {
             return new Choice(forSnapshot(), "a failover took the server's log back, though no commit was lost");
@@ -56,7 +59,7 @@ record Survey(
         if (best != null) {
             return new Choice(
                     past(origin.timeline().isAfter(best.timeline()) ? Long.MAX_VALUE : known, allowed(best)),
-                    log.invalid());
+                    log.misfitTable() == null ? log.invalid() : null);
         }
         if (patient && !silences.isEmpty()) {
             throw Stall.waiting(String.join(", and ", silences));
@@ -79,16 +82,15 @@ record Survey(
         long kept = Long.MAX_VALUE;
         for (Sighting seen : answering) {
             if (seen.timeline().systemId() != logged.systemId()) {
-                throw Stall.stopped(
-                        seen.server() + " is now another PostgreSQL cluster. To follow that one, run " + resync());
+                throw Stall.stopped(seen.server() + " is now another PostgreSQL cluster. To follow that one, run "
+                        + resync(source));
             }
             if (seen.timeline().isAfter(logged) || isPrimary(seen)) {
                 kept = Math.min(kept, Math.min(seen.shares(logged), seen.standby() ? Long.MAX_VALUE : seen.position()));
             }
         }
         if (kept < log.lastCommit()) {
-            throw Stall.stopped("a failover or restore erased commits that views have shown, up to position "
-                    + log.lastCommit() + ". To accept that they are lost, run " + resync());
+            throw erased(source, log);
         }
         return kept;
     }
@@ -134,7 +136,12 @@ record Survey(
         return primary != null && !seen.standby() && primary.server().equals(seen.server());
     }
 
-    private String resync() {
+    static Stall erased(SourceDef source, Standing log) {
+        return Stall.stoppedForGood("a failover or restore erased commits that views have shown, up to position "
+                + log.lastCommit() + ". To accept that they are lost, run " + resync(source));
+    }
+
+    static String resync(SourceDef source) {
         return "ALTER SOURCE " + source.name() + " RESYNC";
     }
 }

@@ -41,6 +41,9 @@ final class CapturedTables {
     private long lastCommit;
     private @Nullable Origin origin;
     private @Nullable String invalid;
+    private @Nullable Long misfitTable;
+    private @Nullable Mark mark;
+    private @Nullable String stop;
 
     CapturedTables(Env env, Storage storage) {
         this.window = new EntryWindow(env);
@@ -56,7 +59,8 @@ final class CapturedTables {
     }
 
     Standing standing() {
-        return new Standing(database.point().head(), lastCommit, origin, invalid, resolver.widestRows());
+        return new Standing(
+                database.point().head(), lastCommit, origin, invalid, resolver.widestRows(), misfitTable, mark, stop);
     }
 
     /** Applies a command, and gives the entry that replicas get for it, if any. */
@@ -130,38 +134,68 @@ final class CapturedTables {
 
     private @Nullable LogEntry entryOf(Command command) {
         return switch (command) {
-            case Command.Commits _, Command.Piece _, Command.Seal _, Command.Follow _ when invalid != null -> null;
+            case Command.Commits _, Command.Piece _, Command.Seal _, Command.Follow _, Command.Fill _
+            when invalid != null -> null;
             case Command.Commits commits -> {
                 LogEntry.SparseCommits entry = resolver.commit(commits);
                 int count = entry.positions().length;
                 lastCommit = count == 0 ? lastCommit : entry.positions()[count - 1];
-                invalid = resolver.misfit();
-                yield entry;
+                mark = commits.mark() == null || resolver.misfit() != null ? mark : commits.mark();
+                yield noteMisfit(entry);
             }
-            case Command.Piece piece -> {
-                LogEntry entry = resolver.piece(piece.edits());
-                invalid = resolver.misfit();
-                yield entry;
-            }
+            case Command.Piece piece -> noteMisfit(resolver.piece(piece.edits()));
+            case Command.Fill fill -> database.defines(fill.tableId()) ? noteMisfit(resolver.fill(fill.edits())) : null;
             case Command.Load load -> resolver.load(load.edits());
             case Command.Sweep sweep -> resolver.sweep(sweep);
-            case Command.Seal seal -> seal(seal.position());
+            case Command.Seal seal -> {
+                mark = seal.mark();
+                yield seal(seal.position());
+            }
             case Command.Replace replace -> {
                 origin = replace.origin();
                 invalid = null;
+                misfitTable = null;
+                mark = null;
+                stop = null;
                 yield seal(replace.position());
             }
             case Command.Discard _ -> new LogEntry.Discard();
-            case Command.Define define -> new LogEntry.Define(define.table());
+            case Command.Define define -> {
+                resolver.define(define.table().id());
+                yield new LogEntry.Define(define.table());
+            }
+            case Command.Forget(long tableId) -> {
+                resolver.forget(tableId);
+                yield new LogEntry.Forget(tableId);
+            }
+            case Command.Resume resume -> {
+                origin = resume.origin();
+                invalid = misfitTable == null ? invalid : null;
+                misfitTable = null;
+                yield null;
+            }
+            case Command.Stop(String reason) -> {
+                stop = reason;
+                yield null;
+            }
             case Command.Follow follow -> {
                 origin = follow.origin();
                 yield null;
             }
             case Command.Invalidate invalidate -> {
                 invalid = invalidate.reason();
+                misfitTable = null;
                 yield null;
             }
         };
+    }
+
+    private LogEntry noteMisfit(LogEntry entry) {
+        misfitTable = resolver.misfit();
+        invalid = misfitTable == null
+                ? null
+                : "a change to " + database.table(misfitTable) + " does not fit the rows that were copied";
+        return entry;
     }
 
     private LogEntry seal(long position) {
@@ -177,6 +211,9 @@ final class CapturedTables {
         lastCommit = standing.lastCommit();
         origin = standing.origin();
         invalid = standing.invalid();
+        misfitTable = standing.misfitTable();
+        mark = standing.mark();
+        stop = standing.stop();
         window.reset(restored.point());
         housekeeper.wake();
     }

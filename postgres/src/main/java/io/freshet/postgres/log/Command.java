@@ -2,6 +2,7 @@ package io.freshet.postgres.log;
 
 import io.freshet.core.codec.Codec;
 import io.freshet.plan.TableDef;
+import org.jspecify.annotations.Nullable;
 
 /** What the voters agree on. The edits are in the format of {@link Edits}. */
 public sealed interface Command {
@@ -12,14 +13,21 @@ public sealed interface Command {
      *
      * @param positions where each one's commit record ends
      * @param upto there is no other up to here
+     * @param mark the last commit that has been decoded, if any has since the last command
      */
-    record Commits(long[] positions, int[] xids, int[] ends, byte[] edits, long upto) implements Command {}
+    record Commits(
+            long[] positions,
+            int[] xids,
+            int[] ends,
+            byte[] edits,
+            long upto,
+            @Nullable Mark mark) implements Command {}
 
     /** Part of a big transaction. */
     record Piece(byte[] edits) implements Command {}
 
     /** Commits the pieces and sweeps since the last seal or discard. */
-    record Seal(long position, int xid) implements Command {}
+    record Seal(long position, int xid, @Nullable Mark mark) implements Command {}
 
     /** Rows of a snapshot, as inserts. Only those that differ from the stored ones become changes. */
     record Load(byte[] edits) implements Command {}
@@ -44,4 +52,16 @@ public sealed interface Command {
 
     /** The changes can't say what became of the tables, so nothing more is taken until a new snapshot. */
     record Invalidate(String reason) implements Command {}
+
+    /** Edits of a table that is being copied. Nothing reads it yet, so they take effect at once, with no position. */
+    record Fill(long tableId, byte[] edits) implements Command {}
+
+    /** Drops a table and its rows. */
+    record Forget(long tableId) implements Command {}
+
+    /** A {@link Follow} of an origin that has replaced the table which stopped the log. */
+    record Resume(Origin origin) implements Command {}
+
+    /** The server has lost what the log has. That stays so whatever it says later, until a {@link Replace}. */
+    record Stop(String reason) implements Command {}
 }

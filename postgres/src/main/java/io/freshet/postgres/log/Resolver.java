@@ -3,6 +3,7 @@ package io.freshet.postgres.log;
 import io.freshet.core.Check;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Slice;
+import io.freshet.plan.TableDef;
 import io.freshet.source.log.Changes;
 import io.freshet.source.log.LogEntry;
 import io.freshet.source.state.Database;
@@ -16,6 +17,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +36,7 @@ final class Resolver {
     private final Database database;
     private final RowBuilder changes = new RowBuilder();
     private final RowBuilder scratch = new RowBuilder();
-    private @Nullable String misfit;
+    private @Nullable Long misfit;
 
     private Map<Long, Integer> widestRows;
     private final Long2IntMap widest = new Long2IntOpenHashMap();
@@ -50,25 +52,25 @@ final class Resolver {
         return widestRows;
     }
 
-    /** What did not fit in the last call, if anything. */
+    /** The table that an edit did not fit in the last call, if any. */
     @Nullable
-    String misfit() {
+    Long misfit() {
         return misfit;
+    }
+
+    void define(long tableId) {
+        widest.putIfAbsent(tableId, 0);
+        widestRows = new TreeMap<>(widest);
+    }
+
+    void forget(long tableId) {
+        widest.remove(tableId);
+        widestRows = new TreeMap<>(widest);
     }
 
     /** Makes the transactions' changes in the tables, as far as they fit, and gives the entry that says so. */
     LogEntry.SparseCommits commit(Command.Commits commits) {
-        Rows rows = new Rows() {
-            @Override
-            public @Nullable Slice get(long tableId, Slice key) {
-                return database.table(tableId).get(key);
-            }
-
-            @Override
-            public void write(long tableId, Slice key, @Nullable Slice oldRow, @Nullable Slice newRow) {
-                database.write(tableId, key, oldRow, newRow);
-            }
-        };
+        Rows rows = stored();
         start();
         int[] ends = new int[commits.ends().length];
         for (int i = 0; i < ends.length; i++) {
@@ -84,6 +86,27 @@ final class Resolver {
             ends[i] = changes.length();
         }
         return new LogEntry.SparseCommits(commits.positions(), ends, changes.toBytes(), commits.upto());
+    }
+
+    /** Makes the edits in the tables, as far as they fit. */
+    LogEntry.Fill fill(byte[] edits) {
+        start();
+        resolve(Changes.of(edits), stored());
+        return new LogEntry.Fill(changes.toBytes());
+    }
+
+    private Rows stored() {
+        return new Rows() {
+            @Override
+            public @Nullable Slice get(long tableId, Slice key) {
+                return database.table(tableId).get(key);
+            }
+
+            @Override
+            public void write(long tableId, Slice key, @Nullable Slice oldRow, @Nullable Slice newRow) {
+                database.write(tableId, key, oldRow, newRow);
+            }
+        };
     }
 
     LogEntry.Piece piece(byte[] edits) {
@@ -106,8 +129,12 @@ final class Resolver {
         return finishPiece(own.keySet().longStream().sorted().toArray());
     }
 
-    /** A snapshot's rows are all of one table, and each key comes once. */
+    /** A snapshot's rows are all of one table, and each key comes once, if it has keys. */
     LogEntry.Piece load(byte[] edits) {
+        Changes first = Changes.of(edits);
+        if (first.next() && isKeyless(first.tableId())) {
+            return piece(edits);
+        }
         start();
         long[] tables = {};
         for (Changes edit = Changes.of(edits); edit.next(); ) {
@@ -155,12 +182,29 @@ final class Resolver {
 
     private boolean resolve(Changes edits, Rows rows) {
         while (edits.next()) {
-            if (!resolve(edits.tableId(), edits.oldRow(), edits.key(), edits.newRow(), rows)) {
-                misfit = "a change to " + database.table(edits.tableId()) + " does not fit the rows that were copied";
+            long table = edits.tableId();
+            if (isKeyless(table)
+                    ? !resolveDuplicate(edits, rows)
+                    : !resolve(table, edits.oldRow(), edits.key(), edits.newRow(), rows)) {
+                misfit = table;
                 return false;
             }
         }
         return true;
+    }
+
+    private boolean isKeyless(long tableId) {
+        TableDef definition = database.table(tableId).definition();
+        return definition != null && definition.primaryKey().isEmpty();
+    }
+
+    private boolean resolveDuplicate(Changes edit, Rows rows) {
+        long table = edit.tableId();
+        Predicate<Slice> exists = key -> rows.get(table, key) != null;
+        Slice oldDigest = edit.oldRow();
+        Slice oldKey = oldDigest == null ? null : Duplicates.last(oldDigest, exists);
+        Slice key = oldKey != null && edit.key().equals(oldDigest) ? oldKey : Duplicates.next(edit.key(), exists);
+        return resolve(table, oldKey, key, edit.newRow(), rows);
     }
 
     private boolean resolve(long table, @Nullable Slice oldKey, Slice key, @Nullable Slice sent, Rows rows) {

@@ -9,16 +9,22 @@ import org.jspecify.annotations.Nullable;
  * @param head the log has every commit up to here
  * @param lastCommit the position of the last one that changed a table, or of the snapshot
  * @param origin null until the first snapshot
- * @param invalid why a new snapshot is needed, if one is
+ * @param invalid why the log takes no more changes, if it doesn't. It needs a new snapshot, unless one table is to blame.
  * @param widestRows for each table, the size of the biggest row that it has had
+ * @param misfitTable the table to blame, which needs a new copy
+ * @param mark the last commit that was decoded since the snapshot, whether or not it changed a table here
+ * @param stop why nothing more is to be taken until an operator asks for a new snapshot
  */
 public record Standing(
         long head,
         long lastCommit,
         @Nullable Origin origin,
         @Nullable String invalid,
-        Map<Long, Integer> widestRows) {
-    static final Standing EMPTY = new Standing(0, 0, null, null, Map.of());
+        Map<Long, Integer> widestRows,
+        @Nullable Long misfitTable,
+        @Nullable Mark mark,
+        @Nullable String stop) {
+    static final Standing EMPTY = new Standing(0, 0, null, null, Map.of(), null, null, null);
 
     /**
      * An edit is small, but the change that it becomes has whole rows. This is about the most that the changes of one

@@ -37,7 +37,11 @@ final class Verdicts {
                 }
             }
             case Command.Seal seal when seal.position() <= head -> recent.add(seal.position(), seal.xid());
-            case Command.Replace _ -> recent = new RecentCommits(head);
+            case Command.Replace _ -> {
+                recent = new RecentCommits(head);
+                // The views may have yet to be planned for these tables.
+                witnessed = 0;
+            }
             default -> {}
         }
     }
@@ -74,10 +78,11 @@ final class Verdicts {
         if (question.ticket() > witnessed || log.head() < readings.second()) {
             return null;
         }
-        if (!origin.timeline().equals(readings.timeline()) || readings.second() < recent.knownAfter()) {
+        long knownAfter = Math.max(recent.knownAfter(), origin.describedAt());
+        if (!origin.timeline().equals(readings.timeline()) || readings.second() < knownAfter) {
             return new Verdict.Moved();
         }
-        return readings.first() < recent.knownAfter()
+        return readings.first() < knownAfter
                         || recent.anyEnded(readings.first(), readings.second(), readings.visibility())
                 ? new Verdict.MovedTo(readings.second())
                 : new Verdict.Stood();

@@ -125,7 +125,7 @@ final class JdbcLine implements Line {
         try {
             // The columns are computed from left to right.
             First first = session.one(
-                    "BEGIN; SELECT " + new Hold(source).take() + ", " + INSERTED,
+                    "BEGIN; SELECT " + Hold.of(source, env.config()).take() + ", " + INSERTED,
                     row -> new First(pages.endOfRecords(row.getLong(2)), row.getBoolean(1)));
             if (!first.held()) {
                 endHold(session);

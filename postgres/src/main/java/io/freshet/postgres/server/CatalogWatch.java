@@ -2,8 +2,8 @@ package io.freshet.postgres.server;
 
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.List;
-import java.util.stream.Stream;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Notices DDL on the published tables, with a query that takes no locks and is cheap enough to follow every batch of
@@ -18,13 +18,15 @@ public final class CatalogWatch {
               UNION ALL SELECT xmin FROM pg_class WHERE oid = ANY (%1$s)
               UNION ALL SELECT xmin FROM pg_attribute WHERE attrelid = ANY (%2$s) AND attnum > 0
               UNION ALL SELECT xmin FROM pg_index WHERE indrelid = ANY (%2$s)
-              UNION ALL SELECT xmin FROM pg_inherits WHERE inhrelid = ANY (%1$s)
-              UNION ALL SELECT xmin FROM pg_inherits WHERE inhparent = ANY (%1$s || ARRAY(SELECT partrelid FROM pg_partitioned_table))
-              UNION ALL SELECT xmin FROM pg_enum WHERE %3$b) AS rows(x)""";
+              UNION ALL SELECT xmin FROM pg_inherits WHERE inhparent = ANY (%1$s)
+              UNION ALL SELECT xmin FROM pg_type WHERE oid = ANY (%3$s)
+              UNION ALL SELECT xmin FROM pg_enum WHERE enumtypid = ANY (%3$s)) AS rows(x)""";
 
     /** Finds what can wait: new tables, and grants that let one be followed. */
     private static final String CENSUS = """
-            SELECT concat(sum(hashtextextended(xmin::text, 0)), ' ', (SELECT sum(hashtextextended(xmin::text, 0)) FROM pg_namespace))
+            SELECT concat(sum(hashtextextended(xmin::text, 0)), ' ', (SELECT sum(hashtextextended(xmin::text, 0)) FROM pg_namespace),
+                          ' ', (SELECT sum(hashtextextended(xmin::text, 0)) FROM pg_auth_members),
+                          ' ', (SELECT rolbypassrls FROM pg_roles WHERE rolname = current_user))
             FROM pg_class WHERE relkind IN ('r', 'p') AND relpersistence = 'p'""";
 
     private static final Duration CENSUS_PERIOD = Duration.ofSeconds(1);
@@ -34,51 +36,49 @@ public final class CatalogWatch {
     private Publication publication;
     private String fingerprint = "";
     private String census = "";
-    private long censusAtNanos = System.nanoTime();
+    private long censusAtNanos;
 
     public CatalogWatch(Session session, String name) throws SQLException {
         this.session = session;
         this.name = name;
-        this.publication = Publication.describe(session, name);
-        settle();
+        this.publication = describe();
     }
 
     public Publication publication() {
         return publication;
     }
 
-    /** Describes the publication again if it may have changed, and says whether its layout has. */
-    public boolean refresh() throws SQLException {
-        boolean due = System.nanoTime() - censusAtNanos >= CENSUS_PERIOD.toNanos();
-        if (text("EXECUTE fingerprint").equals(fingerprint)
-                && (!due || takeCensus().equals(census))) {
-            return false;
+    /**
+     * Describes the publication again if it may have changed.
+     *
+     * @param thorough whether new tables are looked for even if they were a moment ago
+     */
+    public Layout refresh(boolean thorough) throws SQLException {
+        boolean due = thorough || System.nanoTime() - censusAtNanos >= CENSUS_PERIOD.toNanos();
+        if (!text("EXECUTE fingerprint").equals(fingerprint)
+                || (due && !takeCensus().equals(census))) {
+            publication = describe();
         }
-        Layout before = publication.layout();
-        settle();
-        return !publication.layout().equals(before);
+        return publication.layout();
     }
 
-    /** The fingerprint depends on the description and must not be newer than it, so they alternate until they agree. */
-    private void settle() throws SQLException {
-        for (Layout watched = null;
-                !publication.layout().equals(watched);
-                publication = Publication.describe(session, name)) {
-            watched = publication.layout();
-            List<Layout.Table> tables = watched.tables();
-            Stream<Long> leaves =
-                    tables.stream().flatMap(table -> table.leaves().stream()).map(Layout.Leaf::oid);
-            session.execute("DEALLOCATE ALL; "
-                    + FINGERPRINT.formatted(
-                            Publication.oids(Stream.concat(tables.stream().map(Layout.Table::oid), leaves)
-                                    .distinct()),
-                            Publication.oids(tables.stream().map(Layout.Table::oid)),
-                            tables.stream()
-                                    .flatMap(table -> table.columns().stream())
-                                    .anyMatch(column -> !column.labels().isEmpty())));
-            census = takeCensus();
-            fingerprint = text("EXECUTE fingerprint");
-        }
+    /** In one snapshot with its fingerprint, so that no change falls between the two. */
+    private Publication describe() throws SQLException {
+        session.execute(Publication.BEGIN);
+        Publication described = Publication.describeWithin(session, name);
+        // A partition's columns change only with its table's.
+        Set<Long> withOwnColumns = new TreeSet<>(described.relations());
+        described.layout().tables().stream()
+                .filter(Layout.Table::partitioned)
+                .forEach(table -> table.leaves().forEach(leaf -> withOwnColumns.remove(leaf.oid())));
+        session.execute("DEALLOCATE ALL; "
+                + FINGERPRINT.formatted(
+                        Session.oids(described.relations()),
+                        Session.oids(withOwnColumns),
+                        Session.oids(described.types())));
+        census = takeCensus();
+        fingerprint = text("EXECUTE fingerprint; COMMIT");
+        return described;
     }
 
     private String takeCensus() throws SQLException {

@@ -2,52 +2,81 @@ package io.freshet.postgres.server;
 
 import io.freshet.core.SqlState;
 import io.freshet.plan.SourceDef;
+import io.freshet.runtime.config.ClusterConfig;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
- * What makes a primary's commits wait between the two readings. A deferred trigger takes a shared advisory lock as each
- * transaction commits, and the probe takes that lock exclusively. It lives in a schema of its own.
+ * What makes a primary's commits wait between the two readings. A deferred trigger takes a weak lock on an empty table as
+ * each transaction commits, and the probe takes a strong one. Unlike an advisory lock, that needs a privilege, and the weak
+ * locks touch no memory that sessions share. It all lives in a schema of its own.
  */
 @SuppressWarnings("InlineFormatString") // Long queries read better with names.
-public record Hold(SourceDef source) {
+public record Hold(SourceDef source, long owner) {
     /**
      * For the session that takes the hold. PostgreSQL itself ends the wait for the lock, and ends the session if it
      * sits on the lock, so no failure of Freshet's can make a commit wait longer than the two together.
      */
     public static final String LIMITS = "SET lock_timeout = '50ms'; SET idle_in_transaction_session_timeout = '100ms'";
 
-    private static final String FUNCTIONS = """
+    /** An unlogged table is in no publication. The lock is not the strongest, which would be logged and stop a dump. */
+    private static final String GATE = """
             CREATE SCHEMA IF NOT EXISTS %1$s;
-            GRANT USAGE ON SCHEMA %1$s TO PUBLIC;
-            CREATE OR REPLACE FUNCTION %1$s.pass() RETURNS trigger LANGUAGE plpgsql AS $$
-            DECLARE taken pg_catalog.text := pg_catalog.pg_advisory_xact_lock_shared(%2$d);
-            BEGIN RETURN NULL; END $$;
-            CREATE OR REPLACE FUNCTION %1$s.take() RETURNS boolean LANGUAGE plpgsql AS $$
-            BEGIN PERFORM pg_catalog.pg_advisory_xact_lock(%2$d); RETURN true;
+            CREATE UNLOGGED TABLE IF NOT EXISTS %1$s.gate ();
+            CREATE OR REPLACE FUNCTION %1$s.take() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+            BEGIN LOCK TABLE %1$s.gate IN EXCLUSIVE MODE; RETURN true;
             EXCEPTION WHEN lock_not_available THEN RETURN false; END $$;
-            GRANT EXECUTE ON FUNCTION %1$s.take() TO PUBLIC""";
+            REVOKE ALL ON FUNCTION %1$s.take() FROM PUBLIC""";
+
+    /** Default privileges may have given these away, and an earlier release did. */
+    private static final String REVOCATIONS = """
+            SELECT DISTINCT format('REVOKE ALL ON %%s FROM %%s', what, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END)
+            FROM (SELECT 'SCHEMA %1$s', nspowner, nspacl FROM pg_namespace WHERE nspname = '%1$s'
+                  UNION ALL SELECT 'TABLE %1$s.gate', relowner, relacl FROM pg_class WHERE oid = '%1$s.gate'::regclass
+                  UNION ALL SELECT 'FUNCTION %1$s.take()', proowner, proacl FROM pg_proc WHERE oid = '%1$s.take'::regproc
+                 ) objects(what, owner, acl), aclexplode(acl)
+            WHERE grantee <> owner""";
+
+    /** The wait is bounded by the hold's own limits, so the writer's {@code lock_timeout} has no part in it. */
+    private static final String PASS = """
+            CREATE OR REPLACE FUNCTION %1$s.%2$s() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET lock_timeout = 0 AS $$
+            BEGIN LOCK TABLE %1$s.gate IN ROW SHARE MODE; RETURN NULL; END $$;
+            REVOKE ALL ON FUNCTION %1$s.%2$s() FROM PUBLIC""";
 
     /** The condition queues the trigger once for each transaction, however many rows it changes. */
     private static final String TRIGGER = """
-            CREATE CONSTRAINT TRIGGER %1$s AFTER INSERT OR UPDATE OR DELETE ON %2$s
+            CREATE CONSTRAINT TRIGGER %1$s AFTER INSERT OR UPDATE OR DELETE ON %3$s
             DEFERRABLE INITIALLY DEFERRED FOR EACH ROW
             WHEN (CASE WHEN current_setting('%1$s.queued', true) = 'on' THEN false
                        ELSE set_config('%1$s.queued', 'on', true) IS NOT NULL END)
-            EXECUTE FUNCTION %1$s.pass()""";
+            EXECUTE FUNCTION %1$s.%2$s()""";
 
-    /** Waiting for a table's lock makes its writers queue behind, so the wait is short, and is tried again. */
-    private static final String PATIENCE = "SET lock_timeout = '200ms'";
+    private static final String TRIGGERS = """
+            SELECT tgrelid, tgrelid::regclass, proname FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
+            WHERE tgname = '%s' AND tgparentid = 0""";
 
-    private static final int TRIES = 20;
-    private static final Duration BETWEEN_TRIES = Duration.ofMillis(300);
+    /** Waiting for a table's lock makes its readers and writers queue behind, so the wait is short, and is tried again. */
+    private static final String PATIENCE = "SET lock_timeout = '50ms'";
+
+    /** The one function that an earlier release made for all the triggers. */
+    private static final String SHARED_FUNCTION = "pass";
+
+    private static final int TRIES = 40;
+    private static final Duration BETWEEN_TRIES = Duration.ofMillis(200);
     private static final Set<String> BUSY = Set.of("55P03", "40P01");
 
+    private record Trigger(long table, String tableName, String function) {}
+
+    public static Hold of(SourceDef source, ClusterConfig config) {
+        return new Hold(source, Slot.ownerOf(source, config));
+    }
+
     public String schema() {
-        return "freshet_hold_" + HexFormat.of().toHexDigits(source.id());
+        return "freshet_hold_" + HexFormat.of().toHexDigits(owner);
     }
 
     /** An expression that takes the hold for the rest of its transaction, and says whether it could. */
@@ -63,21 +92,52 @@ public record Hold(SourceDef source) {
 
     /** Installs the hold, or extends it to the tables that lack it. Each table is locked alone, for an instant. */
     public void install(Session primary, Layout layout) throws SQLException, InterruptedException {
-        primary.execute(PATIENCE + "; " + FUNCTIONS.formatted(schema(), source.id()));
-        handOver(primary);
-        List<Long> covered =
-                primary.all("SELECT tgrelid FROM pg_trigger WHERE tgname = '" + schema() + "'", row -> row.getLong(1));
+        primary.execute(PATIENCE + "; BEGIN; " + GATE.formatted(schema()));
+        for (String revocation : primary.all(REVOCATIONS.formatted(schema()), row -> row.getString(1))) {
+            primary.execute(revocation);
+        }
+        String roles = source.servers().stream()
+                .map(server -> Session.identifier(server.user()))
+                .distinct()
+                .collect(Collectors.joining(", "));
+        primary.execute("GRANT USAGE ON SCHEMA %1$s TO %2$s; GRANT EXECUTE ON FUNCTION %3$s TO %2$s; COMMIT"
+                .formatted(schema(), roles, take()));
+        List<Trigger> triggers = triggers(primary);
+        if (triggers.stream().anyMatch(trigger -> trigger.function().equals(SHARED_FUNCTION))) {
+            primary.execute(PASS.formatted(schema(), SHARED_FUNCTION));
+        }
         for (Layout.Table table : layout.tables()) {
-            if (!covered.contains(table.oid())) {
-                persist(primary, TRIGGER.formatted(schema(), table.sqlName()));
+            if (triggers.stream().noneMatch(trigger -> trigger.table() == table.oid())) {
+                String function = "pass_" + table.oid();
+                persist(
+                        primary,
+                        PASS.formatted(schema(), function) + "; "
+                                + TRIGGER.formatted(schema(), function, table.sqlName()));
             }
         }
+        // This lets the source's own role remove a hold that another has installed.
+        ifAllowed(
+                primary,
+                "ALTER SCHEMA " + schema() + " OWNER TO "
+                        + Session.identifier(source.servers().getFirst().user()));
     }
 
-    /** Removes the hold, if it is there. */
+    /**
+     * Removes the hold, if it is there, from one table at a time. Only a table's owner may drop its trigger, so each has a
+     * function of its own, which takes the trigger with it.
+     */
     public void remove(Session primary) throws SQLException, InterruptedException {
         primary.execute(PATIENCE);
-        // Dropping the schema takes the triggers with it, which their maker could not drop unless it owned the tables.
+        for (Trigger trigger : triggers(primary)) {
+            if (trigger.function().equals(SHARED_FUNCTION)) {
+                ifAllowed(primary, "DROP TRIGGER IF EXISTS " + schema() + " ON " + trigger.tableName());
+            } else {
+                persist(
+                        primary,
+                        "DROP FUNCTION IF EXISTS " + schema() + "." + Session.identifier(trigger.function())
+                                + "() CASCADE");
+            }
+        }
         persist(primary, removal());
     }
 
@@ -85,11 +145,14 @@ public record Hold(SourceDef source) {
         return "DROP SCHEMA IF EXISTS " + schema() + " CASCADE";
     }
 
-    /** Lets the source's own role remove a hold that another has installed, if that one may give its schema away. */
-    private void handOver(Session primary) throws SQLException {
+    private List<Trigger> triggers(Session primary) throws SQLException {
+        return primary.all(
+                TRIGGERS.formatted(schema()), row -> new Trigger(row.getLong(1), row.getString(2), row.getString(3)));
+    }
+
+    private static void ifAllowed(Session session, String sql) throws SQLException, InterruptedException {
         try {
-            primary.execute("ALTER SCHEMA " + schema() + " OWNER TO "
-                    + Session.identifier(source.servers().getFirst().user()));
+            persist(session, sql);
         } catch (SQLException e) {
             if (!SqlState.INSUFFICIENT_PRIVILEGE.code().equals(e.getSQLState())) {
                 throw e;

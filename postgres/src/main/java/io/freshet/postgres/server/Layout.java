@@ -1,45 +1,46 @@
 package io.freshet.postgres.server;
 
-import io.freshet.core.Hashing;
-import io.freshet.core.codec.Codec;
 import io.freshet.expr.SqlType;
-import io.freshet.expr.TypeKind;
-import io.freshet.plan.SourceDef;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A publication's tables as a server's catalog has them. Logical decoding says nothing of DDL, so this holds all that
- * DDL could change under Freshet's copy. A stamp is the identity of some catalog rows, which changes when they do.
+ * DDL could change under Freshet's copy. A stamp is the version of some catalog rows. It changes whenever they do, and no
+ * later statement can change it back.
+ *
+ * @param stamp of the publication itself
  */
 public record Layout(String stamp, List<Table> tables) {
-    public static final Codec<Layout> CODEC = Codec.of(Layout.class);
-
     /**
      * A table that can be followed.
      *
-     * @param stamp of its membership in the publication
-     * @param filter the publication's condition on its rows
+     * @param stamp of its name and storage, and of its partitions'
      * @param highestColumn the number of the last column that it has ever had
+     * @param droppedColumns how many it has lost
+     * @param key empty if its rows are known only by all their values
      * @param leaves its partitions, or else itself
+     * @param senders the relations under whose names its changes come
      */
     public record Table(
             long oid,
             String schema,
             String name,
             String stamp,
-            String filter,
             boolean partitioned,
             int highestColumn,
+            int droppedColumns,
             List<Column> columns,
             List<String> key,
-            List<Leaf> leaves) {
+            List<Leaf> leaves,
+            List<Sender> senders,
+            List<Heir> heirs) {
         public String sqlName() {
             return Session.identifier(schema) + "." + Session.identifier(name);
         }
 
-        /** What follows FROM to read its rows. An inheriting table is published by itself. */
+        /** What follows FROM to read its rows. An inheriting table is followed by itself. */
         public String from() {
             return (partitioned ? "" : "ONLY ") + sqlName();
         }
@@ -50,18 +51,12 @@ public record Layout(String stamp, List<Table> tables) {
                     .findFirst();
         }
 
-        /** The same for as long as it has the same name, and its rows the same keys. */
-        public long idIn(SourceDef source) {
-            long hash =
-                    Hashing.combine(Hashing.combine(source.id(), oid), sqlName().hashCode());
-            for (String part : key) {
-                Column column = column(part).orElseThrow();
-                hash = Hashing.combine(
-                        Hashing.combine(hash, column.number()),
-                        column.storedAs().toString().hashCode());
-            }
-            // Lower ids are kept for what is built in.
-            return hash >>> 2 | 1L << 62;
+        public Optional<Column> column(int number) {
+            return columns.stream().filter(column -> column.number() == number).findFirst();
+        }
+
+        public Optional<Leaf> leaf(long leafOid) {
+            return leaves.stream().filter(leaf -> leaf.oid() == leafOid).findFirst();
         }
 
         @Override
@@ -73,33 +68,51 @@ public record Layout(String stamp, List<Table> tables) {
     /**
      * A column that can be followed.
      *
+     * @param typeStamps of every enum label and composite's field within its type
      * @param inOlderRows the text of its value in rows that are older than it, or null
-     * @param labels those of an enum, each with its identity
      */
     public record Column(
             String name,
             int number,
             SqlType type,
+            long typeOid,
             String stamp,
-            @Nullable String inOlderRows,
-            List<String> labels) {
-        /** Strings of any length are stored alike, so a column can be widened under its views. */
-        public SqlType storedAs() {
-            return storedAs(type);
+            List<String> typeStamps,
+            @Nullable String inOlderRows) {
+        /** Whether the server writes a value of that type as it would for this column. */
+        public boolean isWrittenAs(long otherOid) {
+            return typeOid == otherOid || (isString(typeOid) && isString(otherOid));
         }
 
-        public static SqlType storedAs(SqlType type) {
-            return type.kind() == TypeKind.VARCHAR ? SqlType.TEXT : type;
+        private static boolean isString(long oid) {
+            return oid == SqlType.TEXT.oid() || oid == SqlType.VARCHAR.oid();
         }
     }
 
     /**
      * A relation that stores rows.
      *
-     * @param file changes when its rows are rewritten or truncated
-     * @param stamp of its place in a partitioned table
+     * @param stamp of all that puts it in its table and in the publication
+     * @param filter the oid of the publication's entry whose condition its rows must meet, or 0
      */
-    public record Leaf(long oid, long file, String stamp) {}
+    public record Leaf(long oid, String stamp, long filter, Storage storage) {}
+
+    /**
+     * Where a leaf's rows are.
+     *
+     * @param file changes when they are rewritten or truncated
+     * @param toast the oid of the table for its long values, or 0. {@code ALTER TABLE} makes a new one whenever it
+     *     rewrites the rows, and {@code TRUNCATE} and {@code VACUUM FULL} never do.
+     * @param truncatedLast whether an index got the very next file number. A rewrite spends some in between on a
+     *     temporary table's types, so only {@code TRUNCATE} leaves that.
+     */
+    public record Storage(long file, long toast, boolean truncatedLast) {}
+
+    /** @param fields the columns that it sends, in its own order */
+    public record Sender(long oid, List<String> fields) {}
+
+    /** A table that inherits from another, whether or not it is published. */
+    public record Heir(long oid, String name) {}
 
     public Optional<Table> table(long oid) {
         return tables.stream().filter(table -> table.oid() == oid).findFirst();

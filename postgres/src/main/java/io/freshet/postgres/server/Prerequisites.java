@@ -110,6 +110,10 @@ public final class Prerequisites {
         require(
                 !isNew || (isPrimary && !alone) || facts.getInt("slots") > 0,
                 label + " needs max_replication_slots raised by 1, and a restart");
+        advise(
+                !isNew || (isPrimary && !alone) || facts.getInt("slots") != 1,
+                label
+                        + " has only one free replication slot, so a table that must be copied again will stall all the source's views: raise max_replication_slots");
         if (!isPrimary) {
             require(
                     facts.getBoolean("feedback"),
@@ -140,6 +144,7 @@ public final class Prerequisites {
         try {
             Publication publication = Publication.describe(primary, source.publication());
             (isNew ? problems : notices).addAll(publication.problems());
+            notices.addAll(publication.omissions());
             advise(
                     !isNew || publication.asText().isEmpty(),
                     "these columns are followed as text, and compare and sort as text: "

@@ -1,16 +1,24 @@
 package io.freshet.postgres.server;
 
 import io.freshet.postgres.log.Timeline;
+import java.io.IOException;
+import java.lang.reflect.Field;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.Encoding;
+import org.postgresql.core.PGStream;
+import org.postgresql.core.QueryExecutorBase;
 import org.postgresql.replication.LogSequenceNumber;
 
 /** One connection, for one thread at a time. Any thread may close it. */
@@ -40,6 +48,10 @@ public final class Session implements AutoCloseable {
 
     public static String identifier(String name) {
         return '"' + name.replace("\"", "\"\"") + '"';
+    }
+
+    public static String oids(Collection<Long> oids) {
+        return oids.stream().map(String::valueOf).collect(Collectors.joining(",", "'{", "}'::oid[]"));
     }
 
     /** A position as PostgreSQL writes it. */
@@ -87,6 +99,32 @@ public final class Session implements AutoCloseable {
 
     public CopyManager copies() throws SQLException {
         return connection.unwrap(PGConnection.class).getCopyAPI();
+    }
+
+    /** The connection beneath the driver, after any decryption. The driver offers no other way to read part of a message. */
+    public PGStream wire() throws SQLException {
+        try {
+            Field field = QueryExecutorBase.class.getDeclaredField("pgStream");
+            field.setAccessible(true);
+            return (PGStream) field.get(connection.unwrap(BaseConnection.class).getQueryExecutor());
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("this is not the driver that Freshet was built with", e);
+        }
+    }
+
+    /**
+     * Takes text as the server stores it, if the server knows nothing of its encoding. It would otherwise refuse to send a
+     * row that is not UTF-8, and with that all that comes after it.
+     */
+    void acceptAnyBytes() throws SQLException {
+        if ("SQL_ASCII".equals(connection.unwrap(PGConnection.class).getParameterStatus("server_encoding"))) {
+            execute("SET client_encoding = 'SQL_ASCII'");
+            try {
+                wire().setEncoding(Encoding.getJVMEncoding("UTF-8"));
+            } catch (IOException e) {
+                throw new SQLException(e);
+            }
+        }
     }
 
     /**

@@ -71,6 +71,7 @@ public final class Sessions implements AutoCloseable {
         properties.setProperty("ApplicationName", "freshet");
         properties.setProperty("preferQueryMode", "simple");
         properties.setProperty("assumeMinServerVersion", "10");
+        properties.setProperty("allowEncodingChanges", "true");
         properties.setProperty("tcpKeepAlive", "true");
         properties.setProperty("connectTimeout", CONNECT_SECONDS);
         properties.setProperty("socketTimeout", Long.toString(Math.min(timeout.toSeconds(), 5)));
@@ -82,6 +83,7 @@ public final class Sessions implements AutoCloseable {
                 session.close();
             }
             session.execute(SETTINGS);
+            session.acceptAnyBytes();
             session.setTimeout(timeout);
             return session;
         } catch (SQLException e) {

@@ -2,6 +2,7 @@ package io.freshet.postgres.server;
 
 import io.freshet.plan.SourceDef;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.ClusterSetting;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -9,8 +10,12 @@ import java.util.Optional;
 
 /** A source's logical replication slot, which has the same name on each server that has one. */
 public record Slot(String name) {
-    /** Commits a message that no publication carries, and so flushes the primary's log. It touches no table. */
-    public static final String FLUSH_LOG = "SELECT pg_logical_emit_message(true, 'freshet', '')";
+    /**
+     * Flushes the primary's log, which a commit does only if its transaction has written. It writes a message and rolls that
+     * back, so it touches no table, and no consumer of messages is sent one.
+     */
+    public static final String FLUSH_LOG =
+            "BEGIN; SAVEPOINT unsent; SELECT pg_logical_emit_message(true, 'freshet', ''); ROLLBACK TO unsent; COMMIT";
 
     private static final int NAME_PART = 36;
     private static final Duration RELEASE_WAIT = Duration.ofSeconds(5);
@@ -37,11 +42,15 @@ public record Slot(String name) {
      */
     public record Start(long position, String snapshot) {}
 
-    /** A cluster that was restored from a backup must not take the slot of the one that was backed up. */
+    /** @param config the node's own, which knows the cluster's history */
     public static Slot of(SourceDef source, ClusterConfig config) {
-        long unique = source.id() ^ config.setting("history.base", 0);
         String name = source.name().substring(0, Math.min(source.name().length(), NAME_PART));
-        return new Slot("freshet_" + name + "_" + HexFormat.of().toHexDigits(unique));
+        return new Slot("freshet_" + name + "_" + HexFormat.of().toHexDigits(ownerOf(source, config)));
+    }
+
+    /** A cluster that was restored from a backup must share nothing on the servers with the one that was backed up. */
+    static long ownerOf(SourceDef source, ClusterConfig config) {
+        return source.id() ^ config.get(ClusterSetting.HISTORY_BASE);
     }
 
     public Optional<State> state(Session session) throws SQLException {
@@ -59,8 +68,26 @@ public record Slot(String name) {
      */
     public Start create(Session session, boolean withSnapshot) throws SQLException, InterruptedException {
         drop(session);
+        return create(session, name, "", withSnapshot);
+    }
+
+    /** Makes a second slot only for its snapshot, as {@link #create} does. It ends with the session. */
+    public static Start createTemporary(Session session) throws SQLException {
+        return create(session, temporaryName(session), " TEMPORARY", true);
+    }
+
+    /** Frees that slot at once. Those who have taken its snapshot keep it. */
+    public static void dropTemporary(Session session) throws SQLException {
+        session.execute("DROP_REPLICATION_SLOT " + temporaryName(session));
+    }
+
+    private static String temporaryName(Session session) throws SQLException {
+        return "freshet_copy_" + session.one("SELECT pg_backend_pid()", row -> row.getInt(1));
+    }
+
+    private static Start create(Session session, String slot, String kind, boolean withSnapshot) throws SQLException {
         return session.one(
-                "CREATE_REPLICATION_SLOT " + name + " LOGICAL pgoutput (SNAPSHOT '"
+                "CREATE_REPLICATION_SLOT " + slot + kind + " LOGICAL pgoutput (SNAPSHOT '"
                         + (withSnapshot ? "export" : "nothing") + "')",
                 row -> new Start(Session.parseLsn(row.getString(2)), String.valueOf(row.getString(3))));
     }

@@ -1,0 +1,109 @@
+package io.freshet.postgres.feed;
+
+import io.freshet.plan.SourceDef;
+import io.freshet.postgres.decode.Followed;
+import io.freshet.postgres.decode.TableCopier;
+import io.freshet.postgres.server.Publication;
+import io.freshet.postgres.server.Session;
+import io.freshet.postgres.server.Sessions;
+import io.freshet.postgres.server.Slot;
+import io.freshet.runtime.config.ClusterSetting;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/** Sessions that all see the snapshot which a new slot has exported. They can outlast the slot. */
+final class Export implements AutoCloseable {
+    private final Workbench bench;
+    private final Sessions sessions;
+    private final SourceDef.Server server;
+    private final Slot.Start start;
+    private final List<Session> copying = new ArrayList<>();
+
+    /** The session that made the slot must stay idle until {@link #prepare} has returned. */
+    Export(Workbench bench, Sessions sessions, SourceDef.Server server, Slot.Start start) throws SQLException {
+        this.bench = bench;
+        this.sessions = sessions;
+        this.server = server;
+        this.start = start;
+        enter();
+    }
+
+    long position() {
+        return start.position();
+    }
+
+    Session session() {
+        return copying.getFirst();
+    }
+
+    /**
+     * Locks the tables, and opens as many sessions as they are worth. TRUNCATE and rewrites would hide rows from the
+     * snapshot: the locks keep out any that has not yet happened, and the caller must then look for those that have.
+     */
+    TableCopier prepare(List<Followed> tables) throws SQLException {
+        for (Followed table : tables) {
+            session().execute("LOCK TABLE " + table.published().from() + " IN ACCESS SHARE MODE");
+        }
+        TableCopier copier = new TableCopier(tables, session());
+        long wanted =
+                Math.min(copier.worthSessions(), bench.env().config().get(ClusterSetting.POSTGRES_SNAPSHOT_SESSIONS));
+        while (copying.size() < wanted) {
+            enter();
+        }
+        return copier;
+    }
+
+    /** Once this has returned or failed, no more rows reach the sink. */
+    void copy(TableCopier copier, TableCopier.Sink sink) throws SQLException, Stall, InterruptedException {
+        ExecutorService threads = Executors.newCachedThreadPool(Thread.ofPlatform()
+                .daemon()
+                .name(Thread.currentThread().getName() + "-copy-", 1)
+                .factory());
+        try {
+            CompletionService<Boolean> ended = new ExecutorCompletionService<>(threads);
+            List<Future<Boolean>> working = copying.stream()
+                    .map(session -> ended.submit(() -> {
+                        copier.work(session, (table, edits) -> {
+                            if (bench.shortage().get() != null) {
+                                throw new SQLException("out of memory");
+                            }
+                            sink.accept(table, edits);
+                        });
+                        return true;
+                    }))
+                    .toList();
+            for (int left = working.size(); left > 0; left--) {
+                ended.take().get();
+            }
+            close();
+        } catch (ExecutionException e) {
+            bench.checkRoom();
+            throw e.getCause() instanceof SQLException failure
+                    ? failure
+                    : new SQLException(String.valueOf(e.getCause()), e);
+        } finally {
+            copying.forEach(Session::abort);
+            threads.shutdownNow();
+            threads.close();
+        }
+    }
+
+    @Override
+    public void close() {
+        copying.forEach(Session::close);
+    }
+
+    private void enter() throws SQLException {
+        Session session = sessions.open(server, Duration.ZERO);
+        copying.add(session);
+        session.execute(Publication.BEGIN + "; SET TRANSACTION SNAPSHOT " + Session.literal(start.snapshot()));
+    }
+}

@@ -1,0 +1,109 @@
+package io.freshet.postgres.server;
+
+import io.freshet.postgres.server.CatalogRows.Entry;
+import io.freshet.postgres.server.CatalogRows.Header;
+import io.freshet.postgres.server.CatalogRows.Node;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Which of a database's tables a publication has, and under whose name each partition's changes come. */
+final class Families {
+    private final Header header;
+    private final Map<Long, Node> nodes = new LinkedHashMap<>();
+    private final Map<Long, List<Node>> children = new HashMap<>();
+
+    Families(Header header, List<Node> all) {
+        this.header = header;
+        for (Node node : all) {
+            nodes.put(node.oid(), node);
+            node.parents()
+                    .forEach(parent -> children.computeIfAbsent(parent, _ -> new ArrayList<>())
+                            .add(node));
+        }
+    }
+
+    /** The tables to follow. Partitions that are published one by one make up their parent, if they are all there. */
+    List<Node> tables() {
+        return nodes.values().stream()
+                .filter(node -> !node.isPartition())
+                .flatMap(this::tablesIn)
+                .toList();
+    }
+
+    /** A table, and its partitions at any depth. */
+    Stream<Node> tree(Node table) {
+        return Stream.concat(Stream.of(table), partitionsOf(table).flatMap(this::tree));
+    }
+
+    List<Node> leavesOf(Node table) {
+        return tree(table).filter(node -> !node.isPartitioned()).toList();
+    }
+
+    /** A partition and those that it is part of, the outermost last. */
+    List<Node> ancestry(Node node) {
+        return Stream.iterate(
+                        node,
+                        Objects::nonNull,
+                        each -> each.isPartition() && !each.parents().isEmpty()
+                                ? nodes.get(each.parents().getFirst())
+                                : null)
+                .toList();
+    }
+
+    List<Node> heirsOf(Node table) {
+        return table.isPartitioned() ? List.of() : children.getOrDefault(table.oid(), List.of());
+    }
+
+    Node senderOf(Node leaf) {
+        return header.viaRoot()
+                ? ancestry(leaf).reversed().stream()
+                        .filter(this::isListed)
+                        .findFirst()
+                        .orElse(leaf)
+                : leaf;
+    }
+
+    /** The entry whose column list and row filter hold for a sender. A published schema overrides them. */
+    @Nullable
+    Entry entryOf(Node sender) {
+        return sender.inSchema() == null ? sender.entry() : null;
+    }
+
+    String stampOf(Node leaf) {
+        return ancestry(leaf).stream()
+                .map(node -> node.attachment() + "," + node.inSchema() + ","
+                        + (node.entry() == null
+                                ? null
+                                : node.entry().oid() + " " + node.entry().stamp()))
+                .collect(Collectors.joining("/"));
+    }
+
+    private Stream<Node> tablesIn(Node node) {
+        List<Node> leaves = leavesOf(node);
+        boolean whole = isListed(node)
+                || (!leaves.isEmpty()
+                        && leaves.stream()
+                                .allMatch(leaf -> ancestry(leaf).stream().anyMatch(this::isListed)));
+        return whole ? Stream.of(node) : partitionsOf(node).flatMap(this::tablesIn);
+    }
+
+    private Stream<Node> partitionsOf(Node table) {
+        return table.isPartitioned() ? children.getOrDefault(table.oid(), List.of()).stream() : Stream.empty();
+    }
+
+    /** In a publication of all tables, an entry is an exception. */
+    private boolean isListed(Node node) {
+        return node.logged()
+                && !node.kind().equals("f")
+                && (header.allTables()
+                        ? ancestry(node).getLast().entry() == null
+                        : node.entry() != null || node.inSchema() != null);
+    }
+}
