@@ -25,10 +25,6 @@
       <artifactId>icu4j</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.google.re2j</groupId>
-      <artifactId>re2j</artifactId>
-    </dependency>
-    <dependency>
       <groupId>io.freshet</groupId>
       <artifactId>freshet-testkit</artifactId>
       <version>${project.version}</version>

@@ -278,3 +278,6 @@ DROP TABLE s.t
 DROP TABLE s.t CASCADE
 DROP TABLE w
 SELECT DISTINCT ON (a) generate_series(1, a) FROM s.t
+SELECT U&'a'
+SELECT * FROM jsonb_to_recordset('[]') AS r (a integer)
+SELECT substring(a similar 'a' escape '#') FROM (SELECT 'a' AS a) z

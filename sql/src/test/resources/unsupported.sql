@@ -5,7 +5,6 @@ SELECT * FROM s.t FOR UPDATE
 SELECT * FROM s.t TABLESAMPLE SYSTEM (1)
 SELECT ARRAY[[1]]
 SELECT B'101'
-SELECT U&'a'
 SELECT (WITH c AS (SELECT t.a) SELECT max((SELECT a FROM c))) FROM s.t
 SELECT random()
 SELECT lag(a, a) OVER () FROM s.t
@@ -28,11 +27,10 @@ SELECT to_tsvector('a')
 SELECT '{}'::jsonb @? '$.a'
 SELECT bit_or(a) FROM s.t
 SELECT jsonb_each('{}')
-SELECT * FROM jsonb_to_recordset('[]') AS r (a integer)
 SELECT rank(1) WITHIN GROUP (ORDER BY a) FROM s.t
 SELECT percentile_disc(a) WITHIN GROUP (ORDER BY id) FROM s.t GROUP BY a
 SELECT make_date(year => 1, month => 1, day => 1)
 SELECT last_value(a) OVER (ORDER BY a ROWS BETWEEN 2 PRECEDING AND 1 PRECEDING EXCLUDE TIES) FROM s.t
 SELECT json_array(1, 2)
 SELECT current_time
-SELECT substring(a similar 'a' escape '#') FROM (SELECT 'a' AS a) z
+SELECT * FROM jsonb_to_recordset('[]') AS r (a integer[])

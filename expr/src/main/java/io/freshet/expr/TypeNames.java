@@ -20,25 +20,16 @@ final class TypeNames {
     private static final int MAX_PRECISION = 1000;
     private static final int FULL_SECONDS_PRECISION = 0xffff;
     private static final Map<String, TypeKind> KINDS = kindsByName();
+    /** What PostgreSQL's grammar takes for types, beside those of its catalog. */
     private static final Set<String> UNSUPPORTED = Set.of(
-            "timetz",
             "time with time zone",
-            "macaddr",
-            "bit",
-            "varbit",
             "bit varying",
-            "xml",
-            "point",
-            "tsvector",
-            "tsquery",
-            "jsonpath",
             "serial",
             "bigserial",
             "smallserial",
-            "regclass",
-            "regtype",
-            "regproc",
-            "record");
+            "serial2",
+            "serial4",
+            "serial8");
 
     private TypeNames() {}
 
@@ -80,6 +71,9 @@ final class TypeNames {
         TypeKind kind = KINDS.get(name);
         if (kind == null) {
             throw UNSUPPORTED.contains(name)
+                            || PostgresCatalog.categoryOf(name.replaceFirst("^_", ""))
+                                    .isPresent()
+                            || PostgresCatalog.hasRelation("pg_catalog", name)
                     ? new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "type " + name + " is not supported")
                     : new SqlException(SqlState.UNDEFINED_OBJECT, "type \"" + name + "\" does not exist");
         }

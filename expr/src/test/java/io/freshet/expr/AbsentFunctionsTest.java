@@ -20,33 +20,20 @@ import org.junit.jupiter.api.Test;
 
 /** What PostgreSQL has and we lack is refused as unsupported, and only a mistake is an undefined function. */
 class AbsentFunctionsTest {
-    /** The functions for users, without those that only implement operators, types, indexes and aggregates. */
-    private static final String FUNCTIONS = """
-        SELECT p.* FROM pg_proc p
-        WHERE pronamespace = 'pg_catalog'::regnamespace AND proname !~ 'send$|^binary_upgrade|^_'
-          AND NOT (proargtypes::oid[] || prorettype) && '{internal, cstring, trigger}'::regtype[]::oid[]
-          AND p.oid NOT IN (SELECT oprcode FROM pg_operator UNION SELECT amproc FROM pg_amproc WHERE amproc::text !~ '^hash(text|int)'
-                            UNION SELECT unnest(ARRAY[aggtransfn, aggfinalfn, aggcombinefn, aggmtransfn, aggminvtransfn]) FROM pg_aggregate)""";
-
-    private static final String LIST = """
-        SELECT name || ':' || string_agg(DISTINCT count, ',') FROM (
-          SELECT proname, generate_series(pronargs - pronargdefaults, pronargs::int) || CASE WHEN provariadic = 0 THEN '' ELSE '+' END FROM (%s) f
-          UNION SELECT oprname, '2' FROM pg_operator WHERE oprname IN ('@?', '@@')) entries (name, count)
-        GROUP BY name ORDER BY name""".formatted(FUNCTIONS);
-
     @Test
-    void theListIsPostgresOwn() throws SQLException, IOException {
-        try (InputStream list = Resolver.class.getResourceAsStream("postgres-functions.txt")) {
-            assertThat(new String(list.readAllBytes(), StandardCharsets.UTF_8).split("\\s+"))
-                    .containsAll(query(LIST));
+    void theCatalogIsPostgresOwn() throws SQLException, IOException {
+        try (InputStream list = PostgresCatalog.class.getResourceAsStream("postgres-catalog.txt");
+                InputStream source = getClass().getResourceAsStream("/postgres-catalog.sql")) {
+            assertThat(new String(list.readAllBytes(), StandardCharsets.UTF_8).lines())
+                    .containsExactlyElementsOf(query(new String(source.readAllBytes(), StandardCharsets.UTF_8)));
         }
     }
 
     @Test
     void everyOverloadOverOurTypesIsTakenOrRefusedAsUnsupported() throws SQLException {
         List<String> undefined = new ArrayList<>();
-        for (String function : query("SELECT concat_ws(' ', proname, proargtypes) FROM (" + FUNCTIONS
-                + ") f WHERE prokind = 'f' AND NOT proretset AND provariadic = 0")) {
+        for (String function : query(
+                "SELECT concat_ws(' ', proname, proargtypes) FROM pg_proc WHERE pronamespace = 'pg_catalog'::regnamespace AND proname !~ '^binary_upgrade' AND prokind = 'f' AND NOT proretset AND provariadic = 0")) {
             List<String> words = List.of(function.strip().split(" "));
             List<Expr> arguments = words.stream()
                     .skip(1)

@@ -89,29 +89,15 @@ class FunctionsTest {
                             .toList();
                     oracle.check(
                             Term.call(name, arguments),
-                            (ours, theirs) -> ours.equals(theirs) || isLenient(ours, theirs, signature));
+                            (ours, theirs) -> ours.equals(theirs) || isOtherRefusal(ours, theirs));
                 }
             }
         }
     }
 
-    /** Where PostgreSQL needs a cast to settle a polymorphic call or to rule out a type that we lack, we do without. */
-    private static boolean isLenient(Oracle.Answer ours, Oracle.Answer theirs, Signature signature) {
-        boolean polymorphic = signature.parameters().stream().anyMatch(TypePattern.Family.class::isInstance);
-        if (ours.failedWith(SqlState.UNDEFINED_FUNCTION)) {
-            return theirs.failedWith(SqlState.AMBIGUOUS_FUNCTION);
-        }
-        if (ours.failedWith(SqlState.AMBIGUOUS_FUNCTION)) {
-            // We have an overload for each range, where PostgreSQL has one that is polymorphic.
-            return signature.result() instanceof TypePattern.Exact(SqlType type)
-                    && type.kind().boundKind() != null
-                    && theirs.failedWith(SqlState.DATATYPE_MISMATCH);
-        }
-        return !ours.failed()
-                && (theirs.failedWith(SqlState.AMBIGUOUS_FUNCTION)
-                        || (polymorphic
-                                && (theirs.failedWith(SqlState.DATATYPE_MISMATCH)
-                                        || theirs.failedWith(SqlState.UNDEFINED_FUNCTION))));
+    /** We have an overload for each range, where PostgreSQL has one that is polymorphic. */
+    private static boolean isOtherRefusal(Oracle.Answer ours, Oracle.Answer theirs) {
+        return ours.failedWith(SqlState.AMBIGUOUS_FUNCTION) && theirs.failedWith(SqlState.DATATYPE_MISMATCH);
     }
 
     private Term nullNear(SqlType type) {
@@ -138,6 +124,7 @@ class FunctionsTest {
             case TypePattern.Exact(SqlType type) -> type;
             case TypePattern.Family.ANYELEMENT, TypePattern.Family.ANYENUM -> element;
             case TypePattern.Family.ANYARRAY -> element.array();
+            case TypePattern.Declared _ -> throw new IllegalArgumentException("not one of Freshet's patterns");
             case TypePattern.Family.ANY -> samples.pick(Samples.TYPES);
             case TypePattern.Family.ANYNONARRAY ->
                 samples.pick(Samples.TYPES.stream().filter(t -> !t.isArray()).toList());

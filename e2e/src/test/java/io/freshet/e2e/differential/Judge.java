@@ -56,6 +56,10 @@ final class Judge {
             once = freshet.oneOff(asked);
         }
         Finding first = finding("once", once);
+        if (first.verdict == Verdict.FOREIGN) {
+            // One of the file's functions may have written.
+            oracle.forgetTables();
+        }
         if (!(once instanceof Reply.Rows rows) || first.verdict.isFault()) {
             return first;
         }
@@ -97,7 +101,7 @@ final class Judge {
     /** Whether what Freshet says is missing, which it names first, is something that the file made. */
     private boolean lacksOwnObject(Reply.Refusal refusal) throws SQLException {
         Set<String> named = words(refusal.message().replaceAll("\\(.*|^\\w+ |does not exist", ""));
-        return refusal.state().matches("42883|42704|42P01|3F000")
+        return refusal.state().matches("42883|42704|42703|42P01|3F000")
                 && oracle.ownNames().stream().anyMatch(named::contains);
     }
 

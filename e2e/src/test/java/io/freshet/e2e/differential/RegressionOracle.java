@@ -35,6 +35,9 @@ final class RegressionOracle implements AutoCloseable {
             UNION SELECT oprname FROM pg_operator WHERE oid >= 16384 UNION SELECT collname FROM pg_collation WHERE oid >= 16384
             UNION SELECT nspname FROM pg_namespace WHERE oid >= 16384 UNION SELECT relname FROM pg_class WHERE oid >= 16384""";
 
+    private static final String COLLATE =
+            " || CASE WHEN attcollation IN (0, 100) OR atttypid = 'name'::regtype THEN '' ELSE ' COLLATE ' || attcollation::regcollation END";
+
     private final Connection connection;
     private final Map<String, Optional<Table>> tables = new HashMap<>();
 
@@ -61,6 +64,10 @@ final class RegressionOracle implements AutoCloseable {
         } catch (SQLException refusal) {
             refusal(refusal);
         }
+    }
+
+    void forgetTables() {
+        tables.clear();
     }
 
     Timed ask(String query) {
@@ -131,8 +138,8 @@ final class RegressionOracle implements AutoCloseable {
                 : Optional.of(new Table(
                         '"' + name + '"',
                         column("SELECT quote_ident(attname)" + attributes + " ORDER BY attnum"),
-                        column("SELECT format('%I %s', attname, format_type(atttypid, atttypmod))" + attributes
-                                + " ORDER BY attnum"),
+                        column("SELECT format('%I %s', attname, format_type(atttypid, atttypmod))" + COLLATE
+                                + attributes + " ORDER BY attnum"),
                         column("SELECT quote_ident(attname)" + attributes + key),
                         rows.rows()));
     }

@@ -72,7 +72,13 @@ final class Trial {
         for (Case.View view : subject.views()) {
             for (int variant : view.variants()) {
                 oracle.defineView(view.name(variant), view.query().render(variant));
-                database.define(view.definition(variant));
+                try {
+                    database.define(view.definition(variant));
+                } catch (SqlException refusal) {
+                    // PostgreSQL too refuses a constant that fails, but only when it plans.
+                    oracle.query("EXPLAIN TABLE " + view.name(variant));
+                    throw refusal;
+                }
                 ViewDef defined = database.catalog().view(view.name(variant)).orElseThrow();
                 views.add(new Watched(defined, view.types()));
                 List<String> columns = Lists.map(defined.columns(), column -> column.name() + " " + column.type());

@@ -55,3 +55,51 @@ WITH RECURSIVE c(n) AS (WITH seed AS (SELECT 5 AS n) SELECT n FROM seed UNION AL
 -- Time zones
 SELECT timestamptz '2027-01-15 12:00+00' AT TIME ZONE 'America/Vancouver' AS t
 SELECT timestamptz '1930-07-01 12:00+00' AT TIME ZONE 'Europe/Amsterdam', timestamptz '2300-07-01 12:00+00' AT TIME ZONE 'Australia/Sydney'
+
+-- A LIMIT ends a recursion that has no end
+WITH RECURSIVE f(a, b) AS (VALUES (0::numeric, 1::numeric) UNION ALL SELECT b, a + b FROM f) SELECT a FROM f LIMIT 8 OFFSET 2
+WITH RECURSIVE t(n) AS (SELECT 1 UNION SELECT n + 1 FROM t) SELECT count(*), max(n) FROM (SELECT * FROM t LIMIT 10) s
+WITH RECURSIVE t(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM t WHERE n < 9), s AS (SELECT n FROM t ORDER BY n DESC) SELECT * FROM s LIMIT 2
+
+-- Intervals in ISO 8601
+SELECT interval 'PT004500' AS a, interval 'P00010000' AS b
+SELECT interval 'P00021015T103020', interval 'P0002-10-15T10:30', interval 'P1.5e1DT1H1H', interval 'P-00010203.5T-010203', interval 'PT'
+SELECT interval 'P1Y2-3'
+
+-- JSON
+SELECT ('["x", "y"]'::jsonb)['0'] AS a, ('{"4": "q"}'::jsonb)[4] AS b, ('9'::jsonb)[0] AS c
+SELECT j['a'][-1], j['a']['1'][0], j[NULL], j['a'][2147483647] FROM (VALUES ('{"a": [1, "2"]}'::jsonb)) v(j)
+SELECT ('[1]'::jsonb)[1::bigint]
+SELECT json '{"a": 1, "b": "\ud83d"}' -> 'a'
+SELECT json_strip_nulls('{"b": null, "a": [1.0, null, {"c": null}], "a": "\u0041"}'), jsonb_strip_nulls('[null, {"a": [null]}]', true)
+SELECT * FROM jsonb_to_recordset('[{"a": 2, "b": {"x": 1}, "c": "2020-01-02"}, {"a": null, "b": null, "d": 1}]') AS t(a int, b jsonb, c date, d text)
+SELECT * FROM json_to_record('{"a": "x", "b": 1.25}') AS (a json, b numeric(5, 1))
+SELECT * FROM json_to_record('{"a": "long"}') t(a varchar(2))
+SELECT * FROM jsonb_to_recordset('[1]') t(a int)
+
+-- Patterns
+SELECT length(regexp_replace(E'a\013b', '\s', '')) AS n
+SELECT 'go7' SIMILAR TO 'go#"[0-9]#"' ESCAPE '#' AS m
+SELECT substring('ab12' FROM '%#"12#"' FOR '#')
+SELECT substring('foobar' SIMILAR '%#"o_b#"%' ESCAPE '#'), substring('aaa' SIMILAR 'a*#"a*#"a' ESCAPE '#')
+SELECT 'a' SIMILAR TO '#"#"#"' ESCAPE '#'
+SELECT regexp_match('abcd', '(a|ab)(c|bcd)(d*)'), regexp_match('abc01234xyz', '(.*?)(\d+)(.*)'), regexp_replace('1234567', '(?<=\d)(?=(\d{3})+$)', ',', 'g')
+SELECT regexp_replace('the the cat', '\m(\w+) \1\M', '\1'), 'AB' ~ '(?ix) a b # letters', 'a.b' ~ '***=a.b'
+SELECT repeat('a', 100000) ~ '^(a|aa)*(a*)*b', length((regexp_match(repeat('ab', 50000), '^(a|b|ab)*(.*)$'))[1])
+SELECT 'abc'::bytea LIKE 'a%'
+SELECT '\x00c3a9'::bytea LIKE '___', '\x00'::bytea LIKE '', 'a%'::bytea LIKE 'a#%' ESCAPE '#'
+
+-- Valid SQL is never called a mistake, and a mistake is never accepted
+SELECT jsonb_exists_any('{"k": 1}', ARRAY['k'])
+SELECT jsonb_contains('[1, 2]', '1'), jsonb_delete('{"a": 1}', 'a'), uuid('a0eebc999c0b4ef8bb6d6bb9bd380a11'), make_interval(days := 2)
+SELECT U&'d\0061t\+000061 it''s \\', U&'d!0061!!\' UESCAPE '!' AS U&"\0061"
+SELECT (-2)::int2::bytea, '\xfffe'::bytea::int2, '\xfffe'::bytea::int4, normalize(U&'a\0308', NFC), U&'\00E4' IS NFD NORMALIZED
+SELECT ARRAY[1] = ARRAY[1::bigint]
+SELECT ARRAY['a'::varchar] @> ARRAY['a'::text]
+SELECT to_json('a')
+SELECT time '1:00' + time '1:00'
+SELECT ARRAY[]
+SELECT string_agg(DISTINCT x::text, ',' ORDER BY x) FROM (VALUES ('a'::varchar)) v(x)
+SELECT sum((SELECT sum(b ORDER BY (SELECT sum(a))) FROM (VALUES (1)) w(b))) FROM (VALUES (1)) v(a)
+SELECT 1 / 0 WHERE false
+SELECT CASE WHEN false THEN 1 / 0 ELSE 1 END, coalesce(1, 1 / 0), (SELECT 1 FROM (SELECT 1 / 0) s)

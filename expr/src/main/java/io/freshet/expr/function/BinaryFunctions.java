@@ -4,16 +4,23 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeKind;
 import io.freshet.expr.value.Ascii;
 import io.freshet.expr.value.ByteStrings;
 import io.freshet.expr.value.Errors;
+import io.freshet.expr.value.Integers;
 import io.freshet.expr.value.ValueType;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
+import java.util.zip.Checksum;
 
 /** Functions on {@code bytea}, digests, and the encodings of bytes as text. */
 final class BinaryFunctions {
@@ -25,6 +32,14 @@ final class BinaryFunctions {
         library.strict("length octet_length(bytea) int4", a -> Datum.of(a.bytes(0).length));
         library.strict("||(bytea, bytea) bytea", a -> StringFunctions.concat(a.bytes(0), a.bytes(1)));
         library.strict("substring substr(bytea, int4#) bytea", List.of("", ", int4"), BinaryFunctions::substring);
+        library.strict("bit_length(bytea) int4", a -> Datum.of(8L * a.bytes(0).length));
+        library.strict(
+                "position(bytea, bytea) int4",
+                a -> Datum.of(1L
+                        + new String(a.bytes(0), StandardCharsets.ISO_8859_1)
+                                .indexOf(new String(a.bytes(1), StandardCharsets.ISO_8859_1))));
+        library.strict("crc32(bytea) int8", a -> checksum(new CRC32(), a));
+        library.strict("crc32c(bytea) int8", a -> checksum(new CRC32C(), a));
         library.strict("get_byte(bytea, int4) int4", BinaryFunctions::getByte);
         library.strict(
                 "md5(#) text",
@@ -111,5 +126,18 @@ final class BinaryFunctions {
             throw SqlException.unsupported("the encoding \"" + a.text(1) + "\"");
         }
         return ValueType.of(SqlType.TEXT).receive(a.bytes(0));
+    }
+
+    private static Datum checksum(Checksum sum, Arguments a) {
+        sum.update(a.bytes(0));
+        return Datum.of(sum.getValue());
+    }
+
+    /** Only a value with all of the type's bytes can be negative. */
+    static Datum toInteger(byte[] bytes, TypeKind kind) {
+        if (bytes.length > kind.length()) {
+            throw Integers.outOfRange(kind);
+        }
+        return Datum.of((bytes.length == kind.length() ? new BigInteger(bytes) : new BigInteger(1, bytes)).longValue());
     }
 }

@@ -47,6 +47,7 @@ public final class Builtins {
         JsonAccess.define(library);
         JsonFunctions.define(library);
         RegexFunctions.define(library);
+        UnicodeFunctions.define(library);
         FormatFunctions.define(library);
         SetFunctions.define(library);
         AggregateParts.define(library);

@@ -126,6 +126,12 @@ public final class Conversions {
         if (from == TypeKind.JSONB && (to.category() == 'N' || to == TypeKind.BOOLEAN)) {
             return Body.of(a -> fromJsonScalar(a.json(0), to));
         }
+        if (from.isInteger() && to == TypeKind.BYTEA) {
+            return Body.of(a -> Datum.of(a.valueType(0).send(a.get(0))));
+        }
+        if (from == TypeKind.BYTEA && to.isInteger()) {
+            return Body.of(a -> BinaryFunctions.toInteger(a.bytes(0), to));
+        }
         Body direct = direct(from, to);
         if (direct != null) {
             return direct;

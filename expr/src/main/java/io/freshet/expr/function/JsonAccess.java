@@ -3,11 +3,13 @@ package io.freshet.expr.function;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.freshet.core.SqlException;
 import io.freshet.expr.Datum;
 import io.freshet.expr.TypeKind;
 import io.freshet.expr.value.ArrayValues;
 import io.freshet.expr.value.Ascii;
 import io.freshet.expr.value.Errors;
+import io.freshet.expr.value.JsonText;
 import io.freshet.expr.value.Jsonb;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -60,12 +62,12 @@ final class JsonAccess {
                 a -> parts(a, "[", child -> Datum.of(child.json)));
         library.strict(
                 "$" + type + "_array_elements_text" + ofType + "text[]",
-                a -> parts(a, "[", child -> asText(child.json)));
+                a -> parts(decodable(a), "[", child -> asText(child.json)));
         library.strict("$" + type + "_each" + ofType + type + "[]", a -> parts(a, "{", child -> Datum.of(child.json)));
         library.strict("$" + type + "_each_text" + ofType + "text[]", a -> parts(a, "{", child -> asText(child.json)));
         library.strict(
                 "$" + type + "_object_keys" + ofType + "text[]",
-                a -> parts(a, "{", child -> Datum.of(Jsonb.checkString(child.key))));
+                a -> parts(decodable(a), "{", child -> Datum.of(child.key)));
     }
 
     private static Datum parts(Arguments a, String opening, Function<Child, Datum> part) {
@@ -100,10 +102,55 @@ final class JsonAccess {
             Library library, String asJson, String asText, String type, String step, Selector selector) {
         String parameters = "(" + type + ", " + step + ") ";
         library.strict(asJson + parameters + type, a -> {
-            String part = selector.select(a);
+            String part = selector.select(decodable(a));
             return part == null ? Datum.NULL : Datum.of(part);
         });
-        library.strict(asText + parameters + "text", a -> asText(selector.select(a)));
+        library.strict(asText + parameters + "text", a -> asText(selector.select(decodable(a))));
+    }
+
+    /** PostgreSQL decodes every string of a {@code json} that it takes apart, so any that text can't hold is an error. */
+    private static Arguments decodable(Arguments a) {
+        if (a.type(0).kind() == TypeKind.JSON && a.text(0).contains("\\u")) {
+            withoutNulls(a.text(0), false);
+        }
+        return a;
+    }
+
+    static String withoutNulls(Arguments a) {
+        return withoutNulls(a.text(0), a.count() > 1 && a.bool(1));
+    }
+
+    /** The document without white space and null fields, with everything else in its order. */
+    private static String withoutNulls(String json, boolean inArraysToo) {
+        StringBuilder out = new StringBuilder();
+        try (JsonParser parser = Jsonb.parser(json)) {
+            for (JsonToken token = parser.nextValue(); token != null; token = parser.nextValue()) {
+                String name = token.isStructEnd() ? null : parser.currentName();
+                if (token == JsonToken.VALUE_NULL && (name != null || (inArraysToo && !out.isEmpty()))) {
+                    continue;
+                }
+                out.append(
+                        token.isStructEnd() || out.isEmpty() || "[{".indexOf(out.charAt(out.length() - 1)) >= 0
+                                ? ""
+                                : ",");
+                if (name != null) {
+                    JsonText.appendString(Jsonb.checkString(name), out);
+                    out.append(':');
+                }
+                if (token == JsonToken.VALUE_STRING) {
+                    JsonText.appendString(Jsonb.checkString(parser.getText()), out);
+                } else {
+                    out.append(parser.getText());
+                }
+            }
+        } catch (IOException e) {
+            throw unreadable(e);
+        }
+        return out.toString();
+    }
+
+    private static SqlException unreadable(IOException cause) {
+        return Errors.limitExceeded("cannot read JSON: " + cause.getMessage());
     }
 
     /** To a subscript, a {@code jsonb} scalar is an array of itself. */
@@ -127,7 +174,8 @@ final class JsonAccess {
 
     /** The step of a path as an array's index, if it is one. */
     static @Nullable Integer index(String step) {
-        return step.matches("\\s*[+-]?\\d{1,9}") ? Integer.valueOf(step.strip()) : null;
+        long index = step.matches("\\s*[+-]?0*\\d{1,10}") ? Long.parseLong(step.strip()) : Long.MAX_VALUE;
+        return index == (int) index ? Integer.valueOf((int) index) : null;
     }
 
     private static @Nullable String member(String json, String key) {
@@ -156,7 +204,7 @@ final class JsonAccess {
                 }
             }
         } catch (IOException e) {
-            throw Errors.limitExceeded("cannot read JSON: " + e.getMessage());
+            throw unreadable(e);
         }
         return children;
     }

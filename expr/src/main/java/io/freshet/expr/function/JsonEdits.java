@@ -37,7 +37,7 @@ final class JsonEdits {
                 "jsonb_insert(jsonb, text[], jsonb#) jsonb",
                 optionalFlag,
                 a -> edit(a, true, (parent, step) -> insert(parent, step, a.json(2), a.count() > 3 && a.bool(3))));
-        library.strict("#-(jsonb, text[]) jsonb", a -> edit(a, false, JsonEdits::remove));
+        library.strict("#- jsonb_delete_path(jsonb, text[]) jsonb", a -> edit(a, false, JsonEdits::remove));
         library.strict("jsonb_pretty(jsonb) text", a -> {
             StringBuilder out = new StringBuilder();
             pretty(a.json(0), "\n", out);

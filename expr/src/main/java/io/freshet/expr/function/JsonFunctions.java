@@ -37,18 +37,25 @@ final class JsonFunctions {
                     "jsonb_build_object" + parameters + " jsonb",
                     a -> normalised(buildObject(a, SqlState.INVALID_PARAMETER_VALUE)));
         }
-        library.strict("@>(jsonb, jsonb) bool", a -> Datum.of(containsDocument(a.json(0), a.json(1))));
-        library.strict("<@(jsonb, jsonb) bool", a -> Datum.of(containsDocument(a.json(1), a.json(0))));
+        library.strict("@> jsonb_contains(jsonb, jsonb) bool", a -> Datum.of(containsDocument(a.json(0), a.json(1))));
+        library.strict("<@ jsonb_contained(jsonb, jsonb) bool", a -> Datum.of(containsDocument(a.json(1), a.json(0))));
         library.strict(
                 "? jsonb_exists(jsonb, text) bool",
                 a -> Datum.of(names(a.json(0)).contains(a.text(1))));
-        library.strict("?|(jsonb, text[]) bool", a -> Datum.of(!Collections.disjoint(names(a.json(0)), texts(a, 1))));
-        library.strict("?&(jsonb, text[]) bool", a -> Datum.of(names(a.json(0)).containsAll(texts(a, 1))));
-        library.strict("||(jsonb, jsonb) jsonb", a -> Jsonb.toDatum(concat(a.json(0), a.json(1))));
-        library.strict("-(jsonb, text) jsonb", a -> without(container(a), Set.of(a.text(1))));
+        library.strict(
+                "?| jsonb_exists_any(jsonb, text[]) bool",
+                a -> Datum.of(!Collections.disjoint(names(a.json(0)), texts(a, 1))));
+        library.strict(
+                "?& jsonb_exists_all(jsonb, text[]) bool",
+                a -> Datum.of(names(a.json(0)).containsAll(texts(a, 1))));
+        library.strict("|| jsonb_concat(jsonb, jsonb) jsonb", a -> Jsonb.toDatum(concat(a.json(0), a.json(1))));
+        library.strict("- jsonb_delete(jsonb, text) jsonb", a -> without(container(a), Set.of(a.text(1))));
         library.strict("-(jsonb, text[]) jsonb", a -> without(container(a), texts(a, 1)));
-        library.strict("-(jsonb, int4) jsonb", JsonFunctions::withoutElement);
-        library.strict("jsonb_strip_nulls(jsonb) jsonb", a -> Jsonb.toDatum(stripNulls(a.json(0))));
+        library.strict("- jsonb_delete(jsonb, int4) jsonb", JsonFunctions::withoutElement);
+        library.strict(
+                "jsonb_strip_nulls(jsonb#) jsonb", List.of("", ", bool"), a -> normalised(JsonAccess.withoutNulls(a)));
+        library.strict(
+                "json_strip_nulls(json#) json", List.of("", ", bool"), a -> Datum.of(JsonAccess.withoutNulls(a)));
         library.strict(
                 "array_to_json(anyarray#) json",
                 List.of("", ", bool"),
@@ -182,15 +189,5 @@ final class JsonFunctions {
         }
         array.remove(a.integer(1) < 0 ? array.size() + a.integer(1) : a.integer(1));
         return Jsonb.toDatum(array);
-    }
-
-    private static JsonNode stripNulls(JsonNode node) {
-        if (node instanceof ObjectNode object) {
-            object.removeNulls();
-        }
-        for (JsonNode child : node) {
-            stripNulls(child);
-        }
-        return node;
     }
 }

@@ -6,6 +6,7 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Datum;
 import io.freshet.expr.value.Utf8;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 
 /** LIKE and ILIKE, matched on UTF-8 bytes. Only the latest {@code %} is ever retried, so no pattern is exponential. */
@@ -19,6 +20,14 @@ final class LikeFunctions {
         library.strict("!~~(#, text) bool", SUBJECTS, a -> Datum.of(!like(a)));
         library.strict("~~*(#, text) bool", SUBJECTS, a -> Datum.of(like(lower(a, 0), lower(a, 1))));
         library.strict("!~~*(#, text) bool", SUBJECTS, a -> Datum.of(!like(lower(a, 0), lower(a, 1))));
+        library.strict("~~(bytea, bytea) bool", a -> Datum.of(like(asCharacters(a, 0), asCharacters(a, 1))));
+        library.strict("!~~(bytea, bytea) bool", a -> Datum.of(!like(asCharacters(a, 0), asCharacters(a, 1))));
+        library.strict(
+                "like_escape(bytea, bytea) bytea",
+                a -> Datum.of(withBackslash(
+                                new String(a.bytes(0), StandardCharsets.ISO_8859_1),
+                                escape(new String(a.bytes(1), StandardCharsets.ISO_8859_1)))
+                        .getBytes(StandardCharsets.ISO_8859_1)));
         library.strict("like_escape(text, text) text", a -> Datum.of(withBackslash(a.text(0), escape(a.text(1)))));
     }
 
@@ -91,5 +100,12 @@ final class LikeFunctions {
             escaped = isEscape;
         }
         return out.toString();
+    }
+
+    /** Text with a character for each byte. No text holds a zero, so another character stands for it. */
+    private static byte[] asCharacters(Arguments a, int index) {
+        return new String(a.bytes(index), StandardCharsets.ISO_8859_1)
+                .replace('\0', (char) 0x100)
+                .getBytes(UTF_8);
     }
 }

@@ -1,9 +1,10 @@
 package io.freshet.expr.function;
 
-import com.google.re2j.Matcher;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.regex.Matches;
+import io.freshet.expr.regex.Regex;
 import io.freshet.expr.value.ArrayValues;
 import io.freshet.expr.value.Errors;
 import io.freshet.expr.value.ValueType;
@@ -23,19 +24,19 @@ final class RegexFunctions {
     private RegexFunctions() {}
 
     static void define(Library library) {
-        library.strict("~(#, text) bool", SUBJECTS, a -> Datum.of(matcher(a, "").find()));
+        library.strict("~(#, text) bool", SUBJECTS, a -> Datum.of(matcher(a, "").exist()));
         library.strict(
-                "!~(#, text) bool", SUBJECTS, a -> Datum.of(!matcher(a, "").find()));
+                "!~(#, text) bool", SUBJECTS, a -> Datum.of(!matcher(a, "").exist()));
         library.strict(
-                "~*(#, text) bool", SUBJECTS, a -> Datum.of(matcher(a, "i").find()));
+                "~*(#, text) bool", SUBJECTS, a -> Datum.of(matcher(a, "i").exist()));
         library.strict(
-                "!~*(#, text) bool", SUBJECTS, a -> Datum.of(!matcher(a, "i").find()));
+                "!~*(#, text) bool", SUBJECTS, a -> Datum.of(!matcher(a, "i").exist()));
         library.strict(
                 "regexp_like(text, text#) bool",
                 OPTIONAL_TEXT,
-                a -> Datum.of(single(a, 2).find()));
+                a -> Datum.of(single(a, 2).exist()));
         library.strict("regexp_match(text, text#) text[]", OPTIONAL_TEXT, a -> {
-            Matcher match = single(a, 2);
+            Matches match = single(a, 2);
             return match.find() ? groups(match) : Datum.NULL;
         });
         library.strict(
@@ -45,14 +46,20 @@ final class RegexFunctions {
         library.strict("regexp_split_to_array(text, text#) text[]", OPTIONAL_TEXT, RegexFunctions::split);
         library.strict("$regexp_matches(text, text#) text[]", OPTIONAL_TEXT, RegexFunctions::allGroups);
         defineFromPosition(library);
-        library.strict("substring(text, text) text", a -> {
-            Matcher match = matcher(a, "");
-            return match.find() ? group(match, Math.min(1, match.groupCount())) : Datum.NULL;
-        });
+        library.strict("substring(text, text) text", a -> firstGroup(matcher(a, "")));
+        library.strict(
+                "substring(text, text, text) text",
+                a -> firstGroup(a.remembered(
+                                new Regex.Source(
+                                        SimilarPatterns.toRegex(a.text(1), LikeFunctions.escape(a.text(2))),
+                                        "",
+                                        a.alphabet()),
+                                Regex::new)
+                        .in(a.text(0))));
         library.strict(
                 "similar_to_escape(text#) text",
                 OPTIONAL_TEXT,
-                a -> Datum.of(similar(a.text(0), LikeFunctions.escape(a.textOr(1, "\\")))));
+                a -> Datum.of(SimilarPatterns.toRegex(a.text(0), LikeFunctions.escape(a.textOr(1, "\\")))));
     }
 
     /** These take a character to start at, and most take the number of the match that is wanted. */
@@ -60,7 +67,7 @@ final class RegexFunctions {
         library.strict("regexp_count(text, text#) int4", prefixes("int4", "text"), RegexFunctions::count);
         library.strict("regexp_substr(text, text#) text", prefixes("int4", "int4", "text", "int4"), a -> {
             int group = atLeast(a, 5, 0, 0);
-            Matcher match = nth(a, 4);
+            Matches match = nth(a, 4);
             return match == null || !hasGroup(match, group)
                     ? Datum.NULL
                     : group(match, Math.min(group, match.groupCount()));
@@ -94,24 +101,24 @@ final class RegexFunctions {
     }
 
     /** Finds the first match from a character on, counted from 1. */
-    private static boolean first(Matcher match, String text, int start) {
+    private static boolean first(Matches match, String text, int start) {
         return start - 1 <= text.codePointCount(0, text.length()) && match.find(text.offsetByCodePoints(0, start - 1));
     }
 
-    private static @Nullable Matcher nth(Arguments a, int flagsIndex) {
+    private static @Nullable Matches nth(Arguments a, int flagsIndex) {
         String text = a.text(0);
         int start = atLeast(a, 2, 1, 1);
         int number = atLeast(a, 3, 1, 1);
-        Matcher match = single(a, flagsIndex);
+        Matches match = single(a, flagsIndex);
         boolean found = first(match, text, start);
         for (int passed = 1; found && passed < number; passed++) {
-            found = next(match, text);
+            found = match.find();
         }
         return found ? match : null;
     }
 
     /** In a pattern without groups, the whole match counts as the first. */
-    private static boolean hasGroup(Matcher match, int group) {
+    private static boolean hasGroup(Matches match, int group) {
         return group <= Math.max(1, match.groupCount());
     }
 
@@ -121,7 +128,7 @@ final class RegexFunctions {
             throw Errors.invalidParameter("invalid value for parameter \"endoption\": " + wantsEnd);
         }
         int wanted = atLeast(a, 6, 0, 0);
-        Matcher match = nth(a, 5);
+        Matches match = nth(a, 5);
         if (match == null || !hasGroup(match, wanted)) {
             return Datum.of(0);
         }
@@ -130,13 +137,13 @@ final class RegexFunctions {
         return Datum.of(at < 0 ? 0 : a.text(0).codePointCount(0, at) + 1L);
     }
 
-    private static Matcher matcher(Arguments a, String flags) {
-        return a.remembered(new Regexes.Source(a.text(1), flags), Regexes::compile)
-                .matcher(a.text(0));
+    private static Matches matcher(Arguments a, String flags) {
+        return a.remembered(new Regex.Source(a.text(1), flags, a.alphabet()), Regex::new)
+                .in(a.text(0));
     }
 
     /** For a function among whose flags "global" makes no sense. */
-    private static Matcher single(Arguments a, int flagsIndex) {
+    private static Matches single(Arguments a, int flagsIndex) {
         String flags = a.textOr(flagsIndex, "");
         if (flags.contains("g")) {
             throw Errors.invalidParameter("this function does not support the \"global\" option");
@@ -144,33 +151,23 @@ final class RegexFunctions {
         return matcher(a, flags);
     }
 
-    /** Finds the next match, passing over the empty ones that RE2/J reports in the middle of a surrogate pair. */
-    private static boolean next(Matcher match, String text) {
-        boolean found = match.find();
-        while (found && match.start() < text.length() && Character.isLowSurrogate(text.charAt(match.start()))) {
-            found = match.find(match.start() + 1);
-        }
-        return found;
-    }
-
-    private static Datum group(Matcher match, int index) {
+    private static Datum group(Matches match, int index) {
         String text = match.group(index);
         return text == null ? Datum.NULL : Datum.of(text);
     }
 
     private static Datum allGroups(Arguments a) {
-        String text = a.text(0);
         String flags = a.textOr(2, "");
-        Matcher match = matcher(a, flags);
+        Matches match = matcher(a, flags);
         ValueType arrays = ValueType.of(SqlType.TEXT.array());
         RowBuilder matches = new RowBuilder();
-        for (boolean more = true; more && next(match, text); more = flags.contains("g")) {
+        for (boolean more = true; more && match.find(); more = flags.contains("g")) {
             Errors.checkValueSize(matches.addText(arrays.format(groups(match))).length());
         }
         return Datum.of(matches.toBytes());
     }
 
-    private static Datum groups(Matcher match) {
+    private static Datum groups(Matches match) {
         return ArrayValues.of(IntStream.rangeClosed(Math.min(1, match.groupCount()), match.groupCount())
                 .mapToObj(i -> group(match, i))
                 .toList());
@@ -179,9 +176,9 @@ final class RegexFunctions {
     private static Datum count(Arguments a) {
         String text = a.text(0);
         int start = atLeast(a, 2, 1, 1);
-        Matcher match = single(a, 3);
+        Matches match = single(a, 3);
         int count = 0;
-        for (boolean found = first(match, text, start); found; found = next(match, text)) {
+        for (boolean found = first(match, text, start); found; found = match.find()) {
             count++;
         }
         return Datum.of(count);
@@ -191,20 +188,20 @@ final class RegexFunctions {
     private static Datum replace(Arguments a, String flags, int start, int number) {
         String text = a.text(0);
         String template = a.text(2);
-        Matcher match = matcher(a, flags);
+        Matches match = matcher(a, flags);
         StringBuilder out = new StringBuilder();
         int copied = 0;
         int seen = 0;
-        for (boolean found = first(match, text, start); found; found = seen != number && next(match, text)) {
+        for (boolean found = first(match, text, start); found; found = seen != number && match.find()) {
             if (++seen >= number) {
-                expand(template, match, out.append(text, copied, match.start()));
-                copied = match.end();
+                expand(template, match, out.append(text, copied, match.start(0)));
+                copied = match.end(0);
             }
         }
         return Datum.of(out.append(text, copied, text.length()).toString());
     }
 
-    private static void expand(String template, Matcher match, StringBuilder out) {
+    private static void expand(String template, Matches match, StringBuilder out) {
         for (int i = 0; i < template.length(); i++) {
             boolean escapes = template.charAt(i) == '\\' && i + 1 < template.length();
             int group = escapes ? "&123456789".indexOf(template.charAt(i + 1)) : -1;
@@ -221,44 +218,20 @@ final class RegexFunctions {
     /** An empty match doesn't split at either end, nor straight after another match. */
     private static Datum split(Arguments a) {
         String text = a.text(0);
-        Matcher match = single(a, 2);
+        Matches match = single(a, 2);
         List<Datum> parts = new ArrayList<>();
         int start = 0;
-        while (next(match, text)) {
-            if (match.start() < text.length() && match.end() > start) {
-                parts.add(Datum.of(text.substring(start, match.start())));
-                start = match.end();
+        while (match.find()) {
+            if (match.start(0) < text.length() && match.end(0) > start) {
+                parts.add(Datum.of(text.substring(start, match.start(0))));
+                start = match.end(0);
             }
         }
         parts.add(Datum.of(text.substring(start)));
         return ArrayValues.of(parts);
     }
 
-    /** The regular expression for a SIMILAR TO pattern. */
-    private static String similar(String pattern, int escape) {
-        StringBuilder out = new StringBuilder("^(?:");
-        boolean escaped = false;
-        int brackets = 0;
-        for (int c : pattern.codePoints().toArray()) {
-            if (escaped) {
-                out.append('\\').appendCodePoint(c);
-            } else if (c != escape) {
-                boolean justOpened = out.charAt(out.length() - 1) == '[' || out.lastIndexOf("[^") == out.length() - 2;
-                out.append(brackets > 0 && c != '\\' ? Character.toString(c) : similarSymbol(c));
-                brackets += c == '[' ? 1 : c == ']' && brackets > 0 && !justOpened ? -1 : 0;
-            }
-            escaped = !escaped && c == escape;
-        }
-        return out.append(")$").toString();
-    }
-
-    private static String similarSymbol(int c) {
-        return switch (c) {
-            case '%' -> ".*";
-            case '_' -> ".";
-            case '(' -> "(?:";
-            case '\\', '.', '^', '$' -> "\\" + (char) c;
-            default -> Character.toString(c);
-        };
+    private static Datum firstGroup(Matches match) {
+        return match.find() ? group(match, Math.min(1, match.groupCount())) : Datum.NULL;
     }
 }

@@ -37,6 +37,25 @@ public sealed interface TypePattern {
         }
     }
 
+    /** A parameter of one of PostgreSQL's own overloads that is polymorphic, or of a type that Freshet lacks. */
+    record Declared(String name, char category) implements TypePattern {
+        @Override
+        public boolean accepts(SqlType type) {
+            TypeKind kind = type.kind();
+            return switch (name.replace("compatible", "")) {
+                case "any", "anyelement" -> true;
+                case "anyarray" -> type.isArray();
+                case "anynonarray" -> !type.isArray();
+                case "anyenum" -> kind == TypeKind.ENUM;
+                case "anyrange" -> kind.boundKind() != null;
+                case "timetz" -> kind == TypeKind.TIME;
+                case "regclass" ->
+                    kind.isInteger() || kind == TypeKind.OID || kind == TypeKind.TEXT || kind == TypeKind.VARCHAR;
+                default -> name.startsWith("reg") && (kind.isInteger() || kind == TypeKind.OID);
+            };
+        }
+    }
+
     /** Reads a catalog name such as {@code int4}, {@code text[]} or {@code anyarray}. */
     static TypePattern parse(String name) {
         if (name.startsWith("any")) {

@@ -79,12 +79,14 @@ final class CastRules {
     }
 
     private static boolean isOtherExplicit(TypeKind from, TypeKind to) {
-        return switch (from) {
-            case INT4 -> to == TypeKind.BOOLEAN || to == TypeKind.CHAR;
-            case BOOLEAN, CHAR -> to == TypeKind.INT4;
-            case JSONB -> to == TypeKind.BOOLEAN || NUMBERS.contains(to);
-            default -> false;
-        };
+        return (from.isInteger() && to == TypeKind.BYTEA)
+                || (from == TypeKind.BYTEA && to.isInteger())
+                || switch (from) {
+                    case INT4 -> to == TypeKind.BOOLEAN || to == TypeKind.CHAR;
+                    case BOOLEAN, CHAR -> to == TypeKind.INT4;
+                    case JSONB -> to == TypeKind.BOOLEAN || NUMBERS.contains(to);
+                    default -> false;
+                };
     }
 
     /**

@@ -1,5 +1,7 @@
 package io.freshet.expr.resolve;
 
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeKind;
 import io.freshet.expr.function.Signature;
@@ -58,6 +60,13 @@ final class Comparisons {
                 }
                 return List.of(left, right);
             }
+        }
+        if (left.kind() == TypeKind.TEXT && right.kind() == TypeKind.UNKNOWN) {
+            return List.of(SqlType.TEXT, SqlType.TEXT);
+        }
+        if (left.isArray() && right.isArray() && !(left.isComparable() && right.isComparable())) {
+            throw new SqlException(
+                    SqlState.UNDEFINED_FUNCTION, "could not identify an equality operator for type json");
         }
         boolean comparable = left.isComparable() && right.isComparable();
         return Overloads.choose(symbol, comparable ? SIGNATURES : List.of(), List.of(left, right))

@@ -12,7 +12,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
-import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -35,20 +34,64 @@ final class Overloads {
         this.arguments = arguments;
     }
 
-    /** @throws SqlException 42883 if none fits, or 42725 if no one fits best */
+    /** @throws SqlException 42883 if none fits, 42725 if no one fits best, or 0A000 if one that only PostgreSQL has does */
     static Choice choose(String name, List<Signature> signatures, List<SqlType> arguments) {
         Overloads call = new Overloads(name, arguments);
-        Predicate<Signature> fits = signature -> signature.takes(arguments.size()) && call.fits(signature, arguments);
-        List<Signature> viable = signatures.stream().filter(fits).toList();
+        boolean valid = call.isValidInPostgres();
+        List<Signature> viable = call.viable(signatures);
+        if (valid && viable.isEmpty()) {
+            throw call.unsupported(!signatures.isEmpty());
+        }
+        return call.instantiate(call.best(viable));
+    }
+
+    /** Refuses what PostgreSQL would. False if its catalog can't tell, as for a call of Freshet's own or on an extension's type. */
+    private boolean isValidInPostgres() {
+        List<Signature> signatures = PostgresOverloads.of(name);
+        if (signatures.isEmpty()
+                || arguments.stream()
+                        .map(type -> type.scalar().kind())
+                        .anyMatch(kind -> kind == TypeKind.CITEXT || kind == TypeKind.OPAQUE)) {
+            return false;
+        }
+        Signature chosen = best(viable(signatures));
+        if (PostgresOverloads.isIndeterminate(chosen, arguments)) {
+            throw new SqlException(
+                    SqlState.DATATYPE_MISMATCH, "could not determine polymorphic type because input has type unknown");
+        }
+        if (PostgresOverloads.takesAbsentType(chosen)) {
+            throw unsupported(signatures.size() > 1);
+        }
+        return true;
+    }
+
+    private List<Signature> viable(List<Signature> signatures) {
+        List<Signature> fitting = signatures.stream()
+                .filter(signature -> signature.takes(arguments.size()) && fits(signature, arguments))
+                .toList();
+        return fitting.stream()
+                .filter(signature -> fitting.stream().noneMatch(other -> hides(other, signature)))
+                .toList();
+    }
+
+    private static boolean hides(Signature fixed, Signature variadic) {
+        return variadic.variadic() && !fixed.variadic() && fixed.parameters().equals(variadic.parameters());
+    }
+
+    private Signature best(List<Signature> viable) {
         if (viable.isEmpty()) {
-            AbsentFunctions.check(name, signatures, arguments.size(), fits);
-            throw new SqlException(SqlState.UNDEFINED_FUNCTION, call.describe("does not exist"));
+            throw new SqlException(SqlState.UNDEFINED_FUNCTION, describe("does not exist"));
         }
-        List<Signature> best = call.narrow(viable);
+        List<Signature> best = viable.size() == 1 ? viable : narrow(viable);
         if (best.size() != 1) {
-            throw new SqlException(SqlState.AMBIGUOUS_FUNCTION, call.describe("is not unique"));
+            throw new SqlException(SqlState.AMBIGUOUS_FUNCTION, describe("is not unique"));
         }
-        return call.instantiate(best.getFirst());
+        return best.getFirst();
+    }
+
+    private SqlException unsupported(boolean forTheseTypes) {
+        return SqlException.unsupported(
+                (isOperator ? "the operator " : "the function ") + name + (forTheseTypes ? " for these types" : ""));
     }
 
     private List<Signature> narrow(List<Signature> viable) {
@@ -104,9 +147,9 @@ final class Overloads {
     private boolean fits(Signature signature, List<SqlType> types) {
         int fitting = count(i -> switch (signature.parameter(i)) {
             case TypePattern.Exact(SqlType type) -> CastRules.isImplicit(types.get(i), type);
-            case TypePattern.Family family -> types.get(i).kind() == TypeKind.UNKNOWN || family.accepts(types.get(i));
+            case TypePattern open -> types.get(i).kind() == TypeKind.UNKNOWN || open.accepts(types.get(i));
         });
-        if (fitting < types.size()) {
+        if (fitting < types.size() || !PostgresOverloads.agree(signature, types)) {
             return false;
         }
         if (signature.parameters().stream().anyMatch(Overloads::isRange)
@@ -151,6 +194,7 @@ final class Overloads {
             case TypePattern.Exact(SqlType type) -> type;
             case TypePattern.Family.ANYELEMENT, TypePattern.Family.ANYENUM -> element;
             case TypePattern.Family.ANYARRAY -> element.array();
+            case TypePattern.Declared _ -> throw new IllegalArgumentException("not one of Freshet's overloads");
             case TypePattern.Family.ANY, TypePattern.Family.ANYNONARRAY ->
                 given.kind() == TypeKind.UNKNOWN ? SqlType.TEXT : given;
         };
@@ -186,7 +230,11 @@ final class Overloads {
     }
 
     private static char category(TypePattern pattern) {
-        return pattern instanceof TypePattern.Exact(SqlType type) ? type.kind().category() : POLYMORPHIC;
+        return switch (pattern) {
+            case TypePattern.Exact(SqlType type) -> type.kind().category();
+            case TypePattern.Declared declared -> declared.category();
+            case TypePattern.Family _ -> POLYMORPHIC;
+        };
     }
 
     private String describe(String verdict) {

@@ -10,6 +10,7 @@ import io.freshet.expr.Comparison;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
+import io.freshet.expr.PostgresCatalog;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeDetail;
 import io.freshet.expr.TypeKind;
@@ -191,7 +192,7 @@ public final class Resolver {
     /** {@code ARRAY[elements]}. */
     public Expr array(List<Expr> elements) {
         if (elements.isEmpty()) {
-            return Exprs.unknown("{}");
+            throw new SqlException(SqlState.INDETERMINATE_DATATYPE, "cannot determine type of empty array");
         }
         List<Expr> unified = unify("ARRAY", elements);
         SqlType element = unified.getFirst().type();
@@ -204,7 +205,12 @@ public final class Resolver {
     /** {@code container[index]}. */
     public Expr subscript(Expr container, Expr index) {
         if (container.type().kind() == TypeKind.JSONB) {
-            return operator("->", container, index);
+            boolean number = canCast(index.type(), SqlType.INT4, CastContext.IMPLICIT);
+            if (!number && !canCast(index.type(), SqlType.TEXT, CastContext.IMPLICIT)) {
+                throw new SqlException(
+                        SqlState.DATATYPE_MISMATCH, "subscript type " + index.type() + " is not supported");
+            }
+            return operator("#>", container, array(List.of(cast(index, SqlType.TEXT, CastContext.EXPLICIT))));
         }
         if (!container.type().isArray() || !canCast(index.type(), SqlType.INT4, CastContext.ASSIGNMENT)) {
             throw new SqlException(
@@ -411,19 +417,7 @@ public final class Resolver {
     /** Functions of one argument that stand for other expressions. */
     private @Nullable Expr unarySpecial(String name, Expr argument) {
         return switch (name) {
-            case "bool",
-                    "int2",
-                    "int4",
-                    "int8",
-                    "float4",
-                    "float8",
-                    "text",
-                    "date",
-                    "timestamptz",
-                    "inet",
-                    "cidr",
-                    "money",
-                    "citext" -> cast(argument, SqlType.named(name, List.of()), CastContext.EXPLICIT);
+            case "citext" -> cast(argument, SqlType.named(name, List.of()), CastContext.EXPLICIT);
             case "age" -> call(name, List.of(function("current_date", List.of()), argument));
             case "timezone" ->
                 cast(
@@ -431,7 +425,11 @@ public final class Resolver {
                         argument.type().kind() == TypeKind.TIMESTAMP ? SqlType.TIMESTAMPTZ : SqlType.TIMESTAMP,
                         CastContext.EXPLICIT);
             case "pg_typeof" -> Exprs.text(argument.type().withoutModifier().toString());
-            default -> null;
+            // A type's name casts to it.
+            default ->
+                PostgresCatalog.categoryOf(name).isPresent()
+                        ? cast(argument, SqlType.named("pg_catalog." + name, List.of()), CastContext.EXPLICIT)
+                        : null;
         };
     }
 

@@ -13,6 +13,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -26,16 +27,12 @@ final class IntervalParser {
             + ")(?![-.])" + "|[a-z]++(?![-+.\\d])|(?:[dhmsy]|mon)(?=[+\\d])|(?<skip>[\\s@,]++)");
     private static final Pattern CLOCK = Pattern.compile("[+-]?+(\\d++):(\\d++)(?::(\\d++))?+(\\.\\d*+)?+");
     private static final Pattern YEARS_AND_MONTHS = Pattern.compile("([+-]?+)(\\d++)-(\\d++)");
-    private static final Pattern ISO_DESIGNATORS = iso("P(?!$)(?:#Y)?(?:#M)?(?:#W)?(?:#D)?(?:T(?:#H)?(?:#M)?(?:#S)?)?");
-    private static final Pattern ISO_POSITIONS = iso("P(?:#(?:-#()(?:-#)?)?)?(?:T#(?::#(?::#)?)?)?");
-    private static final List<TimeUnit> ISO_UNITS = List.of(
-            TimeUnit.YEAR,
-            TimeUnit.MONTH,
-            TimeUnit.WEEK,
-            TimeUnit.DAY,
-            TimeUnit.HOUR,
-            TimeUnit.MINUTE,
-            TimeUnit.SECOND);
+    private static final Pattern ISO_FIELD = Pattern.compile("(-?+(\\d*+)(?:\\.\\d*+)?+(?:[eE][+-]?+\\d++)?+)(.?+)");
+    private static final Map<String, TimeUnit> ISO_DATE =
+            Map.of("Y", TimeUnit.YEAR, "M", TimeUnit.MONTH, "W", TimeUnit.WEEK, "D", TimeUnit.DAY);
+    private static final Map<String, TimeUnit> ISO_TIME =
+            Map.of("H", TimeUnit.HOUR, "M", TimeUnit.MINUTE, "S", TimeUnit.SECOND);
+    private static final double MAX_ISO_NUMBER = 1e15;
 
     private final String text;
     private final IntervalFields fields;
@@ -48,10 +45,6 @@ final class IntervalParser {
     private IntervalParser(String text, IntervalFields fields) {
         this.text = text;
         this.fields = fields;
-    }
-
-    private static Pattern iso(String shape) {
-        return Pattern.compile(shape.replace("#", "(-?" + NUMBER + ")"));
     }
 
     /** @param fields decides the unit of a number that has none */
@@ -71,8 +64,12 @@ final class IntervalParser {
             return Interval.infinity(lower.startsWith("-") ? -1 : 1);
         }
         if (text.startsWith("P")) {
-            readIso();
-            return result();
+            require(text.length() > 1);
+            String[] halves = text.substring(1).split("T", -1);
+            for (int i = 0; i < halves.length; i++) {
+                readIso(halves[i], i > 0);
+            }
+            return Interval.of(years * 12L + months, days, micros);
         }
         List<String> tokens = tokens(lower);
         boolean ago = !tokens.isEmpty() && tokens.getLast().equals("ago");
@@ -87,13 +84,37 @@ final class IntervalParser {
         return Interval.of(years * 12L + months, days, micros);
     }
 
-    private void readIso() {
-        Matcher iso = ISO_DESIGNATORS.matcher(text);
-        require(iso.matches() || iso.usePattern(ISO_POSITIONS).matches());
-        for (int i = 0; i < ISO_UNITS.size(); i++) {
-            String number = iso.group(i + 1);
-            if (number != null && !number.isEmpty()) {
-                add(number, ISO_UNITS.get(i));
+    /** ISO 8601's date or time: numbers with their units' letters, or by position, with separators or without. */
+    private void readIso(String half, boolean time) {
+        List<TimeUnit> positions = time
+                ? List.of(TimeUnit.HOUR, TimeUnit.MINUTE, TimeUnit.SECOND)
+                : List.of(TimeUnit.YEAR, TimeUnit.MONTH, TimeUnit.DAY);
+        Matcher field = ISO_FIELD.matcher(half);
+        int position = 0;
+        for (int at = 0; at < half.length(); at = field.end()) {
+            require(field.region(at, half.length()).lookingAt()
+                    && field.group(1).matches("-?\\.?\\d.*"));
+            double number = Double.parseDouble(field.group(1));
+            require(Double.isFinite(number));
+            if (Math.abs(number) > MAX_ISO_NUMBER) {
+                throw new ArithmeticException("field out of range");
+            }
+            long whole = (long) number;
+            double fraction = number - (double) whole;
+            String mark = field.group(3);
+            TimeUnit named = (time ? ISO_TIME : ISO_DATE).get(mark);
+            if (named != null && position == 0) {
+                add(whole, fraction, named);
+            } else if (at == 0 && mark.isEmpty() && field.group(2).length() == (time ? 6 : 8)) {
+                add(whole / 10_000, 0, positions.get(0));
+                add(whole / 100 % 100, 0, positions.get(1));
+                add(whole % 100, time ? 0 : fraction, positions.get(2));
+                addMicros(0, time ? fraction : 0, 1);
+            } else {
+                require((at == 0 || position > 0)
+                        && (mark.isEmpty()
+                                || (position < 2 && mark.equals(time ? ":" : "-") && field.end() < half.length())));
+                add(whole, fraction, positions.get(position++));
             }
         }
     }
@@ -175,17 +196,18 @@ final class IntervalParser {
     private void add(String number, TimeUnit unit) {
         claim(unit);
         BigDecimal amount = new BigDecimal(number);
-        long whole = amount.toBigInteger().longValueExact();
         double fraction = amount.remainder(BigDecimal.ONE).doubleValue();
+        add(amount.toBigInteger().longValueExact(), fraction, unit);
+        if (unit == TimeUnit.SECOND && fraction != 0) {
+            claim(TimeUnit.MILLISECOND, TimeUnit.MICROSECOND);
+        }
+    }
+
+    private void add(long whole, double fraction, TimeUnit unit) {
         switch (unit) {
             case MICROSECOND -> addMicros(whole, fraction, 1);
             case MILLISECOND -> addMicros(whole, fraction, 1000);
-            case SECOND -> {
-                addMicros(whole, fraction, MICROS_PER_SECOND);
-                if (fraction != 0) {
-                    claim(TimeUnit.MILLISECOND, TimeUnit.MICROSECOND);
-                }
-            }
+            case SECOND -> addMicros(whole, fraction, MICROS_PER_SECOND);
             case MINUTE -> addMicros(whole, fraction, MICROS_PER_MINUTE);
             case HOUR -> addMicros(whole, fraction, MICROS_PER_HOUR);
             case DAY -> addDays(whole, fraction);

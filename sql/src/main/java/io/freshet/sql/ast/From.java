@@ -14,11 +14,13 @@ public sealed interface From {
 
     record Derived(Query query, boolean lateral, @Nullable Alias alias) implements From {}
 
+    /** {@code types} are those of a column definition list, whose names are the alias's. */
     record TableFunction(
             Name name,
             List<Expression> arguments,
             boolean withOrdinality,
-            @Nullable Alias alias) implements From {}
+            @Nullable Alias alias,
+            List<TypeName> types) implements From {}
 
     record Joined(
             Side keeps,

@@ -57,27 +57,27 @@ final class AggregateBinder {
             return orderedSet(call);
         }
         List<Sort> order = Lists.map(call.options().order(), expressions::sort);
-        return express(call, aggregate -> {
-            if (aggregate.distinct() && !order.stream().allMatch(sort -> isArgument(sort.value(), aggregate))) {
-                throw new SqlException(
-                        SqlState.INVALID_COLUMN_REFERENCE,
-                        "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
-            }
-            return register(aggregate, order);
-        });
+        int before = scope.level().aggregateCalls;
+        List<Expr> given = new RowValues(context, scope, expressions).arguments(call);
+        if (scope.level().aggregateCalls > before) {
+            throw nested();
+        }
+        if (call.options().distinct()
+                && !order.isEmpty()
+                && !Lists.map(given, resolver::settle).containsAll(Lists.map(order, Sort::value))) {
+            throw new SqlException(
+                    SqlState.INVALID_COLUMN_REFERENCE,
+                    "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+        }
+        return express(call, given, aggregate -> register(aggregate, order));
     }
 
-    /** The call may have cast it, as {@code string_agg} does a varchar. */
-    private static boolean isArgument(Expr value, AggregateCall call) {
-        return call.arguments().stream()
-                .anyMatch(argument -> argument.equals(value)
-                        || (argument instanceof Expr.Cast cast
-                                && !cast.explicit()
-                                && cast.operand().equals(value)));
+    private static SqlException nested() {
+        return new SqlException(SqlState.GROUPING_ERROR, "aggregate function calls cannot be nested");
     }
 
     /** The call, without its ORDER BY, in terms of plain aggregates whose results the function gives. */
-    Expr express(Expression.Call call, Function<AggregateCall, Expr> resultOf) {
+    Expr express(Expression.Call call, List<Expr> given, Function<AggregateCall, Expr> resultOf) {
         Expression.CallOptions options = call.options();
         String name = call.function().name();
         if (call.arguments().isEmpty() && !options.star() && name.equals("count")) {
@@ -88,7 +88,6 @@ final class AggregateBinder {
             throw new SqlException(
                     SqlState.WRONG_OBJECT_TYPE, "WITHIN GROUP is required for ordered-set aggregate " + name);
         }
-        List<Expr> given = new RowValues(context, scope, expressions).arguments(call);
         Expr filter = filter(options);
         BiFunction<String, List<Expr>, Expr> plain = (function, values) -> {
             AggregateSignature signature = resolver.aggregate(function, values);
@@ -193,8 +192,9 @@ final class AggregateBinder {
             throw SqlException.unsupported("an outer query's aggregate beside a WITH query that uses the same columns");
         }
         if (level.hasAggregateIn(used)) {
-            throw new SqlException(SqlState.GROUPING_ERROR, "aggregate function calls cannot be nested");
+            throw nested();
         }
+        level.aggregateCalls++;
         scope.level().sets.refuse(used, "an aggregate");
         if (scope.level().windows.occurIn(used)) {
             throw new SqlException(

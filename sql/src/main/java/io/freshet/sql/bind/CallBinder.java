@@ -2,6 +2,7 @@ package io.freshet.sql.bind;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
@@ -14,6 +15,7 @@ import io.freshet.sql.ast.Expression.CallOptions;
 import io.freshet.sql.ast.Name;
 import io.freshet.sql.bound.SessionCall;
 import io.freshet.sql.bound.SystemObjects;
+import io.freshet.sql.rel.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -71,7 +73,10 @@ final class CallBinder {
                     .value(SetFunctions.outputs(name).getFirst(), element(array));
         }
         List<Expr> arguments = new RowValues(context, scope, expressions).arguments(call);
-        if (name.equals("row_to_json") && arguments.size() == 1 && RowValues.isRow(arguments.getFirst())) {
+        if (name.equals("row_to_json") && !arguments.isEmpty() && RowValues.isRow(arguments.getFirst())) {
+            if (arguments.size() > 1) {
+                throw SqlException.unsupported("row_to_json() with line feeds");
+            }
             requirePlain(call);
             return arguments.getFirst();
         }
@@ -81,7 +86,18 @@ final class CallBinder {
         Optional<Expression> macro = context.environment.system().macro(name, arguments.size());
         if (macro.isPresent()) {
             requirePlain(call);
-            return expressions.expand(name + "()", macro.get(), arguments);
+            boolean byName = name.matches("pg_get_viewdef|pg_\\w+_size")
+                    && (arguments.getFirst().type().kind().isString()
+                            || arguments.getFirst() instanceof Expr.Literal(Datum.Bytes text, SqlType _)
+                                    && !text.text().matches("\\d+"));
+            return expressions.expand(
+                    name + "()",
+                    macro.get(),
+                    !byName
+                            ? arguments
+                            : Lists.concat(
+                                    List.of(expressions.castToName(arguments.getFirst(), "regclass")),
+                                    arguments.subList(1, arguments.size())));
         }
         if (name.equals("nullif")) {
             arguments.forEach(argument -> context.repeated(argument, 2));

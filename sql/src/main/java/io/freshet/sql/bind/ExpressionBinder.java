@@ -2,8 +2,10 @@ package io.freshet.sql.bind;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
+import io.freshet.expr.PostgresCatalog;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.function.Builtins;
 import io.freshet.expr.resolve.CastContext;
@@ -76,7 +78,7 @@ final class ExpressionBinder {
                 scope.level().subquery(List.of(expression), () -> subqueries().array(query));
             case Expression.Case choice -> caseWhen(choice);
             case Expression.Cast(Expression operand, TypeName type)
-            when type.namesObjects() -> castToName(operand, type.bareName());
+            when type.namesObjects() -> castToName(bind(operand), type.bareName());
             case Expression.Cast(Expression operand, TypeName type) -> cast(operand, context.databases.type(type));
             case Expression.Collate(Expression operand, String collation) -> context.collate(bind(operand), collation);
             case Expression.Array(List<Expression> elements) -> resolver.array(bindAll(elements));
@@ -172,8 +174,13 @@ final class ExpressionBinder {
     }
 
     /** A cast to {@code regclass} or its like turns a name into an OID, and an OID into a name. */
-    private Expr castToName(Expression operand, String type) {
-        Expr value = bind(operand);
+    Expr castToName(Expr value, String type) {
+        if (type.equals("regproc")
+                && value instanceof Expr.Literal(Datum.Bytes name, SqlType _)
+                && PostgresCatalog.overloads(name.text().replace("pg_catalog.", ""))
+                        .isEmpty()) {
+            throw new SqlException(SqlState.UNDEFINED_FUNCTION, "function \"" + name.text() + "\" does not exist");
+        }
         boolean isNumber = value.type().kind().category() == 'N';
         String macro = (isNumber ? "oid::" : "text::") + type;
         return expand(

@@ -65,7 +65,12 @@ final class FromBinder {
 
     private Input relation(Name name, boolean only) {
         CommonTable table = name.schema() == null ? scope.table(name.name()) : null;
-        return table != null ? table.reference() : new Relations(context).scan(name, only);
+        if (table != null) {
+            return table.reference();
+        }
+        Input relation = new Relations(context).scan(name, only);
+        context.rows.noteRelation(relation);
+        return relation;
     }
 
     private Input derived(From.Derived derived, Scope visible) {

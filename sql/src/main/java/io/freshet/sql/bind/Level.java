@@ -30,6 +30,9 @@ final class Level {
     /** Subqueries that are written alike give the same value, which lets one in the select list match a GROUP BY. */
     private final Map<List<Object>, Expr> subqueries = new HashMap<>();
 
+    /** How many aggregate calls have been filed here, equal ones included. */
+    int aggregateCalls;
+
     final Windows windows = new Windows();
     final SetCalls sets = new SetCalls();
 

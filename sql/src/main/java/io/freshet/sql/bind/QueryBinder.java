@@ -17,6 +17,7 @@ import io.freshet.sql.ast.Query;
 import io.freshet.sql.rel.ColumnIds;
 import io.freshet.sql.rel.Conditions;
 import io.freshet.sql.rel.Lists;
+import io.freshet.sql.rel.Recursion;
 import io.freshet.sql.rel.Rel;
 import io.freshet.sql.rel.SetOperations;
 import io.freshet.sql.rel.Sort;
@@ -53,7 +54,15 @@ final class QueryBinder {
         }
         Expr offset = count(query.offset(), "OFFSET", SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE, scope);
         Expr limit = count(query.limit(), "LIMIT", SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE, scope);
-        Selection cut = new Selection(body.rel(), body.fields(), body.order(), offset, limit);
+        Rel rel = body.rel();
+        if (query.order().isEmpty()
+                && limit instanceof Expr.Literal(Datum.Word(long most), SqlType _)
+                && offset instanceof Expr.Literal(Datum skipped, SqlType _)) {
+            long rows = Math.min(most, Recursion.MAX_ROUNDS)
+                    + (skipped.isNull() ? 0 : Math.min(skipped.word(), Recursion.MAX_ROUNDS));
+            rel = Recursion.stoppedAfter(rows, rel, body.order(), context.ids);
+        }
+        Selection cut = new Selection(rel, body.fields(), body.order(), offset, limit);
         return query.withTies() ? cut.withTies(query.order().size(), context) : cut;
     }
 

@@ -4,6 +4,7 @@ import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
+import io.freshet.expr.PostgresCatalog;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.Plan;
@@ -43,6 +44,9 @@ final class Relations {
             context.requireSession(name.toString());
             Plan scan = new Plan.SystemScan(schema, name.name(), List.of(), ColumnDef.types(system.get()));
             return input(schema, name.name(), scan, system.get());
+        }
+        if (PostgresCatalog.hasRelation(schema, name.name()) && findView(name).isEmpty()) {
+            throw SqlException.unsupported("the system relation " + name);
         }
         return findView(name).map(this::scan).orElseGet(() -> scan(table(name), only));
     }

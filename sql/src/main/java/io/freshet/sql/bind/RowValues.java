@@ -64,7 +64,7 @@ final class RowValues {
         }
         return context.rows
                 .scalar(range)
-                .orElseGet(() -> context.rows.unlessPadded(range.fields(), form.apply(range.fields())));
+                .orElseGet(() -> context.rows.unlessPadded(range.fields(), form.apply(context.rows.fieldsOf(range))));
     }
 
     private Namespace.@Nullable Range range(Expression value) {

@@ -44,6 +44,9 @@ record Scope(@Nullable Scope parent, Level level, Namespace names, Map<String, C
             return field.value();
         }
 
+        if (name.matches("ctid|tableoid|[xc](min|max)")) {
+            throw SqlException.unsupported("the system column " + name);
+        }
         String written = qualifier.isEmpty() ? "\"" + name + "\"" : qualifier.getLast() + "." + name;
         throw new SqlException(SqlState.UNDEFINED_COLUMN, "column " + written + " does not exist");
     }

@@ -92,8 +92,11 @@ final class SelectBinder {
         }
         rel = windows.over(rel, Lists.concat(results, arrays), arrival, context);
         arrival = Orders.then(windows.order(), arrival);
-        if (!distinctOn.isEmpty() && !sets.isEmpty() && !sortsByAny(sets.values(), distinctOn, order)) {
-            // PostgreSQL expands after it has sorted, unless it sorts by what the functions give.
+        if (!distinctOn.isEmpty()
+                && !sets.isEmpty()
+                && !order.isEmpty()
+                && !sortsByAny(sets.values(), distinctOn, order)) {
+            // With an ORDER BY, PostgreSQL expands last, unless it sorts by what the functions give.
             Rel sortable = context.subqueries.attach(rel, Lists.concat(distinctOn, Lists.map(order, Sort::value)));
             Selection firsts = firstOfEach(
                     sortable,

@@ -95,8 +95,8 @@ public final class StatementBinder {
             }
             order.add(sort.at(outputs.indexOf(sort.value())));
         }
-        Plan plan =
-                selection.rel().project(outputs, context.ids.freshFor(outputs)).toPlan();
+        Plan plan = FailingConstants.checked(
+                selection.rel().project(outputs, context.ids.freshFor(outputs)).toPlan());
         List<ColumnDef> columns = Lists.map(selection.fields(), Field::toColumn);
         return new Bound.Select(columns, plan, order, selection.offset(), selection.limit());
     }

@@ -40,6 +40,9 @@ final class TableFunctions {
     }
 
     Input bind(From.TableFunction call) {
+        if (!call.types().isEmpty()) {
+            return JsonRecords.bind(call, context, scope);
+        }
         Name name = call.name();
         String schema = Objects.requireNonNullElse(name.schema(), Relations.SYSTEM_SCHEMA);
         Optional<SystemObjects.TableFunction> function = context.environment

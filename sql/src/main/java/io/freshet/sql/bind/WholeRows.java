@@ -20,6 +20,8 @@ final class WholeRows {
     /** Each FROM item's columns, and those of them that are never NULL in it. */
     private final Map<List<Expr>, List<Expr>> required = new HashMap<>();
 
+    private final Map<List<Expr>, List<Field>> relations = new HashMap<>();
+
     /** The columns that an outer join may fill with NULLs. */
     private final BitSet padded = new BitSet();
 
@@ -31,6 +33,15 @@ final class WholeRows {
         required.put(
                 values,
                 values.stream().filter(value -> !item.rel().mayBeNull(value)).toList());
+    }
+
+    void noteRelation(Input relation) {
+        relations.put(Field.values(relation.names().fields()), relation.names().fields());
+    }
+
+    /** The fields of an item's row. Those of a table or view keep their own names, whatever its alias calls them. */
+    List<Field> fieldsOf(Namespace.Range range) {
+        return relations.getOrDefault(Field.values(range.fields()), range.fields());
     }
 
     void noteJoin(From.Side keeps, Rel left, Rel right) {

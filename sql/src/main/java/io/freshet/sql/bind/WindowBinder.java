@@ -71,6 +71,7 @@ final class WindowBinder {
                 return new AggregateBinder(context, scope, expressions)
                         .express(
                                 call,
+                                new RowValues(context, scope, expressions).arguments(call),
                                 aggregate ->
                                         add(framed.window(), new WindowCall.Aggregated(aggregate, framed.frame())));
             }

@@ -1,6 +1,7 @@
 package io.freshet.sql.rel;
 
 import io.freshet.core.SqlException;
+import io.freshet.expr.Comparison;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Expr.Column;
 import io.freshet.expr.Exprs;
@@ -11,6 +12,9 @@ import java.util.List;
 
 /** Builds a recursive query, if its step is one whose fixed point is what PostgreSQL's iteration gives. */
 public final class Recursion {
+    /** The dataflow's limit. */
+    public static final long MAX_ROUNDS = 100_000;
+
     private Recursion() {}
 
     /** The query's rows. Unless they are {@code distinct}, each is followed by the number of the round that gave it. */
@@ -75,5 +79,49 @@ public final class Recursion {
             }
             case Step step -> step.inputs().stream().mapToInt(Recursion::scans).sum();
         };
+    }
+
+    /**
+     * The tree, with a recursion under its projections stopped once it has given this many rows. Each round gives one at
+     * least, so a LIMIT ends a recursion that has no end of its own.
+     */
+    public static Rel stoppedAfter(long rows, Rel rel, List<Sort> order, ColumnIds ids) {
+        return switch (rel.step()) {
+            case Step _ when rows >= MAX_ROUNDS -> rel;
+            case Step.Project(Rel input, List<Expr> values) -> {
+                List<Sort> below = Lists.map(
+                        order,
+                        sort -> sort.map(key -> rel.columns().contains(key)
+                                ? values.get(rel.columns().indexOf(key))
+                                : key));
+                yield stoppedAfter(rows, input, below, ids).project(values, rel.columns());
+            }
+            case Step.Recursive(Rel base, Rel step, boolean distinct)
+            when !distinct && order.equals(byRound(rel)) ->
+                Rel.of(
+                        new Step.Recursive(
+                                base,
+                                step.filter(new Expr.Compare(
+                                        Comparison.LESS, step.columns().getLast(), Exprs.int8(rows))),
+                                false),
+                        rel.columns());
+            case Step.Recursive(Rel base, Rel step, boolean distinct)
+            when distinct && order.isEmpty() && onlyProjects(step) -> {
+                Rel all = of(base, step, false, ids);
+                yield stoppedAfter(rows, all, byRound(all), ids)
+                        .aggregate(all.columns().subList(0, rel.columns().size()), List.of(), rel.columns());
+            }
+            default -> rel;
+        };
+    }
+
+    private static List<Sort> byRound(Rel recursion) {
+        return List.of(new Sort(recursion.columns().getLast(), false, false));
+    }
+
+    private static boolean onlyProjects(Rel rel) {
+        return rel.step() instanceof Step.Project project
+                ? onlyProjects(project.input())
+                : rel.step() instanceof Step.Leaf;
     }
 }

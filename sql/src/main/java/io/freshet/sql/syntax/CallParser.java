@@ -13,6 +13,7 @@ import io.freshet.sql.syntax.Token.Kind;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -50,9 +51,33 @@ final class CallParser {
                     "json_scalar",
                     "json_serialize",
                     "json_object" -> throw SqlException.unsupported("the SQL/JSON function " + name.name());
+            case "normalize" -> special(name, this::normalize);
+            case "treat" -> throw SqlException.unsupported("TREAT");
             case "make_interval" -> special(name, this::intervalFields);
-            default -> general(name);
+            default -> {
+                refuseSpecialSyntax(name);
+                yield general(name);
+            }
         };
+    }
+
+    /** These have a grammar of their own, so their arguments can't be read. */
+    static void refuseSpecialSyntax(Name function) {
+        if (function.name().matches("json_table|xml(concat|element|exists|forest|parse|pi|root|serialize|table)")) {
+            throw SqlException.unsupported("the function " + function.name());
+        }
+    }
+
+    private List<Expression> normalize() {
+        Expression text = expressions.expression();
+        return in.accept(",") ? List.of(text, new Expression.Text(normalForm(in))) : List.of(text);
+    }
+
+    static String normalForm(Tokens in) {
+        if (!in.peek().syntax().matches("nfk?[cd]")) {
+            throw in.syntaxError();
+        }
+        return in.label().toUpperCase(Locale.ROOT);
     }
 
     private Expression special(Name name, Supplier<List<Expression>> arguments) {
@@ -72,10 +97,13 @@ final class CallParser {
     }
 
     private List<Expression> substring() {
-        if (in.peek(1).is("similar") && !in.peek(2).is("to")) {
-            throw SqlException.unsupported("SUBSTRING ... SIMILAR");
-        }
         List<Expression> arguments = expressions.list();
+        if (in.accept("similar")) {
+            arguments.add(expressions.expression());
+            in.expect("escape");
+            arguments.add(expressions.expression());
+            return arguments;
+        }
         Expression length = expressions.after("for");
         Expression start = expressions.after("from");
         if (length == null) {
@@ -140,7 +168,7 @@ final class CallParser {
 
     private Expression general(Name name) {
         in.expect("(");
-        in.refuse("variadic");
+
         boolean star = in.accept("*");
         boolean distinct = !star && in.accept("distinct");
         boolean quantified = distinct || (!star && in.accept("all"));

@@ -5,6 +5,8 @@ import io.freshet.core.SqlState;
 import io.freshet.expr.value.Utf8;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Decodes the backslash escapes of an {@code E'...'} string. Octal and hex escapes are bytes of its UTF-8. */
 final class Escapes {
@@ -23,6 +25,25 @@ final class Escapes {
         }
         byte[] utf8 = escapes.out.toByteArray();
         return Utf8.decode(utf8, 0, utf8.length);
+    }
+
+    /** The text of a {@code U&'...'} string, which has escapes of four hex digits, or of a plus and six. */
+    static String decodeUnicode(String raw, char escape) {
+        String mark = Pattern.quote(String.valueOf(escape));
+        return decode(Pattern.compile(mark + "(?:(\\p{XDigit}{4})|\\+(\\p{XDigit}{6})|(" + mark + "))?|['\\\\]")
+                .matcher(raw)
+                .replaceAll(match -> {
+                    if (match.group().equals(String.valueOf(escape))) {
+                        throw new SqlException(SqlState.SYNTAX_ERROR, "invalid Unicode escape");
+                    }
+                    return Matcher.quoteReplacement(
+                            match.group(1) != null
+                                    ? "\\u" + match.group(1)
+                                    : match.group(2) != null
+                                            ? "\\U00" + match.group(2)
+                                            : "\\u%04x".formatted((int)
+                                                    match.group().charAt(0)));
+                }));
     }
 
     private void next() {

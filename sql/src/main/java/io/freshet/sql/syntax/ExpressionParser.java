@@ -158,7 +158,11 @@ final class ExpressionParser {
             test = new Expression.IsTruth(operand, null);
         } else if (in.sees("true") || in.sees("false")) {
             test = new Expression.IsTruth(operand, in.next().is("true"));
-        } else if (in.sees("json") || in.sees("document") || in.sees("normalized")) {
+        } else if (in.sees("normalized") || in.peek(1).is("normalized")) {
+            String form = in.sees("normalized") ? "NFC" : CallParser.normalForm(in);
+            in.expect("normalized");
+            test = Call.of("is_normalized", List.of(operand, new Expression.Text(form)));
+        } else if (in.sees("json") || in.sees("document")) {
             throw SqlException.unsupported("IS " + in.label().toUpperCase(Locale.ROOT));
         } else {
             throw in.syntaxError();

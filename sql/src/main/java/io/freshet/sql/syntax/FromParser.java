@@ -5,6 +5,8 @@ import io.freshet.sql.ast.Expression;
 import io.freshet.sql.ast.From;
 import io.freshet.sql.ast.From.Side;
 import io.freshet.sql.ast.Name;
+import io.freshet.sql.ast.TypeName;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -109,9 +111,12 @@ final class FromParser {
         boolean only = in.accept("only");
         Name name = only && in.sees("(") ? in.parenthesized(in::qualifiedName) : in.qualifiedName();
         if (lateral || in.sees("(")) {
+            CallParser.refuseSpecialSyntax(name);
             List<Expression> arguments = in.parenthesized(() -> in.sees(")") ? List.of() : expressions.list());
-            return new From.TableFunction(name, arguments, in.accept("with", "ordinality"), functionAlias());
+            return function(name, arguments, in.accept("with", "ordinality"));
         }
+        // The tables that inherit from it, which are read anyway.
+        in.accept("*");
         if (!only) {
             in.accept("*");
         }
@@ -120,15 +125,25 @@ final class FromParser {
         return relation;
     }
 
-    private From.@Nullable Alias functionAlias() {
-        int open = in.sees("as") ? 2 : 1;
-        if (in.peek(open).is("(")
+    /** The alias of a function may give its columns' types. */
+    private From function(Name name, List<Expression> arguments, boolean withOrdinality) {
+        int open = (in.sees("as") ? 1 : 0) + (in.sees("as", "(") ? 0 : 1);
+        if (!(in.peek(open).is("(")
                 && in.peek(open + 1).isName()
-                && in.peek(open + 2).kind() == Token.Kind.WORD
-                && (open == 2 || in.peek().isName())) {
-            throw SqlException.unsupported("a column definition list");
+                && in.peek(open + 2).isLabel()
+                && (in.sees("as") || in.peek().isName()))) {
+            return new From.TableFunction(name, arguments, withOrdinality, alias(), List.of());
         }
-        return alias();
+        in.accept("as");
+        String alias = in.sees("(") ? name.name() : in.name();
+        List<String> columns = new ArrayList<>();
+        List<TypeName> types = in.parenthesizedList(() -> {
+            columns.add(in.name());
+            TypeName type = new TypeParser(in).type();
+            in.refuse("collate");
+            return type;
+        });
+        return new From.TableFunction(name, arguments, withOrdinality, new From.Alias(alias, columns), types);
     }
 
     private From.@Nullable Alias alias() {

@@ -55,6 +55,9 @@ final class Lexer {
             dollar();
         } else if (OPERATOR_CHARACTERS.indexOf(c) >= 0) {
             add(Kind.OPERATOR, operator(), start);
+        } else if (text.startsWith(":=", at)) {
+            at += 2;
+            add(Kind.OPERATOR, "=>", start);
         } else {
             at += c == ':' && peek(1) == ':' ? 2 : 1;
             add(Kind.PUNCTUATION, text.substring(start, at), start);
@@ -73,7 +76,14 @@ final class Lexer {
             throw SqlException.unsupported("a bit string");
         }
         if (prefix == 'u' && peek(1) == '&' && (peek(2) == '\'' || peek(2) == '"')) {
-            throw SqlException.unsupported("U& quoting");
+            at += 2;
+            Kind kind = peek(0) == '"' ? Kind.QUOTED_NAME : Kind.STRING;
+            String raw = kind == Kind.STRING
+                    ? string(false)
+                    : quoted('"', false, "quoted identifier").replace("\"\"", "\"");
+            String value = Escapes.decodeUnicode(raw, unicodeEscape());
+            add(kind, kind == Kind.STRING ? value : truncate(value), start);
+            return;
         }
         while (startsName(peek(0)) || isDigit(peek(0)) || peek(0) == '$') {
             at++;
@@ -84,6 +94,23 @@ final class Lexer {
             folded[i] = c >= 'A' && c <= 'Z' ? (char) (c + ('a' - 'A')) : c;
         }
         add(Kind.WORD, truncate(new String(folded)), start);
+    }
+
+    /** The character that a UESCAPE clause names, or the backslash. */
+    private char unicodeEscape() {
+        int end = at;
+        skipSpace();
+        if (!text.regionMatches(true, at, "uescape", 0, "uescape".length())) {
+            at = end;
+            return '\\';
+        }
+        at += "uescape".length();
+        skipSpace();
+        String escape = peek(0) == '\'' ? string(false) : "";
+        if (!escape.matches("[!-~&&[^\\p{XDigit}+'\"]]")) {
+            throw error("invalid Unicode escape character");
+        }
+        return escape.charAt(0);
     }
 
     private String quotedName() {

@@ -38,6 +38,9 @@ final class OperandParser {
 
     private Expression word() {
         Token word = in.peek();
+        in.refuse("variadic");
+        in.refuse("collation", "for");
+        in.refuse("system_user");
         if (in.acceptAny("true", "false")) {
             return new Expression.Truth(word.is("true"));
         } else if (in.accept("null")) {

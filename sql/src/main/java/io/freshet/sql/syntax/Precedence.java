@@ -35,7 +35,10 @@ enum Precedence {
             case "at" -> second.is("time") || second.is("local") ? AT_TIME_ZONE : NONE;
             case "collate" -> COLLATE;
             case "::", "[" -> CAST;
-            default -> first.kind() == Token.Kind.OPERATOR ? OTHER : isMembership(first) ? MEMBERSHIP : NONE;
+            default ->
+                first.kind() == Token.Kind.OPERATOR
+                        ? OTHER
+                        : isMembership(first) && (!first.is("similar") || second.is("to")) ? MEMBERSHIP : NONE;
         };
     }
 

@@ -1,0 +1,88 @@
+package io.freshet.sql.bind;
+
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
+import io.freshet.expr.TypeKind;
+import io.freshet.expr.eval.Bindings;
+import io.freshet.expr.eval.Evaluator;
+import io.freshet.plan.Plan;
+import java.util.stream.Stream;
+
+/**
+ * PostgreSQL's planner computes constants, so {@code 1 / 0} fails a query even if no row needs it. This raises the same
+ * error where that is certain: for arithmetic and casts to numbers, in a query's results and in its conditions on tables.
+ */
+final class FailingConstants {
+    private FailingConstants() {}
+
+    static Plan checked(Plan plan) {
+        boolean plain = plan.inputs().stream().allMatch(FailingConstants::isPlain);
+        if (plan instanceof Plan.Project project) {
+            project.outputs().forEach(output -> check(output, plain));
+        }
+        for (Plan node = plan;
+                plain && node.inputs().size() == 1;
+                node = node.inputs().getFirst()) {
+            if (node instanceof Plan.Filter filter) {
+                check(filter.predicate(), true);
+            }
+        }
+        return plan;
+    }
+
+    /** Whether no column of it can be a constant that PostgreSQL would put in the column's place. */
+    private static boolean isPlain(Plan plan) {
+        return switch (plan) {
+            case Plan.TableScan _, Plan.ViewScan _ -> true;
+            case Plan.Filter(Plan input, Expr predicate) -> !predicate.equals(Exprs.FALSE) && isPlain(input);
+            case Plan.Join _ -> plan.inputs().stream().allMatch(FailingConstants::isPlain);
+            default -> false;
+        };
+    }
+
+    /** Passes over whatever an earlier operand might make the planner drop. */
+    private static void check(Expr expr, boolean plain) {
+        if (expr instanceof Expr.Case choice) {
+            for (Expr.When branch : choice.branches()) {
+                check(branch.condition(), plain);
+                if (!plain || !varies(branch.condition())) {
+                    return;
+                }
+                check(branch.result(), true);
+            }
+            check(choice.otherwise(), plain);
+            return;
+        }
+        boolean lazy = expr instanceof Expr.Coalesce || expr instanceof Expr.And || expr instanceof Expr.Or;
+        for (Expr child : expr.children()) {
+            check(child, plain);
+            if (lazy && !(plain && varies(child))) {
+                return;
+            }
+        }
+        if (isArithmetic(expr) && expr.children().stream().allMatch(Expr.Literal.class::isInstance)) {
+            Evaluator.compile(expr).value(Bindings.NONE);
+        }
+    }
+
+    private static boolean varies(Expr expr) {
+        return switch (expr) {
+            case Expr.Column _ -> true;
+            case Expr.Compare _, Expr.Cast _, Expr.Not _, Expr.IsNull _ ->
+                expr.children().stream().anyMatch(FailingConstants::varies)
+                        && expr.children().stream().allMatch(part -> part instanceof Expr.Literal || varies(part));
+            default -> false;
+        };
+    }
+
+    private static boolean isArithmetic(Expr expr) {
+        return (expr instanceof Expr.Cast
+                        || (expr instanceof Expr.Call call && !call.name().startsWith("$")))
+                && Stream.concat(Stream.of(expr), expr.children().stream())
+                        .map(part -> part.type().kind())
+                        .allMatch(kind -> kind.isInteger()
+                                || kind.isFloat()
+                                || kind == TypeKind.NUMERIC
+                                || (expr instanceof Expr.Cast && kind == TypeKind.TEXT));
+    }
+}

@@ -1,0 +1,72 @@
+package io.freshet.sql.bind;
+
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeKind;
+import io.freshet.expr.resolve.CastContext;
+import io.freshet.expr.resolve.Resolver;
+import io.freshet.sql.ast.Expression;
+import io.freshet.sql.ast.From;
+import io.freshet.sql.ast.Name;
+import io.freshet.sql.rel.Conditions;
+import io.freshet.sql.rel.Rel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** {@code json_to_record} and its like, written as a query over the fields of each object. */
+final class JsonRecords {
+    private static final Pattern FUNCTION = Pattern.compile("(jsonb?)_to_record(set)?");
+
+    private JsonRecords() {}
+
+    /** Binds a function that has a column definition list. */
+    static Input bind(From.TableFunction call, Context context, Scope scope) {
+        Matcher function = FUNCTION.matcher(call.name().name());
+        From.Alias alias = call.alias();
+        if (!function.matches() || call.withOrdinality() || call.arguments().size() != 1 || alias == null) {
+            throw SqlException.unsupported("a column definition list for " + call.name() + "()");
+        }
+        Relations.requireDistinct(alias.columns());
+        Resolver resolver = context.resolver;
+        String json = function.group(1);
+        Input objects = new TableFunctions(context, scope)
+                .bind(
+                        function.group(2) != null
+                                ? rowsOf(json + "_array_elements", call.arguments())
+                                : rowsOf(json, call.arguments()));
+        Expr object = objects.names().fields().getFirst().value();
+        Expr notObject =
+                resolver.operator("<>", resolver.function(json + "_typeof", List.of(object)), Exprs.text("object"));
+        Expr failure =
+                Resolver.raise(SqlState.INVALID_PARAMETER_VALUE, call.name() + " needs objects", SqlType.BOOLEAN);
+        List<Expr> values = new ArrayList<>();
+        for (String column : alias.columns()) {
+            values.add(field(object, column, context.databases.type(call.types().get(values.size())), resolver));
+        }
+        Rel rows = objects.rel().filter(Conditions.choose(notObject, failure, Exprs.TRUE, SqlType.BOOLEAN));
+        return Selection.ordered(rows, Field.zip(alias.columns(), values), objects.order())
+                .toInput(context, alias.name());
+    }
+
+    private static From.TableFunction rowsOf(String function, List<Expression> arguments) {
+        return new From.TableFunction(new Name(null, function), arguments, false, null, List.of());
+    }
+
+    /** A field is read from its text, as a value that is stored is. */
+    private static Expr field(Expr object, String name, SqlType type, Resolver resolver) {
+        if (type.isArray()) {
+            throw SqlException.unsupported("an array in a column definition list");
+        }
+        Expr text = resolver.operator("->>", object, Exprs.text(name));
+        if (type.kind() != TypeKind.JSON && type.kind() != TypeKind.JSONB) {
+            return resolver.cast(text, type, type.kind().isString() ? CastContext.ASSIGNMENT : CastContext.EXPLICIT);
+        }
+        Expr document = resolver.cast(resolver.operator("->", object, Exprs.text(name)), type, CastContext.EXPLICIT);
+        return Conditions.choose(Conditions.isNotNull(text), document, Exprs.nullOf(type), type);
+    }
+}
