@@ -132,15 +132,23 @@ public final class Subscriber extends Client implements Meter.Waiter {
         };
     }
 
-    /** A notice names no frontier. It is about the last that was closed or, if no other notice follows, perhaps the next. */
+    /** A notice names no frontier. It is about the last that was closed, unless a later one comes next. */
     private void passOnLags(Feed.Update update) {
         ReportedLag.Route by = route == Route.HTTP ? ReportedLag.Route.HTTP_EVENT : ReportedLag.Route.SQL_NOTICE;
         for (int i = 0; i < update.lags().size(); i++) {
             Feed.Lag lag = update.lags().get(i);
-            Frontier latest = i == update.lags().size() - 1 ? update.frontier() : frontier;
+            boolean mayBeOfLater =
+                    i == update.lags().size() - 1 && !update.frontier().equals(frontier);
             context.judge()
                     .told(new ReportedLag(
-                            label(), by, view.name(), frontier, latest, lag.millis(), lag.notBefore(), lag.notAfter()));
+                            label(),
+                            by,
+                            view.name(),
+                            frontier,
+                            mayBeOfLater,
+                            lag.millis(),
+                            lag.notBefore(),
+                            lag.notAfter()));
         }
     }
 

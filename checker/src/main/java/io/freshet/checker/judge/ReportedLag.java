@@ -5,7 +5,7 @@ import io.freshet.checker.model.Frontier;
 /**
  * How old a client was told that a frontier is.
  *
- * @param orUpTo the same frontier, or if the report may be about a later one, the latest
+ * @param mayBeOfLater whether the view may have gone on from the frontier, by however much
  * @param notBefore the earliest monotonic time at which the gateway can have measured it
  * @param notAfter the latest
  */
@@ -14,7 +14,7 @@ public record ReportedLag(
         Route route,
         String view,
         Frontier frontier,
-        Frontier orUpTo,
+        boolean mayBeOfLater,
         long millis,
         long notBefore,
         long notAfter) {

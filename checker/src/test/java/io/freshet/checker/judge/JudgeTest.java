@@ -166,14 +166,7 @@ class JudgeTest {
         commit("orders");
         long later = System.nanoTime() + Duration.ofSeconds(30).toNanos();
         judge.told(new ReportedLag(
-                "test",
-                ReportedLag.Route.CATALOG,
-                "v",
-                Frontier.parse(frontier),
-                Frontier.parse(frontier),
-                millis,
-                later,
-                later));
+                "test", ReportedLag.Route.CATALOG, "v", Frontier.parse(frontier), false, millis, later, later));
         assertThat(broken()).isEqualTo(isRight ? Set.of() : Set.of(Promise.TRUE_LAG));
     }
 
