@@ -25,6 +25,10 @@
       <artifactId>icu4j</artifactId>
     </dependency>
     <dependency>
+      <groupId>joda-time</groupId>
+      <artifactId>joda-time</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.freshet</groupId>
       <artifactId>freshet-testkit</artifactId>
       <version>${project.version}</version>

@@ -33,18 +33,29 @@ public record Collation(String name, Order order, Letters letters, boolean deter
      * @param locale ICU's name for it, or the name of one of the C library's tables
      * @param rules ICU's further rules, or none
      * @param unicode the version of Unicode that the server's ICU knows, times ten; 0 for the newest
+     * @param disputed the characters that the server puts elsewhere, as a set in ICU's notation; or empty
      */
-    public record Order(Provider provider, String locale, String rules, int unicode) {
+    public record Order(Provider provider, String locale, String rules, int unicode, String disputed) {
         public static final Order BYTES = of(Provider.C);
+        public static final Order UNKNOWN = of(Provider.UNKNOWN);
 
         public static Order of(Provider provider) {
-            return new Order(provider, "", "", 0);
+            return of(provider, "", "", 0);
+        }
+
+        public static Order of(Provider provider, String locale, String rules, int unicode) {
+            return new Order(provider, locale, rules, unicode, "");
+        }
+
+        public Order disputing(String characters) {
+            return new Order(provider, locale, rules, unicode, characters);
         }
     }
 
     /** @param unicode the version of Unicode that the server knows, times ten; 0 for the newest */
     public record Letters(Provider provider, String locale, int unicode) {
         public static final Letters ASCII = of(Provider.C);
+        public static final Letters UNKNOWN = of(Provider.UNKNOWN);
 
         public static Letters of(Provider provider) {
             return new Letters(provider, "", 0);
@@ -59,6 +70,14 @@ public record Collation(String name, Order order, Letters letters, boolean deter
     /** Refuses what depends on an order that isn't known. */
     public void requireOrder() {
         require(order.provider, "the order of text");
+    }
+
+    /** The error for ordering a string that holds one of the disputed characters. */
+    public SqlException dispute(String character) {
+        return refusal(
+                SqlState.FEATURE_NOT_SUPPORTED,
+                "ordering text that holds \"" + character + "\" under collation \"" + name
+                        + "\" is not supported, because the server's library puts that character elsewhere than Freshet's");
     }
 
     /** Refuses what depends on letters that aren't known. */

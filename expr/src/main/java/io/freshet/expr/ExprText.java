@@ -26,7 +26,8 @@ public final class ExprText {
             case Expr.Now _ -> "now()";
             case Expr.Cast cast -> text(cast.operand());
             case Expr.Call call
-            when call.name().equals(Exprs.KEY) -> text(call.arguments().getFirst());
+            when call.name().equals(Exprs.KEY) || call.name().equals(Exprs.ORDERED) ->
+                text(call.arguments().getFirst());
             case Expr.Call call
             when call.arguments().size() == 2
                     && !Character.isJavaIdentifierStart(call.name().charAt(0)) -> infix(call, call.name());

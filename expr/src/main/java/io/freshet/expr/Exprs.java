@@ -18,6 +18,8 @@ public final class Exprs {
     /** The name of the call that {@link #key} makes. */
     public static final String KEY = "$key";
 
+    /** The name of the call that {@link #ordered} makes. */
+    public static final String ORDERED = "$ordered";
     /** The name of the call that {@link #errorOf} makes. */
     public static final String ERROR_OF = "$error_of";
 
@@ -57,6 +59,13 @@ public final class Exprs {
     /** Under a nondeterministic collation the key is not a string, but bytes that have the strings' order. */
     private static SqlType keyType(SqlType type) {
         return type.collation().deterministic() ? type : type.isArray() ? SqlType.BYTEA.array() : SqlType.BYTEA;
+    }
+
+    /** A value to sort or compare by: itself, but an ERROR if its place in the order may not be the one that it has upstream. */
+    public static Expr ordered(Expr value) {
+        return value.type().orderingCollation().order().disputed().isEmpty()
+                ? value
+                : new Expr.Call(ORDERED, List.of(value), value.type());
     }
 
     /** The message of the ERROR that an expression gives, or NULL if it gives none. This itself never fails. */

@@ -262,7 +262,12 @@ public record SqlType(
             throw refusal("ordering");
         }
         requireEquality();
-        (scalar().kind == TypeKind.JSONB ? databaseCollation() : collation()).requireOrder();
+        orderingCollation().requireOrder();
+    }
+
+    /** The collation that orders the strings in a value. */
+    public Collation orderingCollation() {
+        return scalar().kind == TypeKind.JSONB ? databaseCollation() : collation();
     }
 
     /** The error for doing something, such as "ordering", with a type of which Freshet has only the text. */

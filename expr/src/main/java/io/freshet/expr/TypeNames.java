@@ -130,9 +130,15 @@ final class TypeNames {
         return value;
     }
 
+    private static String written(TypeDetail.Named type) {
+        return type instanceof TypeDetail.Opaque || type.name().matches("[a-z_][a-z0-9_]*")
+                ? type.name()
+                : '"' + type.name().replace("\"", "\"\"") + '"';
+    }
+
     static String format(SqlType type) {
         String name = type.detail() instanceof TypeDetail.Named named
-                ? named.name()
+                ? written(named)
                 : type.kind().sqlName();
         if (type.isArray()) {
             return type.elementType() + "[]";

@@ -3,6 +3,7 @@ package io.freshet.plan;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.resolve.Zoning;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,15 @@ public record ColumnDef(
         return columns.stream().map(ColumnDef::type).toList();
     }
 
+    /** The columns as they are read and written in a time zone, where null is UTC. */
+    public static List<ColumnDef> inZone(@Nullable String zone, List<ColumnDef> columns) {
+        return zone == null
+                ? columns
+                : columns.stream()
+                        .map(column -> of(column.name, column.type.inZone(zone)))
+                        .toList();
+    }
+
     /** The place of the first column with this name, or -1. */
     public static int indexOf(List<ColumnDef> columns, String name) {
         for (int i = 0; i < columns.size(); i++) {
@@ -36,8 +46,8 @@ public record ColumnDef(
         return -1;
     }
 
-    /** The value that the column gets when a write gives it none. */
-    public Expr defaultOrNull() {
-        return defaultValue == null ? Exprs.nullOf(type) : defaultValue;
+    /** The value that the column gets when a write gives it none, in the writer's time zone, where null is UTC. */
+    public Expr defaultOrNull(@Nullable String zone) {
+        return defaultValue == null ? Exprs.nullOf(type) : Zoning.moveTo(zone, defaultValue);
     }
 }

@@ -1,8 +1,10 @@
 package io.freshet.sql;
 
 import io.freshet.expr.SqlType;
+import io.freshet.plan.Catalog;
 import io.freshet.sql.ast.Parsed;
 import io.freshet.sql.ast.Template;
+import io.freshet.sql.ast.TypeName;
 import io.freshet.sql.bind.StatementBinder;
 import io.freshet.sql.bound.Environment;
 import io.freshet.sql.bound.Prepared;
@@ -35,6 +37,11 @@ public final class Sql {
      */
     public static Prepared bind(Parsed parsed, Environment environment, List<SqlType> declared) {
         return StatementBinder.bind(parsed, environment, declared);
+    }
+
+    /** A type that is built in, or that a followed database defines. */
+    public static SqlType type(TypeName name, Catalog catalog) {
+        return StatementBinder.type(name, catalog);
     }
 
     /**

@@ -234,10 +234,10 @@ public final class PostgresServer implements AutoCloseable {
         command.add(PostgresPrograms.find(program).toString());
         command.add("--pgdata=" + data);
         command.addAll(List.of(arguments));
-        Process process = new ProcessBuilder(command)
-                .directory(folder.toFile())
-                .redirectErrorStream(true)
-                .start();
+        ProcessBuilder builder = new ProcessBuilder(command);
+        builder.environment().put("LOCPATH", Locales.FOLDER.toString());
+        Process process =
+                builder.directory(folder.toFile()).redirectErrorStream(true).start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
         if (process.onExit().join().exitValue() != 0) {
             String serverLog = Files.exists(log()) ? Files.readString(log()) : "";

@@ -304,7 +304,7 @@ final class ClientTargets {
 
         private List<RowBatch> load(CopyOptions chosen, List<byte[]> pieces) {
             List<RowBatch> rows = new ArrayList<>();
-            passes(() -> rows.add(new CopyLoader(table, List.of(0, 1, 2, 3), chosen, 0).read(pieces, true)));
+            passes(() -> rows.add(new CopyLoader(table, List.of(0, 1, 2, 3), chosen, 0, null).read(pieces, true)));
             return rows;
         }
     }

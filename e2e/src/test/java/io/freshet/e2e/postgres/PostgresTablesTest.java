@@ -236,10 +236,8 @@ class PostgresTablesTest {
             servers.standby().set("hot_standby_feedback", "off");
             assertThatThrownBy(() -> run(create))
                     .hasMessageStartingWith("55000")
-                    .hasMessageContainingAll(
-                            "hot_standby_feedback = on",
-                            "\"t\".\"p\" has the type public.pair",
-                            "\"keyless\" has no primary key");
+                    .hasMessageContainingAll("hot_standby_feedback = on", "\"keyless\" has no primary key");
+
             servers.standby().set("hot_standby_feedback", "on");
             assertThatThrownBy(() -> run(create.replace(PostgresCluster.PASSWORD, "wrong")))
                     .hasMessageContainingAll("08006", "password authentication failed");

@@ -1,15 +1,18 @@
 package io.freshet.expr.function;
 
+import com.ibm.icu.text.UnicodeSet;
 import io.freshet.core.Check;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.expr.Collation;
 import io.freshet.expr.Datum;
+import io.freshet.expr.Exprs;
 import io.freshet.expr.TypeDetail;
 import io.freshet.expr.value.ArrayValues;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Functions on the enums and composites that a followed database defines. */
+/** Functions on the enums, composites and collations that a followed database defines. */
 public final class FollowedTypeFunctions {
     /** Whether each field of a composite is NULL, read from its text. */
     public static final String NULL_FIELDS = "$null_fields";
@@ -26,7 +29,19 @@ public final class FollowedTypeFunctions {
             int end = a.isNull(1) ? labels.size() : labels.indexOf(a.get(1)) + 1;
             return ArrayValues.of(labels.subList(start, Math.max(start, end)));
         });
+        library.strict(Exprs.ORDERED + "(anyelement) anyelement", FollowedTypeFunctions::undisputed);
         library.strict(NULL_FIELDS + "(any) bool[]", a -> nullFields(a.text(0)));
+    }
+
+    private static Datum undisputed(Arguments a) {
+        Collation collation = a.type(0).orderingCollation();
+        String text = a.formatted(0);
+        int at = a.remembered(collation.order().disputed(), set -> new UnicodeSet(set).freeze())
+                .span(text, UnicodeSet.SpanCondition.NOT_CONTAINED);
+        if (at < text.length()) {
+            throw collation.dispute(Character.toString(text.codePointAt(at)));
+        }
+        return a.get(0);
     }
 
     private static List<Datum> labels(Arguments a) {

@@ -44,7 +44,7 @@ public final class Identifiers {
         library.strict(
                 "parse_ident(text) text[]",
                 a -> ArrayValues.of(parse(a.text(0)).stream().map(Datum::of).toList()));
-        library.takingNulls("format_type(oid, int4) text", Identifiers::formatType);
+        library.takingNulls("format_type $format_type(oid, int4) text", Identifiers::formatType);
     }
 
     /** Whether a word can name a table or a column without quotes. */

@@ -35,7 +35,7 @@ final class TimeFormatter {
         long local = zone == null ? timestamp : TimeFunctions.toLocal(timestamp, zone);
         String offset = Times.formatOffset(local - timestamp, true).substring(0, "+00:00".length());
         return join(template, Times.timeOf(local), part -> switch (part.field()) {
-            case "TZ" -> zone == null ? "" : inCaseOf(part, SessionZones.abbreviation(zoneName));
+            case "TZ" -> zone == null ? "" : inCaseOf(part, SessionZones.abbreviation(zoneName, timestamp));
             case "OF" -> (part.compact() ? offset.replaceFirst("^(.)0", "$1") : offset).replace(":00", "");
             case "TZH" -> offset.substring(0, 3);
             case "TZM" -> offset.substring(4);

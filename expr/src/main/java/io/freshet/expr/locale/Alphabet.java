@@ -93,31 +93,29 @@ public final class Alphabet {
         if (provider == Collation.Provider.ICU) {
             return full(text, part -> UCharacter.toTitleCase(locale(), part, null));
         }
+        // A sigma's form depends on what follows it, so the text is put in lower case as a whole.
+        String lower = lower(text);
         StringBuilder out = new StringBuilder();
-        for (int start = 0, end; start < text.length(); start = end) {
-            int first = text.codePointAt(start);
-            boolean inWord = isAlphanumeric(first);
-            end = text.offsetByCodePoints(start, 1);
+        for (int at = 0, lowerAt = 0; at < text.length(); at = text.offsetByCodePoints(at, 1)) {
+            int c = text.codePointAt(at);
+            boolean afterWord = at > 0 && isAlphanumeric(text.codePointBefore(at));
             // PostgreSQL's own provider takes the characters between two words for a word too.
-            boolean joins = inWord || provider != Collation.Provider.GLIBC;
-            while (joins && end < text.length() && isAlphanumeric(text.codePointAt(end)) == inWord) {
-                end = text.offsetByCodePoints(end, 1);
-            }
-            out.append(capitalised(first, text.substring(start, end)));
+            boolean starts =
+                    provider == Collation.Provider.GLIBC ? !afterWord : at == 0 || afterWord != isAlphanumeric(c);
+            int lowerEnd = lowerAt + lower(Character.toString(c)).length();
+            out.append(starts ? capital(c) : lower.substring(lowerAt, lowerEnd));
+            lowerAt = lowerEnd;
         }
         return out.toString();
     }
 
-    private String capitalised(int first, String word) {
-        String head = Character.toString(first);
-        String rest = lower(word).substring(lower(head).length());
+    private String capital(int c) {
         return provider == Collation.Provider.BUILTIN_FULL
                 ? full(
-                                head,
-                                part -> UCharacter.toTitleCase(
-                                        ULocale.ROOT, part, null, UCharacter.TITLECASE_NO_BREAK_ADJUSTMENT))
-                        + rest
-                : Character.toString(upper(first)) + rest;
+                        Character.toString(c),
+                        part -> UCharacter.toTitleCase(
+                                ULocale.ROOT, part, null, UCharacter.TITLECASE_NO_BREAK_ADJUSTMENT))
+                : Character.toString(upper(c));
     }
 
     private boolean isAlphanumeric(int c) {
@@ -170,7 +168,7 @@ public final class Alphabet {
     public UnicodeSet members(String className) {
         return classes.computeIfAbsent(
                 className,
-                _ -> new UnicodeSet("[" + CharacterClasses.pattern(provider, className) + "]")
+                _ -> new UnicodeSet("[" + new CharacterClasses(provider, unicode).pattern(className) + "]")
                         .retainAll(
                                 isAscii() && !className.equals("cntrl")
                                         ? new UnicodeSet(0, 0x7F)

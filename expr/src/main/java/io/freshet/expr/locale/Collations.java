@@ -39,6 +39,6 @@ public final class Collations {
 
     private static Collation of(String name, Collation.Provider provider, String order, String letters) {
         return new Collation(
-                name, new Collation.Order(provider, order, "", 0), new Collation.Letters(provider, letters, 0), true);
+                name, Collation.Order.of(provider, order, "", 0), new Collation.Letters(provider, letters, 0), true);
     }
 }

@@ -111,25 +111,30 @@ public final class GlibcOrder implements TextOrder {
     }
 
     /**
-     * The elements in the order in which a level reads them. {@code strcoll} passes over the last but one of a backward run
-     * that doesn't end the string. {@code strxfrm} doesn't, but PostgreSQL's order is that of {@code strcoll}.
+     * The elements as {@code strcoll} reads them at a level, which is not quite as {@code strxfrm} does. Of a backward run it
+     * reads the last element, and then counts the others from where it last stopped, which is before any elements that it
+     * has ignored since. It also counts one too few, unless the run ends the string. PostgreSQL's order is that of {@code strcoll}.
      */
     private static List<GlibcTable.Element> asRead(List<GlibcTable.Element> elements, int level) {
         List<GlibcTable.Element> read = new ArrayList<>(elements.size());
-        int start = 0;
-        for (int end = 0; end <= elements.size(); end++) {
-            boolean last = end == elements.size();
-            if (last || (elements.get(end).backward() >> level & 1) == 0) {
-                for (int i = end - 1; i >= start; i--) {
-                    if (last || i != end - 2) {
-                        read.add(elements.get(i));
-                    }
-                }
-                if (!last) {
-                    read.add(elements.get(end));
-                }
-                start = end + 1;
+        int stopped = 0;
+        int run = 0;
+        for (int at = 0; at <= elements.size(); at++) {
+            boolean ended = at == elements.size();
+            if (!ended && (elements.get(at).backward() >> level & 1) != 0) {
+                run++;
+                continue;
             }
+            if (run > 0) {
+                read.add(elements.get(at - 1));
+                read.addAll(elements.subList(stopped, stopped + Math.max(0, run - (ended ? 1 : 2)))
+                        .reversed());
+            }
+            if (!ended) {
+                read.add(elements.get(at));
+                stopped = run > 0 || elements.get(at).weights()[level].length > 0 ? at + 1 : stopped;
+            }
+            run = 0;
         }
         return read;
     }

@@ -9,6 +9,7 @@ import com.ibm.icu.util.ULocale;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Collation;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -60,12 +61,21 @@ final class IcuOrder implements TextOrder {
 
     @Override
     public int compare(byte[] left, byte[] right) {
-        return collators.get().compare(read(left), read(right));
+        String a = read(left);
+        String b = read(right);
+        // Beyond ASCII, ICU4J's comparison can disagree with its keys and with ICU4C: it puts "Aß" after "åß".
+        return a.length() == left.length && b.length() == right.length
+                ? collators.get().compare(a, b)
+                : Arrays.compareUnsigned(key(a), key(b));
     }
 
     @Override
     public byte[] key(byte[] text) {
-        return collators.get().getCollationKey(read(text)).toByteArray();
+        return key(read(text));
+    }
+
+    private byte[] key(String text) {
+        return collators.get().getCollationKey(text).toByteArray();
     }
 
     /** Each character that the server doesn't know becomes two for private use, which keep the order of the code points. */

@@ -7,15 +7,26 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** The characters that each version of Unicode has. A server with an older one takes the rest for unassigned. */
 public final class Repertoire {
-    /** Times ten, newest first, where 0 is whatever ICU has. The oldest is that of the oldest systems still in use. */
+    /** Times ten, newest first. The oldest is that of the oldest systems still in use. */
     public static final List<Integer> VERSIONS =
-            List.of(0, 170, 160, 151, 150, 140, 130, 121, 120, 110, 100, 90, 80, 70, 63, 62);
+            List.of(180, 170, 160, 151, 150, 140, 130, 121, 120, 110, 100, 90, 80, 70, 62);
 
     private static final Map<Integer, UnicodeSet> ASSIGNED = new ConcurrentHashMap<>();
 
     private Repertoire() {}
 
-    /** With the characters for private use. */
+    /** A printable character that a version was the first to have. */
+    public static String newIn(int version) {
+        int next = VERSIONS.indexOf(version) + 1;
+        UnicodeSet older = of(next < VERSIONS.size() ? VERSIONS.get(next) : version - 1);
+        return Character.toString(of(version)
+                .cloneAsThawed()
+                .removeAll(older)
+                .retainAll(new UnicodeSet("[[:L:][:S:]]"))
+                .charAt(0));
+    }
+
+    /** With the characters for private use. Version 0 is whatever ICU has. */
     public static UnicodeSet of(int version) {
         return ASSIGNED.computeIfAbsent(
                 version,

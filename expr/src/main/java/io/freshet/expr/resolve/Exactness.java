@@ -3,6 +3,7 @@ package io.freshet.expr.resolve;
 import io.freshet.expr.Collation;
 import io.freshet.expr.Comparison;
 import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeKind;
 import io.freshet.expr.function.AggregateParts;
@@ -60,7 +61,8 @@ final class Exactness {
             "replace",
             "split_part",
             "string_to_array");
-    private static final Set<String> ORDERING = Set.of("greatest", "least", "min", "max", "array_sort", "width_bucket");
+    private static final Set<String> ORDERING =
+            Set.of("<", "<=", ">", ">=", "greatest", "least", "min", "max", "array_sort", "width_bucket");
     private static final Set<String> CASING = Set.of("lower", "upper", "initcap", "casefold");
     private static final Pattern REGULAR_EXPRESSION = Pattern.compile("!?~\\*?|\\$?regexp_.*");
 
@@ -80,28 +82,23 @@ final class Exactness {
         }
     }
 
-    /** Of any binary operator, comparisons included. */
-    static void checkOperator(String symbol, List<Expr> operands) {
-        Comparison comparison = Comparison.ofSymbol(symbol);
-        if (comparison == null) {
-            checkRules(symbol, operands);
-        } else if (comparison.isInequality()) {
-            operands.getFirst().type().requireOrder();
-        } else {
-            operands.getFirst().type().requireEquality();
-        }
-    }
-
-    /** @param arguments as the overload takes them, with one collation */
-    static void checkRules(String name, List<Expr> arguments) {
+    /**
+     * Checks an operator, a function or an aggregate.
+     *
+     * @param arguments as the overload takes them, with one collation
+     * @return the arguments to give it
+     */
+    static List<Expr> checked(String name, List<Expr> arguments) {
         if (arguments.isEmpty()) {
-            return;
+            return arguments;
         }
         SqlType type = arguments.getFirst().type();
         Collation collation = type.collation();
         if (ORDERING.contains(name)) {
             type.requireOrder();
-        } else if (EQUATING.contains(name)) {
+            return arguments.stream().map(Exprs::ordered).toList();
+        }
+        if (EQUATING.contains(name) || Comparison.ofSymbol(name) != null) {
             type.requireEquality();
         } else if (CASING.contains(name)) {
             collation.requireLetters();
@@ -111,6 +108,7 @@ final class Exactness {
             collation.requireDeterministic(name.endsWith("~~*") ? "ILIKE" : "regular expressions");
             collation.requireLetters();
         }
+        return arguments;
     }
 
     private static boolean isRegularExpression(String name, List<Expr> arguments) {

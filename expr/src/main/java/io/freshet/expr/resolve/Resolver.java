@@ -107,8 +107,8 @@ public final class Resolver {
                 List<Expr> operands = unify(Ascii.upper(name), arguments);
                 SqlType type = operands.getFirst().type();
                 Comparisons.operandTypes("<", type, type);
-                type.requireOrder();
-                yield Evaluator.foldNode(new Expr.Call(name, operands, type));
+
+                yield Evaluator.foldNode(new Expr.Call(name, Exactness.checked(name, operands), type));
             }
             default -> call(name, arguments);
         };
@@ -156,9 +156,10 @@ public final class Resolver {
         SqlType element = array.type().isArray() ? array.type().elementType() : SqlType.UNKNOWN;
         String test = CitextCalls.operator(symbol, left.type());
         List<SqlType> types = testOperandTypes(test, left.type(), element);
-        List<Expr> operands = coercion.arguments(
-                List.of(left, array), List.of(types.get(0), types.get(1).array()));
-        Exactness.checkOperator(test, operands);
+        List<Expr> operands = Exactness.checked(
+                test,
+                coercion.arguments(
+                        List.of(left, array), List.of(types.get(0), types.get(1).array())));
         List<Expr> arguments = List.of(Exprs.text(test), operands.get(0), operands.get(1));
         return Evaluator.foldNode(new Expr.Call(all ? Builtins.ALL : Builtins.ANY, arguments, SqlType.BOOLEAN));
     }
@@ -313,8 +314,7 @@ public final class Resolver {
                 && arguments.getFirst().type().isArray()) {
             throw ArrayValues.multidimensional();
         }
-        List<Expr> operands = coercion.arguments(arguments, choice.parameters());
-        Exactness.checkRules(name, operands);
+        List<Expr> operands = Exactness.checked(name, coercion.arguments(arguments, choice.parameters()));
         return new AggregateSignature(
                 aggregate.kind(), operands, conventions.complete(choice.result().with(null), arguments));
     }
@@ -340,8 +340,7 @@ public final class Resolver {
         }
         Exactness.checkTypes(name, arguments);
         Overloads.Choice choice = Overloads.choose(written, Builtins.signatures(name), types(arguments));
-        List<Expr> operands = coercion.arguments(arguments, choice.parameters());
-        Exactness.checkRules(name, operands);
+        List<Expr> operands = Exactness.checked(name, coercion.arguments(arguments, choice.parameters()));
         return Zoning.apply(
                 conventions.zone(),
                 new Expr.Call(
@@ -354,8 +353,7 @@ public final class Resolver {
         SqlType leftType = conventions.withDetailOf(types.get(0), List.of(left, right));
         SqlType rightType = conventions.withDetailOf(types.get(1), List.of(left, right));
         List<Expr> plain = List.of(comparand(left, leftType, rightType), comparand(right, rightType, leftType));
-        List<Expr> aligned = conventions.align(plain);
-        Exactness.checkOperator(operator.isInequality() ? symbol : "=", aligned);
+        List<Expr> aligned = Exactness.checked(symbol, conventions.align(plain));
         // Deterministic collations agree on what is equal, and a bare column is what planners look for.
         boolean bare = !operator.isInequality()
                 && Stream.concat(plain.stream(), aligned.stream())

@@ -45,6 +45,9 @@ final class DateTimeParser {
     private boolean hasClock;
     private long micros;
     private @Nullable ZoneId zone;
+    /** Its own abbreviations come before those that are the same in every session. */
+    private ZoneId sessionZone = ZoneOffset.UTC;
+
     private @Nullable String meridiem;
     private long infinity;
     private long days;
@@ -75,7 +78,9 @@ final class DateTimeParser {
                 && (assumed == null || assumed.equals(ZoneOffset.UTC) || IsoTimestamps.hasOffset(text))) {
             return iso;
         }
-        DateTimeParser parsed = new DateTimeParser(text, zoned ? TypeKind.TIMESTAMPTZ : TypeKind.TIMESTAMP).parse();
+        DateTimeParser parsed = new DateTimeParser(text, zoned ? TypeKind.TIMESTAMPTZ : TypeKind.TIMESTAMP);
+        parsed.sessionZone = assumed == null ? ZoneOffset.UTC : assumed;
+        var _ = parsed.parse();
         ZoneId zone = parsed.zone != null ? parsed.zone : assumed;
         long offset = zoned && zone != null && Times.isFinite(parsed.days)
                 ? TimeZones.offsetAtLocal(zone, parsed.days, parsed.micros)
@@ -225,7 +230,8 @@ final class DateTimeParser {
             require(date.addMonthName(monthNamed(word)));
         } else if (!WEEKDAY.matcher(word).matches()) {
             require(zone == null);
-            zone = word.contains("/") ? TimeZones.named(word) : TimeZones.find(word);
+            ZoneId own = ZoneAbbreviations.meaning(word, sessionZone);
+            zone = own != null ? own : word.contains("/") ? TimeZones.named(word) : TimeZones.find(word);
             require(zone != null);
         }
     }

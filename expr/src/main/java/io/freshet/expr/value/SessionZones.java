@@ -17,6 +17,8 @@ public final class SessionZones {
     private static final Pattern POSIX =
             Pattern.compile("(?:<[^>]*>|[A-Z]*)([+-]?)(\\d{1,2})(?::(\\d{1,2})(?::(\\d{1,2}))?)?");
 
+    private static final Pattern WITH_DAYLIGHT_SAVING = Pattern.compile(POSIX.pattern() + "[A-Z<].*");
+
     private SessionZones() {}
 
     /** The setting as {@code SHOW} gives it; 22023 if there is no such zone. */
@@ -44,16 +46,15 @@ public final class SessionZones {
         return named(name).normalized().equals(ZoneOffset.UTC) ? null : name;
     }
 
-    /** What {@code to_char} writes for TZ. The rules that Freshet has for regions lack their abbreviations. */
-    public static String abbreviation(@Nullable String name) {
+    /** What {@code to_char} writes for TZ.  */
+    public static String abbreviation(@Nullable String name, long instant) {
         if (name == null) {
             return "UTC";
         }
         Matcher posix = POSIX.matcher(name);
-        if (ZoneDatabase.find(Ascii.lower(name)) != null || !posix.matches()) {
-            throw SqlException.unsupported("TZ in a template outside UTC, where OF gives the offset,");
-        }
-        return name.substring(0, posix.start(1)).replaceAll("[<>]", "");
+        return ZoneDatabase.find(Ascii.lower(name)) == null && posix.matches()
+                ? name.substring(0, posix.start(1)).replaceAll("[<>]", "")
+                : ZoneAbbreviations.at(named(name), instant);
     }
 
     /** The zone in which a type's values are read and written. */
@@ -77,6 +78,9 @@ public final class SessionZones {
             if (seconds <= ZoneOffset.MAX.getTotalSeconds()) {
                 return ZoneOffset.ofTotalSeconds(posix.group(1).equals("-") ? seconds : -seconds);
             }
+        }
+        if (WITH_DAYLIGHT_SAVING.matcher(name).matches()) {
+            throw SqlException.unsupported("a POSIX time zone with daylight saving, rather than a region's name,");
         }
         throw Errors.invalidParameter("invalid value for parameter \"TimeZone\": \"" + name + "\"");
     }

@@ -9,7 +9,6 @@ import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.expr.Datum;
-import io.freshet.expr.Expr;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
 import io.freshet.expr.value.ValueType;
@@ -28,6 +27,7 @@ public final class CopyLoader {
     private final TableDef table;
     private final CopyOptions options;
     private final Bindings bindings;
+    private final @Nullable String zone;
     private final List<String> names;
     private final Target[] targets;
     private final RecordReader reader;
@@ -47,21 +47,23 @@ public final class CopyLoader {
         @Nullable
         Datum defaultValue;
 
-        Target(ColumnDef column, int field) {
+        Target(ColumnDef column, int field, @Nullable String zone) {
             this.column = column;
-            this.type = ValueType.of(column.type());
+            this.type = ValueType.of(column.type().inZone(zone));
             this.field = field;
         }
     }
 
     /** Starts a load whose fields go to these columns of the table. */
-    public CopyLoader(TableDef table, List<Integer> columns, CopyOptions options, long nowMicros) {
+    public CopyLoader(
+            TableDef table, List<Integer> columns, CopyOptions options, long nowMicros, @Nullable String zone) {
+        this.zone = zone;
         this.table = table;
         this.options = options;
         this.bindings = new Bindings(List.of(), nowMicros);
         this.names = columns.stream().map(i -> table.columns().get(i).name()).toList();
         this.targets = new Target[table.columns().size()];
-        Arrays.setAll(targets, i -> new Target(table.columns().get(i), columns.indexOf(i)));
+        Arrays.setAll(targets, i -> new Target(table.columns().get(i), columns.indexOf(i), zone));
         this.reader = RecordReader.of(options, this::accept);
         this.headerPending = options.header() != CopyOptions.Header.NONE;
     }
@@ -166,9 +168,8 @@ public final class CopyLoader {
 
     private Datum defaultValue(Target target) {
         if (target.defaultValue == null) {
-            Expr expr = target.column.defaultValue();
             target.defaultValue =
-                    expr == null ? Datum.NULL : Evaluator.compile(expr).value(bindings);
+                    Evaluator.compile(target.column.defaultOrNull(zone)).value(bindings);
         }
         return target.defaultValue;
     }

@@ -9,6 +9,7 @@ import io.freshet.expr.Comparison;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeKind;
 import io.freshet.expr.value.ValueType;
 import io.freshet.gateway.auth.User;
 import io.freshet.gateway.settings.Settings;
@@ -62,6 +63,10 @@ record ViewRequest(
     /** The value is read without the column's modifier, so that it is compared as it is rather than rounded. */
     private static Expr equality(ViewDef view, int column, String value) {
         SqlType type = view.columns().get(column).type();
+        if (type.scalar().kind() == TypeKind.OPAQUE) {
+            throw type.refusal("filtering by");
+        }
+        type.requireEquality();
         if (!type.isComparable()) {
             throw new SqlException(SqlState.UNDEFINED_FUNCTION, "values of type " + type + " can't be compared");
         }

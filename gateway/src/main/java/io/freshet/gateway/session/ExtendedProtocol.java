@@ -11,6 +11,7 @@ import io.freshet.gateway.async.Job;
 import io.freshet.gateway.rows.RowCursor;
 import io.freshet.gateway.statement.CachedStatement;
 import io.freshet.gateway.statement.Shape;
+import io.freshet.gateway.system.SystemCatalog;
 import io.freshet.gateway.wire.Backend;
 import io.freshet.gateway.wire.Backend.Signal;
 import io.freshet.gateway.wire.Formats;
@@ -68,6 +69,7 @@ final class ExtendedProtocol {
         }
         List<SqlType> declared = Arrays.stream(message.parameterTypes())
                 .mapToObj(oid -> SqlType.ofOid(oid)
+                        .or(() -> SystemCatalog.enumWithOid(session.caller, oid))
                         .orElseThrow(() -> SqlException.unsupported("a parameter of the type with OID " + oid)))
                 .toList();
         return runner.preparer
@@ -94,7 +96,7 @@ final class ExtendedProtocol {
         List<Datum> parameters = new ArrayList<>(supplied);
         for (int i = 0; i < supplied; i++) {
             parameters.add(decode(
-                    types.get(i),
+                    types.get(i).inZone(session.settings.zone()),
                     message.values().get(i),
                     message.parameterFormats().binary(i)));
         }

@@ -8,6 +8,7 @@ import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.statement.CachedStatement;
 import io.freshet.gateway.statement.Shape;
+import io.freshet.sql.Sql;
 import io.freshet.sql.ast.Command;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,14 +32,16 @@ final class Preparer {
                 command.name(),
                 command.text(),
                 command.types().stream()
-                        .map(type -> type.resolve().withoutModifier())
+                        .map(type -> Sql.type(
+                                        type, session.transactions.current().catalog())
+                                .withoutModifier())
                         .toList());
     }
 
     CompletableFuture<Done> prepare(Job job, String name, String text, List<SqlType> declared) {
         return session.server
                 .statements()
-                .parse(job, text, declared)
+                .parse(job, text, declared, session.settings.zone())
                 .thenCompose(statements -> describe(job, statements, declared))
                 .thenApply(prepared -> {
                     session.prepared.add(name, prepared);
@@ -62,7 +65,10 @@ final class Preparer {
         }
         return session.cluster
                 .withCurrentCatalog(
-                        job, () -> session.server.statements().plan(job, statement, session.transactions.current()))
+                        job,
+                        () -> session.server
+                                .statements()
+                                .plan(job, statement, session.transactions.current(), session.settings.zone()))
                 .thenApply(planned -> new PreparedStatement(statement, planned.shape(), bytes));
     }
 

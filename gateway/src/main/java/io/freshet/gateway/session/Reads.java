@@ -160,7 +160,8 @@ final class Reads {
     }
 
     CompletableFuture<Result> copyOut(Job job, Bound.CopyOut copy, Planned planned, Bindings bindings) {
-        List<ColumnDef> columns = copy.rows().columns();
+        String zone = session.settings.zone();
+        List<ColumnDef> columns = ColumnDef.inZone(zone, copy.rows().columns());
         List<String> names = columns.stream().map(ColumnDef::name).toList();
         CopyEncoder encoder = new CopyEncoder(columns, CopyOptionsParser.forOutput(copy.options(), names));
         return switch (copy.rows()) {
@@ -178,7 +179,10 @@ final class Reads {
                                             FeedWriter.stream(
                                                     job,
                                                     feed,
-                                                    FeedRows.format(feed, encoder, copy.options()),
+                                                    FeedRows.format(
+                                                            feed,
+                                                            encoder,
+                                                            List.of(copy.options(), ColumnDef.types(columns))),
                                                     session.output))
                                     .thenApply(_ -> new Result.Tag("COPY"));
                         }));

@@ -64,14 +64,14 @@ final class SimpleProtocol {
         session.transactions.checkNotFailed();
         Statements statements = session.server.statements();
         return statements
-                .parse(job, template.text(), template.types())
+                .parse(job, template.text(), template.types(), session.settings.zone())
                 .thenCompose(parsed -> statements
-                        .plan(job, parsed.getFirst(), session.transactions.current())
+                        .plan(job, parsed.getFirst(), session.transactions.current(), session.settings.zone())
                         .thenApply(planned -> {
                             List<SqlType> types = planned.shape().parameters();
                             List<Datum> values = new ArrayList<>(types.size());
                             for (int i = 0; i < types.size(); i++) {
-                                values.add(ValueType.of(types.get(i))
+                                values.add(ValueType.of(types.get(i).inZone(session.settings.zone()))
                                         .parse(template.values().get(i)));
                             }
                             return List.of(new Invocation(parsed.getFirst(), types, values, null, Formats.TEXT, true));
@@ -79,18 +79,21 @@ final class SimpleProtocol {
     }
 
     private CompletableFuture<List<Invocation>> parse(Job job, String text) {
-        return session.server.statements().parse(job, text, List.of()).thenApply(statements -> {
-            List<Invocation> invocations = new ArrayList<>(statements.size());
-            for (CachedStatement statement : statements) {
-                if (statement.parameters() > 0) {
-                    throw new SqlException(
-                            SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + statement.parameters());
-                }
-                boolean last = invocations.size() == statements.size() - 1;
-                invocations.add(new Invocation(statement, List.of(), List.of(), null, Formats.TEXT, last));
-            }
-            return invocations;
-        });
+        return session.server
+                .statements()
+                .parse(job, text, List.of(), session.settings.zone())
+                .thenApply(statements -> {
+                    List<Invocation> invocations = new ArrayList<>(statements.size());
+                    for (CachedStatement statement : statements) {
+                        if (statement.parameters() > 0) {
+                            throw new SqlException(
+                                    SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + statement.parameters());
+                        }
+                        boolean last = invocations.size() == statements.size() - 1;
+                        invocations.add(new Invocation(statement, List.of(), List.of(), null, Formats.TEXT, last));
+                    }
+                    return invocations;
+                });
     }
 
     private CompletableFuture<Done> runAll(List<Invocation> invocations) {

@@ -79,7 +79,7 @@ final class StatementRunner {
         List<Datum> values = new ArrayList<>();
         return session.server
                 .statements()
-                .parse(job, text, List.of())
+                .parse(job, text, List.of(), session.settings.zone())
                 .thenCompose(parsed -> planAndRun(
                         job, new Invocation(parsed.getFirst(), List.of(), List.of(), null, Formats.TEXT, false)))
                 .thenCompose(result -> {
@@ -101,7 +101,7 @@ final class StatementRunner {
         Transaction transaction = session.transactions.current();
         return session.server
                 .statements()
-                .plan(job, invocation.statement(), transaction)
+                .plan(job, invocation.statement(), transaction, session.settings.zone())
                 .thenCompose(planned -> {
                     checkShape(invocation, planned);
                     Bindings given = new Bindings(invocation.parameters(), transaction.nowMicros());
@@ -144,7 +144,7 @@ final class StatementRunner {
 
     /** Sends up to {@code limit} rows, and then says whether the statement is complete or suspended. */
     CompletableFuture<Done> send(Job job, Result.Rows rows, Formats formats, long limit, boolean last) {
-        RowEncoder encoder = RowEncoder.dataRows(rows.columns(), formats);
+        RowEncoder encoder = RowEncoder.dataRows(ColumnDef.inZone(session.settings.zone(), rows.columns()), formats);
         RowCursor cursor = rows.cursor();
         long[] sent = {0};
         return Futures.repeat(() -> cursor.read(

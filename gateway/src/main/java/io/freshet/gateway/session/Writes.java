@@ -118,7 +118,8 @@ final class Writes {
                 .map(column -> copy.table().columns().get(column).name())
                 .toList();
         CopyOptions options = CopyOptionsParser.forInput(copy.options(), names);
-        CopyLoader loader = new CopyLoader(copy.table(), copy.columns(), options, transaction.nowMicros());
+        CopyLoader loader =
+                new CopyLoader(copy.table(), copy.columns(), options, transaction.nowMicros(), session.settings.zone());
         return new Result.Transfer(() -> {
             Backend.copyInResponse(
                     session.output.buffer(), names.size(), options.format() == CopyOptions.Format.BINARY);

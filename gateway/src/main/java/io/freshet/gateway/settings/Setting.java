@@ -3,6 +3,7 @@ package io.freshet.gateway.settings;
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.expr.value.SessionZones;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
@@ -52,11 +53,7 @@ public enum Setting {
     STANDARD_CONFORMING_STRINGS("standard_conforming_strings", "on", true, Values.only("on", "on|true|yes|1")),
     STATEMENT_TIMEOUT("statement_timeout", "0", false, Values::duration),
     SYNCHRONOUS_COMMIT("synchronous_commit", "on", false, Values.oneOf("on|off|local|remote_write|remote_apply")),
-    TIME_ZONE(
-            "TimeZone",
-            "UTC",
-            true,
-            Values.only("UTC", "(etc/)?(utc|gmt|uct|universal|zulu)([+-]?0+)?|z|[+-]?0+(:00)?")),
+    TIME_ZONE("TimeZone", "UTC", true, SessionZones::spelling),
     TRANSACTION_ISOLATION("transaction_isolation", "read committed", false, null),
     TRANSACTION_READ_ONLY("transaction_read_only", "off", false, null);
 

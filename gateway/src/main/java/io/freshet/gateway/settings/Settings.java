@@ -3,6 +3,7 @@ package io.freshet.gateway.settings;
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.expr.value.SessionZones;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -33,17 +34,13 @@ public final class Settings {
     private long statementTimeoutMillis;
     private long idleInTransactionMillis;
     private boolean readOnlyByDefault;
+    private @Nullable String zone;
     private Frontier minFrontier = Frontier.EMPTY;
 
     /** Starts from a client's startup parameters, which must all be settings. */
     public Settings(Map<String, String> requested) {
         Map<String, String> accepted = new HashMap<>();
-        requested.forEach((name, value) -> {
-            // Drivers send their machine's zone unasked. They are told UTC, and every timestamptz carries its offset.
-            if (!name.equalsIgnoreCase(Setting.TIME_ZONE.sqlName())) {
-                accepted.put(key(name), accept(name, value));
-            }
-        });
+        requested.forEach((name, value) -> accepted.put(key(name), accept(name, value)));
         startup = Map.copyOf(accepted);
         committed = startup;
         pending = startup;
@@ -138,6 +135,11 @@ public final class Settings {
         return readOnlyByDefault;
     }
 
+    /** The time zone; null for UTC. */
+    public @Nullable String zone() {
+        return zone;
+    }
+
     public Frontier minFrontier() {
         return minFrontier;
     }
@@ -168,6 +170,7 @@ public final class Settings {
         current = values;
         statementTimeoutMillis = Values.millis(get(Setting.STATEMENT_TIMEOUT));
         idleInTransactionMillis = Values.millis(get(Setting.IDLE_IN_TRANSACTION_TIMEOUT));
+        zone = SessionZones.unlessUtc(get(Setting.TIME_ZONE));
         readOnlyByDefault = get(Setting.DEFAULT_READ_ONLY).equals("on");
         minFrontier = Frontier.parse(get(Setting.MIN_FRONTIER));
     }

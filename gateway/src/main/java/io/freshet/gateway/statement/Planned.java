@@ -13,21 +13,23 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A statement bound to one catalog.
+ * A statement bound to one catalog, in one time zone.
  *
  * @param compiled the SELECT that it is or holds, if any
  */
 public record Planned(
         Catalog catalog,
+        @Nullable String zone,
         Prepared prepared,
         Shape shape,
         @Nullable CompiledQuery compiled,
         List<Need> needs) {
 
-    static Planned of(Catalog catalog, Prepared prepared, Predicate<ViewDef> stored) {
+    static Planned of(Catalog catalog, @Nullable String zone, Prepared prepared, Predicate<ViewDef> stored) {
         Bound.Select select = select(prepared.statement());
         return new Planned(
                 catalog,
+                zone,
                 prepared,
                 new Shape(prepared.parameterTypes(), columns(prepared.statement())),
                 select == null ? null : new CompiledQuery(select, catalog, stored),

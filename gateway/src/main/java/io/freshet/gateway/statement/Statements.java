@@ -13,9 +13,11 @@ import io.freshet.sql.bound.Environment;
 import io.freshet.sql.bound.SystemObjects;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Parses and plans for one loop, and remembers the texts that were used most recently. */
 public final class Statements {
@@ -38,7 +40,9 @@ public final class Statements {
     private final LinkedHashMap<Key, List<CachedStatement>> cache = new LinkedHashMap<>(16, 0.75f, true);
     private long weight;
 
-    private record Key(String text, List<SqlType> declared) {
+    /** Each time zone has its own entry, or sessions in two would keep replacing each other's plans. */
+    private record Key(
+            String text, List<SqlType> declared, @Nullable String zone) {
         long weight() {
             return (long) text.length() + declared.size() + ENTRY_WEIGHT;
         }
@@ -51,14 +55,15 @@ public final class Statements {
     }
 
     /** The statements of a text. */
-    public CompletableFuture<List<CachedStatement>> parse(Job job, String text, List<SqlType> declared) {
+    public CompletableFuture<List<CachedStatement>> parse(
+            Job job, String text, List<SqlType> declared, @Nullable String zone) {
         if (text.length() > MAX_TEXT_CHARACTERS) {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "a query of " + text.length() + " characters is over the limit of " + MAX_TEXT_CHARACTERS
                             + ": use COPY for bulk data");
         }
-        Key key = new Key(text, declared);
+        Key key = new Key(text, declared, zone);
         if (text.length() > LIGHT_TEXT_CHARACTERS) {
             return job.offload(() -> {
                 job.memory().add(Sql.memoryFor(text));
@@ -91,10 +96,11 @@ public final class Statements {
 
     /** Plans a statement that is not a command, against the catalog as the transaction sees it, if its user may run it. */
     @SuppressWarnings("ReferenceEquality") // Two transactions' uncommitted catalogs may have the same version.
-    public CompletableFuture<Planned> plan(Job job, CachedStatement statement, Transaction transaction) {
+    public CompletableFuture<Planned> plan(
+            Job job, CachedStatement statement, Transaction transaction, @Nullable String zone) {
         Catalog catalog = transaction.catalog();
         Planned known = statement.planned;
-        if (known != null && known.catalog() == catalog) {
+        if (known != null && known.catalog() == catalog && Objects.equals(known.zone(), zone)) {
             return CompletableFuture.completedFuture(known.allowedFor(transaction.user()));
         }
         if (statement.isDefinition()) {
@@ -109,10 +115,11 @@ public final class Statements {
                 () -> ids.nextLong(FIRST_ID, Long.MAX_VALUE),
                 transaction.nowMicros(),
                 id -> transaction.user().mayUse(catalog, id),
-                null);
+                zone);
         return job.compute(statement.length() > LIGHT_TEXT_CHARACTERS, () -> {
                     Planned planned = Planned.of(
                             catalog,
+                            zone,
                             Sql.bind(statement.parsed, environment, statement.declared),
                             transaction::isStored);
                     // A short text can hold big constants, which the cache doesn't weigh.

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The session's functions behind {@link Macros}, and those that find a relation or a type by its name. */
@@ -25,6 +26,16 @@ final class CatalogFunctions {
         perRelation("$keys", TEXT, (_, index) -> index == null ? "" : index.keyList());
         perRelation(
                 "$definitions", TEXT, (relation, index) -> index == null ? relation.definition() : index.definition());
+        SystemFunctions.define(
+                "$type_oids",
+                List.of(),
+                OID.array(),
+                (caller, _) -> enums(caller).map(SqlType::oid).toList());
+        SystemFunctions.define(
+                "$type_names",
+                List.of(),
+                TEXT.array(),
+                (caller, _) -> enums(caller).map(SqlType::toString).toList());
         SystemFunctions.define("$schemas", List.of(), TEXT.array(), (caller, _) -> PgCatalog.schemas(caller));
         SystemFunctions.define(
                 "$schema_oids",
@@ -49,21 +60,31 @@ final class CatalogFunctions {
                 "$regtype",
                 List.of(TEXT),
                 OID,
-                (_, arguments) -> typeOid(arguments.getFirst().text()));
+                (caller, arguments) -> typeOid(caller, arguments.getFirst().text()));
         SystemFunctions.define(
                 "to_regtype",
                 List.of(TEXT),
                 OID,
-                (_, arguments) -> typeOidOrNull(arguments.getFirst().text()));
+                (caller, arguments) ->
+                        typeOidOrNull(caller, arguments.getFirst().text()));
     }
 
-    private static int typeOid(String name) {
-        return SqlType.named(name.toLowerCase(Locale.ROOT), List.of()).oid();
+    private static int typeOid(Caller caller, String name) {
+        String lower = name.toLowerCase(Locale.ROOT);
+        return Types.all(caller).stream()
+                .filter(type -> Types.isUsers(type) && List.of(name, lower).contains(type.toString()))
+                .findFirst()
+                .orElseGet(() -> SqlType.named(lower, List.of()))
+                .oid();
     }
 
-    private static @Nullable Integer typeOidOrNull(String name) {
+    private static Stream<SqlType> enums(Caller caller) {
+        return Types.all(caller).stream().filter(Types::isUsers);
+    }
+
+    private static @Nullable Integer typeOidOrNull(Caller caller, String name) {
         try {
-            return typeOid(name);
+            return typeOid(caller, name);
         } catch (SqlException unknown) {
             return null;
         }

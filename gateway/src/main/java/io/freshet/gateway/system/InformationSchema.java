@@ -45,12 +45,20 @@ final class InformationSchema {
                 .column("character_maximum_length", INT4, each -> modifier(each, TypeKind.VARCHAR, SqlType::maxLength))
                 .column("numeric_precision", INT4, each -> modifier(each, TypeKind.NUMERIC, SqlType::numericPrecision))
                 .column("numeric_scale", INT4, each -> modifier(each, TypeKind.NUMERIC, SqlType::numericScale))
+                .column(
+                        "collation_name",
+                        NAME,
+                        each -> each.column().type().scalar().collated() == null
+                                ? null
+                                : each.column().type().collation().name())
                 .column("udt_name", NAME, each -> Types.name(each.column().type()))
                 .build();
     }
 
     private static String dataType(SqlType type) {
-        return type.isArray() ? "ARRAY" : type.kind().sqlName();
+        return type.isArray()
+                ? "ARRAY"
+                : Types.isUsers(type) ? "USER-DEFINED" : type.kind().sqlName();
     }
 
     private static @Nullable Integer modifier(

@@ -28,6 +28,9 @@ final class Macros {
                 "pg_get_indexdef/3",
                 "CASE $2 WHEN 0 THEN " + lookUp("$definitions") + " ELSE split_part(" + lookUp("$keys")
                         + ", ', ', $2::int) END");
+        define(
+                "format_type/2",
+                "coalesce((\"$type_names\"())[array_position(\"$type_oids\"(), $1::oid)], \"$format_type\"($1, $2))");
         define("pg_partition_ancestors/1", "$1::oid");
         define("pg_relation_is_publishable/1", "false");
         define(

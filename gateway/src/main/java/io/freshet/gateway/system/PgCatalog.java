@@ -32,9 +32,7 @@ final class PgCatalog {
     /** Tables of things that Freshet doesn't have, each with its columns. */
     private static final List<String> EMPTY = List.of(
             "pg_available_extensions: name name, default_version text, comment text",
-            "pg_collation: oid oid, collname name, collnamespace oid",
             "pg_description: objoid oid, classoid oid, objsubid int4, description text",
-            "pg_enum: oid oid, enumtypid oid, enumsortorder float4, enumlabel name",
             "pg_extension: oid oid, extname name, extnamespace oid, extversion text",
             "pg_inherits: inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool",
             "pg_policy: polname name, polrelid oid, polcmd text, polpermissive bool, polroles oid[], polqual text,"
@@ -44,7 +42,6 @@ final class PgCatalog {
             "pg_publication: oid oid, pubname name, puballtables bool",
             "pg_publication_namespace: pnpubid oid, pnnspid oid",
             "pg_publication_rel: prpubid oid, prrelid oid, prqual text, prattrs int2[]",
-            "pg_range: rngtypid oid, rngsubtype oid, rngmultitypid oid",
             "pg_rewrite: oid oid, rulename name, ev_class oid, ev_enabled text",
             "pg_statistic_ext: oid oid, stxrelid oid, stxnamespace oid, stxname name, stxkind text[], stxstattarget int2",
             "pg_views: schemaname name, viewname name, viewowner name, definition text");
@@ -61,7 +58,6 @@ final class PgCatalog {
                 indexes(),
                 indexDefinitions(),
                 constraints(),
-                types(),
                 RoleCatalog.roles(),
                 database(),
                 accessMethods(),
@@ -69,7 +65,9 @@ final class PgCatalog {
                 keywords(),
                 tables(),
                 views());
-        return Stream.concat(filled, EMPTY.stream().map(PgCatalog::empty))
+        return Stream.concat(
+                        Stream.concat(filled, TypeCatalog.relations()),
+                        EMPTY.stream().map(PgCatalog::empty))
                 .map(SystemRelation.Builder::build)
                 .toList();
     }
@@ -137,7 +135,10 @@ final class PgCatalog {
                         attribute -> Types.storage(attribute.column().type()))
                 .column("attnotnull", BOOLEAN, attribute -> attribute.column().notNull())
                 .column("atthasdef", BOOLEAN, attribute -> attribute.column().defaultValue() != null)
-                .fixed(OID, 0, "attcollation")
+                .column(
+                        "attcollation",
+                        OID,
+                        attribute -> TypeCatalog.collationOid(attribute.column().type()))
                 .fixed(TEXT.array(), null, "attacl")
                 .fixed(INT2, null, "attstattarget")
                 .fixed(BOOLEAN, false, "attisdropped")
@@ -197,27 +198,6 @@ final class PgCatalog {
                 .fixed(INT2.array(), null, "confkey")
                 .fixed(BOOLEAN, true, "convalidated", "conislocal", "connoinherit")
                 .fixed(BOOLEAN, false, "condeferrable", "condeferred");
-    }
-
-    private static SystemRelation.Builder<SqlType> types() {
-        return SystemRelation.of("pg_catalog.pg_type", _ -> Types.ALL)
-                .column("oid", OID, SqlType::oid)
-                .column("typname", NAME, Types::name)
-                .column("typlen", INT2, type -> type.kind().length())
-                .column("typcategory", CHAR, type -> type.kind().category())
-                .column(
-                        "typelem",
-                        OID,
-                        type -> type.isArray() ? type.elementType().oid() : 0)
-                .column("typarray", OID, type -> type.kind().arrayOid())
-                .column("typinput", TEXT, type -> type.isArray() ? "array_in" : Types.name(type) + "in")
-                .fixed(OID, SYSTEM_SCHEMA, "typnamespace")
-                .fixed(OID, 0, "typrelid", "typbasetype", "typcollation")
-                .fixed(CHAR, 'b', "typtype")
-                .fixed(CHAR, ',', "typdelim")
-                .fixed(INT4, -1, "typtypmod")
-                .fixed(TEXT, null, "typdefault")
-                .fixed(BOOLEAN, false, "typnotnull");
     }
 
     private static SystemRelation.Builder<String> database() {

@@ -1,6 +1,7 @@
 package io.freshet.gateway.system;
 
 import io.freshet.core.Check;
+import io.freshet.expr.SqlType;
 import io.freshet.gateway.query.SystemRows;
 import io.freshet.plan.ColumnDef;
 import io.freshet.sql.ast.Expression;
@@ -21,6 +22,11 @@ public final class SystemCatalog implements SystemObjects {
             .collect(Collectors.toUnmodifiableMap(SystemRelation::name, relation -> relation));
 
     private SystemCatalog() {}
+
+    /** For a client that declares a parameter's type as it was told it. */
+    public static Optional<SqlType> enumWithOid(Caller caller, int oid) {
+        return Types.all(caller).stream().filter(type -> type.oid() == oid).findFirst();
+    }
 
     /** Each read starts from the newest catalog, so it shows what another gateway has just made. */
     public static SystemRows rowsFor(Caller caller) {

@@ -25,7 +25,8 @@ final class Copies {
     static RowBatch load(TableDef table, String options, byte[] data, int pieceBytes) {
         List<Integer> columns =
                 IntStream.range(0, table.columns().size()).boxed().toList();
-        CopyLoader loader = new CopyLoader(table, columns, CopyOptionsParser.forInput(parse(options), names(table)), 0);
+        CopyLoader loader =
+                new CopyLoader(table, columns, CopyOptionsParser.forInput(parse(options), names(table)), 0, null);
         List<byte[]> pieces = new ArrayList<>();
         for (int at = 0; at < data.length; at += pieceBytes) {
             pieces.add(Arrays.copyOfRange(data, at, Math.min(data.length, at + pieceBytes)));

@@ -28,7 +28,8 @@ class SettingsTest {
         "statement_timeout, 0, 0",
         "freshet.progress_interval, 2s, 2000",
         "freshet.min_frontier, 'b:2,a:1', 'a:1,b:2'",
-        "timezone, Etc/UTC, UTC",
+        "timezone, etc/utc, Etc/UTC",
+        "timezone, -7, <-07>+07",
         "datestyle, ISO, 'ISO, MDY'",
         "my.own, Anything, Anything"
     })
@@ -45,7 +46,7 @@ class SettingsTest {
         "freshet.min_frontiers, a:1, 42704",
         "freshet.last_commit, a:1, 55P02",
         "nonsense, 1, 42704",
-        "timezone, Asia/Tokyo, 0A000",
+        "timezone, Asia/Nowhere, 22023",
         "datestyle, 'ISO, DMY', 0A000"
     })
     void refusesWhatItCannotHonour(String name, String value, String code) {
@@ -69,7 +70,7 @@ class SettingsTest {
 
     @Test
     void reportsEverythingAtFirstAndThenOnlyChanges() {
-        assertThat(reported()).contains(entry("TimeZone", "UTC"), entry("freshet.last_commit", ""));
+        assertThat(reported()).contains(entry("TimeZone", "Asia/Tokyo"), entry("freshet.last_commit", ""));
         settings.record(Setting.LAST_COMMIT, "orders:7");
         settings.endTransaction(false);
         assertThat(reported()).containsExactly(entry("freshet.last_commit", "orders:7"));

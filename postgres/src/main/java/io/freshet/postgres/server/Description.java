@@ -1,6 +1,8 @@
 package io.freshet.postgres.server;
 
 import io.freshet.core.Check;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeKind;
 import io.freshet.postgres.server.CatalogRows.ColumnRow;
 import io.freshet.postgres.server.CatalogRows.Entry;
 import io.freshet.postgres.server.CatalogRows.Header;
@@ -87,7 +89,7 @@ final class Description {
         List<Layout.Column> followed = new ArrayList<>();
         for (ColumnRow column : columnsOf(table)) {
             if (senders.stream().allMatch(sender -> sender.fields().contains(column.name()))) {
-                map(row, column, leaves).ifPresent(followed::add);
+                followed.add(map(row, column, leaves));
             } else if (!column.generated().isEmpty()) {
                 omissions.add("column " + nameOf(row, column) + " is generated, and PostgreSQL does not send it: "
                         + remedyFor(column));
@@ -136,12 +138,9 @@ final class Description {
                         .toList();
     }
 
-    private Optional<Layout.Column> map(TableRow table, ColumnRow column, List<Node> leaves) throws SQLException {
-        Optional<Types.Mapped> mapped = types.map(column.type(), column.modifier());
-        if (mapped.isEmpty()) {
-            problems.add("column " + nameOf(table, column) + " has the type " + column.typeName()
-                    + ", which can't be mapped: leave it out of a column list in publication " + name);
-        } else if (mapped.get().asText()) {
+    private Layout.Column map(TableRow table, ColumnRow column, List<Node> leaves) throws SQLException {
+        SqlType type = types.map(column.type(), column.modifier(), column.collation(), column.dimensions());
+        if (type.scalar().kind() == TypeKind.OPAQUE) {
             asText.add(nameOf(table, column) + " (" + column.typeName() + ")");
         }
         String inOlderRows = leaves.stream()
@@ -154,8 +153,8 @@ final class Description {
         List<String> typeStamps = typeParts.getOrDefault(column.type(), List.of()).stream()
                 .flatMap(part -> part.stamps().stream())
                 .toList();
-        return mapped.map(type -> new Layout.Column(
-                column.name(), column.number(), type.type(), column.type(), column.stamp(), typeStamps, inOlderRows));
+        return new Layout.Column(
+                column.name(), column.number(), type, column.type(), column.stamp(), typeStamps, inOlderRows);
     }
 
     private String remedyFor(ColumnRow generated) {

@@ -147,7 +147,7 @@ public final class Prerequisites {
             notices.addAll(publication.omissions());
             advise(
                     !isNew || publication.asText().isEmpty(),
-                    "these columns are followed as text, and compare and sort as text: "
+                    "these columns can be shown, but need ::text to be sorted or computed on:  "
                             + String.join(", ", publication.asText()));
             return publication;
         } catch (SQLException e) {

@@ -19,7 +19,7 @@ public final class Sessions implements AutoCloseable {
     /** Values come as text, so their forms must not depend on the server's settings. Nor may its timeouts apply. */
     private static final String SETTINGS = """
             SET search_path = pg_catalog, pg_temp; SET timezone = 'UTC'; SET datestyle = 'ISO, MDY'; SET intervalstyle = postgres;
-            SET extra_float_digits = 3; SET bytea_output = hex; SET lc_monetary = 'C'; SET standard_conforming_strings = on;
+            SET extra_float_digits = 3; SET bytea_output = hex;  SET standard_conforming_strings = on;
             SET row_security = off; SET jit = off; SET synchronous_commit = local; SET tcp_keepalives_idle = 10;
             SET default_transaction_isolation = 'read committed'; SET default_transaction_read_only = off;
             SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('statement_timeout', 'lock_timeout',

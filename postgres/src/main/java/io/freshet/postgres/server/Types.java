@@ -1,77 +1,111 @@
 package io.freshet.postgres.server;
 
+import io.freshet.expr.Collation;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeDetail;
+import io.freshet.expr.TypeKind;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** Maps a server's types to Freshet's. */
+/** Maps a server's types to Freshet's. Every type has a counterpart, if only one that holds the server's text. */
 final class Types {
-    /** Types that Freshet lacks, and whose equal values have equal text. */
-    private static final Set<String> AS_TEXT = Set.of(
-            "inet",
-            "cidr",
+    /** Types that Freshet lacks, and whose values are equal exactly when their texts are. */
+    private static final Set<String> EXACT_TEXT = Set.of(
             "macaddr",
             "macaddr8",
-            "money",
             "bit",
             "varbit",
             "timetz",
-            "xml",
-            "tsvector",
-            "tsquery",
-            "jsonpath",
             "pg_lsn",
-            "xid8",
+            "tid",
             "ltree",
             "hstore",
-            "vector",
-            "point",
-            "line",
-            "lseg",
-            "box",
-            "path",
-            "polygon",
-            "circle",
-            "geometry",
-            "geography");
-    /** Enums, ranges and multiranges. */
-    private static final Set<String> KINDS_AS_TEXT = Set.of("e", "r", "m");
+            "int4multirange",
+            "int8multirange",
+            "datemultirange",
+            "tsmultirange",
+            "tstzmultirange");
 
-    /** @param asText whether the values are only the server's text for them */
-    record Mapped(SqlType type, boolean asText, List<String> labels) {}
-
-    private record Entry(String name, String kind, long base, int modifier, long element, List<String> labels) {}
+    /** @param extension the one that defines it, or null */
+    private record Entry(
+            String schema,
+            String name,
+            String kind,
+            long base,
+            int modifier,
+            int dimensions,
+            long element,
+            @Nullable String extension,
+            List<String> labels) {}
 
     private final Session session;
+    private final ServerCollations collations;
     private final Map<Long, Entry> entries = new HashMap<>();
+    private TypeDetail.@Nullable Currency currency;
 
     Types(Session session) {
         this.session = session;
+        this.collations = new ServerCollations(session);
     }
 
-    /** The type's counterpart, or nothing if text would compare or read differently, as a composite's or citext's. */
-    Optional<Mapped> map(long oid, int modifier) throws SQLException {
-        SqlType same = SqlType.ofOid((int) oid).orElse(null);
-        if (same != null) {
-            SqlType scalar = new SqlType((same.isArray() ? same.elementType() : same).kind(), modifier, null);
-            return Optional.of(new Mapped(same.isArray() ? scalar.array() : scalar, false, List.of()));
+    /** The type of a column with these fields in {@code pg_attribute}. */
+    SqlType map(long oid, int modifier, long collation, int dimensions) throws SQLException {
+        SqlType type = typeOf(oid, modifier, dimensions);
+        return type.isCollatable() ? type.with(collations.ofColumn(collation)) : type;
+    }
+
+    private SqlType typeOf(long oid, int modifier, int dimensions) throws SQLException {
+        // The OIDs that Freshet gives to an extension's type may be any other type's here.
+        SqlType same = SqlType.ofOid((int) oid)
+                .filter(type -> type.scalar().kind() != TypeKind.CITEXT)
+                .orElse(null);
+        if (same != null && !(same.isArray() && dimensions > 1)) {
+            SqlType scalar = completed(new SqlType(same.scalar().kind(), modifier, null));
+            return same.isArray() ? scalar.array() : scalar;
         }
         Entry entry = entryOf(oid);
         if (entry.kind().equals("d")) {
-            return map(entry.base(), entry.modifier());
+            return typeOf(entry.base(), entry.modifier(), entry.dimensions());
         }
         if (entry.element() != 0) {
-            return map(entry.element(), modifier)
-                    .filter(element -> !element.type().isArray())
-                    .map(element -> new Mapped(element.type().array(), element.asText(), element.labels()));
+            SqlType element = typeOf(entry.element(), modifier, 0);
+            return element.isArray() || dimensions > 1
+                    ? opaque(entry.schema(), element + "[]".repeat(element.isArray() ? 1 : dimensions), false, false)
+                    : element.array();
         }
-        return AS_TEXT.contains(entry.name()) || KINDS_AS_TEXT.contains(entry.kind())
-                ? Optional.of(new Mapped(SqlType.TEXT, true, entry.labels()))
-                : Optional.empty();
+        if (entry.kind().equals("e")) {
+            return SqlType.of(TypeKind.ENUM)
+                    .withDetail(new TypeDetail.Enumeration(entry.schema(), entry.name(), entry.labels()));
+        }
+        if (entry.name().equals("citext") && "citext".equals(entry.extension())) {
+            return completed(SqlType.of(TypeKind.CITEXT));
+        }
+        boolean known = entry.schema().equals("pg_catalog") || entry.name().equals(entry.extension());
+        return opaque(
+                entry.schema(), entry.name(), entry.kind().equals("c"), known && EXACT_TEXT.contains(entry.name()));
+    }
+
+    private static SqlType opaque(String schema, String name, boolean composite, boolean exactEquality) {
+        return SqlType.of(TypeKind.OPAQUE).withDetail(new TypeDetail.Opaque(schema, name, composite, exactEquality));
+    }
+
+    /** With what its values mean in this database, where that is not what they mean in Freshet's own tables. */
+    private SqlType completed(SqlType type) throws SQLException {
+        if (type.kind() == TypeKind.MONEY) {
+            currency = currency != null ? currency : Currencies.of(session);
+            return currency.equals(TypeDetail.Currency.C) ? type : type.withDetail(currency);
+        }
+        if (type.kind() == TypeKind.CITEXT || type.kind() == TypeKind.JSONB) {
+            Collation ofDatabase = collations.ofDatabase();
+            return ofDatabase.equals(Collation.C)
+                    ? type
+                    : type.withDetail(new TypeDetail.DatabaseCollation(ofDatabase));
+        }
+        return type;
     }
 
     private Entry entryOf(long oid) throws SQLException {
@@ -79,17 +113,22 @@ final class Types {
         if (entry == null) {
             entry = session.one(
                     """
-                    SELECT typname, typtype, typbasetype, typtypmod,
+                    SELECT nspname, typname, typtype, typbasetype, typtypmod, typndims,
                            (SELECT e.oid FROM pg_type e WHERE e.typarray = t.oid AND e.oid = t.typelem AND e.typdelim = ','),
-                           ARRAY(SELECT oid || ' ' || enumlabel FROM pg_enum WHERE enumtypid = t.oid ORDER BY oid)
-                    FROM pg_type t WHERE oid =\s""" + oid,
+                           (SELECT extname FROM pg_depend JOIN pg_extension x ON x.oid = refobjid
+                            WHERE classid = 'pg_type'::regclass AND objid = t.oid AND deptype = 'e'),
+                           ARRAY(SELECT enumlabel::text FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder)
+                    FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE t.oid =\s""" + oid,
                     row -> new Entry(
                             row.getString(1),
                             row.getString(2),
-                            row.getLong(3),
-                            row.getInt(4),
-                            row.getLong(5),
-                            Publication.texts(row, 6)));
+                            row.getString(3),
+                            row.getLong(4),
+                            row.getInt(5),
+                            row.getInt(6),
+                            row.getLong(7),
+                            row.getString(8),
+                            List.of((String[]) row.getArray(9).getArray())));
             entries.put(oid, entry);
         }
         return entry;

@@ -72,7 +72,9 @@ final class AlterationBinder {
         ColumnDef column = definitions.column(add.column(), false);
         Bindings now = new Bindings(List.of(), context.environment.nowMicros());
         return table.withColumn(
-                column, Evaluator.compile(column.defaultOrNull()).value(now));
+                column,
+                Evaluator.compile(column.defaultOrNull(context.environment.zone()))
+                        .value(now));
     }
 
     private TableDef drop(TableDef table, Statement.DropColumn drop) {

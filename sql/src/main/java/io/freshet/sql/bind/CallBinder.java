@@ -6,6 +6,7 @@ import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.function.Builtins;
 import io.freshet.expr.function.SetFunctions;
 import io.freshet.expr.resolve.CastContext;
 import io.freshet.expr.resolve.Resolver;
@@ -84,7 +85,8 @@ final class CallBinder {
             arguments.forEach(argument -> scope.level().sets.refuse(argument, "COALESCE"));
         }
         Optional<Expression> macro = context.environment.system().macro(name, arguments.size());
-        if (macro.isPresent()) {
+        if (macro.isPresent()
+                && (context.hasSession() || Builtins.signatures(name).isEmpty())) {
             requirePlain(call);
             boolean byName = name.matches("pg_get_viewdef|pg_\\w+_size")
                     && (arguments.getFirst().type().kind().isString()

@@ -76,7 +76,7 @@ final class ChangeBinder {
             }
             assigned.set(place);
             Expr value = assignment.value() instanceof Expression.Default
-                    ? column.defaultOrNull()
+                    ? column.defaultOrNull(context.environment.zone())
                     : expressions.bind(assignment.value());
             assignments.add(new Write.Assignment(place, context.resolver.assign(value, column.type(), column.name())));
         }

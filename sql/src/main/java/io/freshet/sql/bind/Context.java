@@ -84,6 +84,10 @@ final class Context {
         storedIn = definition;
     }
 
+    boolean hasSession() {
+        return storedIn == null;
+    }
+
     /** Refuses something that only a session can supply, if a stored definition is being bound. */
     void requireSession(String construct) {
         if (storedIn != null) {

@@ -148,7 +148,10 @@ final class InsertBinder {
             List<Expr> values = new ArrayList<>(row.size());
             for (Expression value : row) {
                 ColumnDef column = table.columns().get(targets.get(values.size()));
-                values.add(value instanceof Expression.Default ? column.defaultOrNull() : expressions.bind(value));
+                values.add(
+                        value instanceof Expression.Default
+                                ? column.defaultOrNull(context.environment.zone())
+                                : expressions.bind(value));
             }
             rows.add(wholeRow(values));
         }
@@ -159,7 +162,7 @@ final class InsertBinder {
     private List<Expr> wholeRow(List<Expr> values) {
         checkWidth(values.size());
         List<Expr> row = new ArrayList<>(table.columns().size());
-        table.columns().forEach(column -> row.add(column.defaultOrNull()));
+        table.columns().forEach(column -> row.add(column.defaultOrNull(context.environment.zone())));
         for (int i = 0; i < values.size(); i++) {
             ColumnDef column = table.columns().get(targets.get(i));
             row.set(targets.get(i), context.resolver.assign(values.get(i), column.type(), column.name()));

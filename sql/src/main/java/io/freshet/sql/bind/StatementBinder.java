@@ -4,6 +4,7 @@ import io.freshet.core.SqlException;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
+import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.Plan;
 import io.freshet.plan.SortKey;
@@ -16,6 +17,7 @@ import io.freshet.sql.ast.Parsed;
 import io.freshet.sql.ast.Query;
 import io.freshet.sql.ast.SourceStatement;
 import io.freshet.sql.ast.Statement;
+import io.freshet.sql.ast.TypeName;
 import io.freshet.sql.bound.Bound;
 import io.freshet.sql.bound.Environment;
 import io.freshet.sql.bound.Prepared;
@@ -41,6 +43,10 @@ public final class StatementBinder {
                 declared,
                 parsed.parameters(),
                 context -> context.prepared(new StatementBinder(context).bind(statement)));
+    }
+
+    public static SqlType type(TypeName name, Catalog catalog) {
+        return new Databases(catalog).type(name);
     }
 
     private Bound bind(Statement.Unbound statement) {
@@ -90,10 +96,11 @@ public final class StatementBinder {
         List<Expr> outputs = new ArrayList<>(selection.values());
         List<SortKey> order = new ArrayList<>();
         for (Sort sort : selection.order()) {
-            if (!outputs.contains(sort.value())) {
-                outputs.add(sort.value());
+            Expr key = Exprs.ordered(sort.value());
+            if (!outputs.contains(key)) {
+                outputs.add(key);
             }
-            order.add(sort.at(outputs.indexOf(sort.value())));
+            order.add(sort.at(outputs.indexOf(key)));
         }
         Plan plan = FailingConstants.checked(
                 selection.rel().project(outputs, context.ids.freshFor(outputs)).toPlan());

@@ -2,6 +2,7 @@ package io.freshet.sql.rel;
 
 import io.freshet.expr.Expr;
 import io.freshet.expr.Expr.Column;
+import io.freshet.expr.Exprs;
 import io.freshet.plan.SortKey;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -35,7 +36,8 @@ public final class Extension {
     }
 
     public List<SortKey> keys(List<Sort> order) {
-        return Lists.map(order, sort -> sort.at(column(sort.value()).index()));
+        return Lists.map(
+                order, sort -> sort.at(column(Exprs.ordered(sort.value())).index()));
     }
 
     /** The input with every column that has been asked for so far. */

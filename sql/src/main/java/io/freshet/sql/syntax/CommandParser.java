@@ -122,7 +122,7 @@ final class CommandParser {
             return new Command.SetTransaction(false, modes());
         }
         if (in.accept("time", "zone")) {
-            return new Command.SetSetting("timezone", in.accept("local") ? null : value(), local);
+            return new Command.SetSetting("timezone", zone(), local);
         }
         boolean special = in.sees("names") || in.sees("schema") || in.sees("role") || in.sees("session");
         String name = in.accept("names") ? "client_encoding" : in.accept("schema") ? "search_path" : setting();
@@ -130,6 +130,15 @@ final class CommandParser {
             throw in.syntaxError();
         }
         return new Command.SetSetting(name, value(), local);
+    }
+
+    private @Nullable String zone() {
+        if (in.accept("interval")) {
+            String offset = in.expect(Kind.STRING);
+            boolean hours = in.accept("hour") && !in.accept("to", "minute");
+            return "interval '" + offset + (hours && !offset.contains(":") ? " hours'" : "'");
+        }
+        return in.accept("local") ? null : value();
     }
 
     private @Nullable String value() {
