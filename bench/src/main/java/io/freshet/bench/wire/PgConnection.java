@@ -52,6 +52,9 @@ public final class PgConnection {
 
     private static final int HEADER_BYTES = 5;
 
+    /** A machine that loses power closes nothing, and by default a request to it would be waited for two hours. */
+    private static final int KEEP_ALIVE_SECONDS = 10;
+
     private final Channel channel = Loops.newChannel();
     private final Outbox out = new Outbox(channel);
     private final Endpoint endpoint;
@@ -79,6 +82,7 @@ public final class PgConnection {
                 .group(loop)
                 .channelFactory(itsChannel)
                 .option(ChannelOption.SO_KEEPALIVE, true)
+                .option(Loops.keepAliveIdleOption(), KEEP_ALIVE_SECONDS)
                 .handler(connection.new Inbox())
                 .connect(endpoint.host(), endpoint.port());
         connection.channel.closeFuture().addListener(_ -> Loops.later(loop, 0, connection::closed));
