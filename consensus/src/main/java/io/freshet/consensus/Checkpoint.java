@@ -1,6 +1,6 @@
 package io.freshet.consensus;
 
-import io.freshet.runtime.disk.DiskMap;
+import io.freshet.core.storage.DiskMap;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

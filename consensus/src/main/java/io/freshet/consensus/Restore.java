@@ -1,6 +1,6 @@
 package io.freshet.consensus;
 
-import io.freshet.runtime.disk.DiskMap;
+import io.freshet.core.storage.DiskMap;
 import io.freshet.storage.MapOwner;
 import io.freshet.storage.SpillingMap;
 import java.util.List;

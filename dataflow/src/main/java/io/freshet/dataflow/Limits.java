@@ -1,6 +1,8 @@
 package io.freshet.dataflow;
 
+import io.freshet.dataflow.state.Overflow;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What stops a runaway computation. A dataflow that was stopped can't be used again.
@@ -8,10 +10,15 @@ import java.util.function.LongConsumer;
  * @param stateBytes the most memory for state and pending output; past it, a call fails with SQLSTATE 54000
  * @param checkpoint called every thousand or so rows of work with the memory in use, and may throw to cancel
  * @param joinRows the most rows that a join may give in one step, beyond a multiple of the step's input, before its views are evicted
+ * @param overflow where state goes before it reaches {@code stateBytes}, or null if it all stays in memory
  */
-public record Limits(long stateBytes, LongConsumer checkpoint, long joinRows) {
+public record Limits(
+        long stateBytes,
+        LongConsumer checkpoint,
+        long joinRows,
+        @Nullable Overflow overflow) {
     public Limits(long stateBytes, LongConsumer checkpoint) {
-        this(stateBytes, checkpoint, Long.MAX_VALUE);
+        this(stateBytes, checkpoint, Long.MAX_VALUE, null);
     }
 
     public static final Limits NONE = new Limits(Long.MAX_VALUE, _ -> {});

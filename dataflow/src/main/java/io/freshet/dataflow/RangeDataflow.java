@@ -66,6 +66,11 @@ public interface RangeDataflow {
     /** The memory that state and pending output take. */
     long stateBytes();
 
+    long diskBytes();
+
+    /** Stands for a step with no input, in which state can still make way for that of other ranges. */
+    void rest();
+
     Usage usage();
 
     /** The views that it has given up on, because of {@link Limits#joinRows}. Other ranges may still give some of their rows. */

@@ -27,7 +27,7 @@ final class RunningRange implements RangeDataflow {
     private final Program program;
     private final List<Long> viewIds;
     private final Limits limits;
-    private final StateStore store = StateStore.inMemory();
+    private final StateStore store;
     private final Results results;
     private final Circuit circuit;
     private final Evictions evictions;
@@ -44,6 +44,7 @@ final class RunningRange implements RangeDataflow {
         this.program = program;
         this.viewIds = viewIds;
         this.limits = limits;
+        this.store = limits.overflow() == null ? StateStore.inMemory() : StateStore.spillingTo(limits.overflow());
         this.results = new Results(store, viewIds.size());
         this.evictions = new Evictions(new Profiler(program, viewIds), viewIds.size(), here.count(), limits.joinRows());
         this.circuit = new Circuit(program, here, new Workspace(store, results, this::checkpoint), evictions);
@@ -71,6 +72,7 @@ final class RunningRange implements RangeDataflow {
     @Override
     public List<byte[]> beginPass(boolean moreInput) {
         Check.that(nextStage == 0, "a pass began in the middle of another");
+        store.relieveBetweenPasses();
         unfinished = moreInput;
         return finishStage();
     }
@@ -130,6 +132,17 @@ final class RunningRange implements RangeDataflow {
     }
 
     @Override
+    public long diskBytes() {
+        return store.diskBytes();
+    }
+
+    @Override
+    public void rest() {
+        store.relieveBetweenPasses();
+        limits.checkpoint().accept(stateBytes());
+    }
+
+    @Override
     public Usage usage() {
         return circuit.usage();
     }
@@ -158,6 +171,7 @@ final class RunningRange implements RangeDataflow {
     }
 
     private void checkpoint() {
+        store.relieve();
         long bytes = stateBytes();
         limits.checkpoint().accept(bytes);
         Allowance.renew();

@@ -9,6 +9,7 @@ import io.freshet.expr.Expr;
 import io.freshet.mirror.contents.Changes;
 import io.freshet.mirror.contents.Filter;
 import io.freshet.mirror.contents.Query;
+import io.freshet.mirror.contents.StreamedRows;
 import io.freshet.mirror.follow.FollowedView;
 import io.freshet.mirror.follow.Past;
 import io.freshet.mirror.follow.Request;
@@ -17,7 +18,6 @@ import io.freshet.plan.IndexScan;
 import io.freshet.plan.Top;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
-import io.freshet.store.rows.Batches;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -105,7 +105,7 @@ record Read(
     private void run(Query query, Moment moment) {
         var _ = query.run(env).whenComplete((rows, failure) -> {
             if (failure == null) {
-                answer.complete(new ViewRows(moment, rows, Batches.byteSize(rows)));
+                answer.complete(new ViewRows(moment, rows, StreamedRows.heapBytes(rows)));
             } else {
                 answer.completeExceptionally(failure);
             }

@@ -1,5 +1,6 @@
 package io.freshet.postgres;
 
+import io.freshet.core.storage.DiskMap;
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.log.CaptureProtocol;
 import io.freshet.runtime.Env;
@@ -10,7 +11,6 @@ import io.freshet.runtime.config.Role;
 import io.freshet.runtime.disk.Disk;
 import io.freshet.runtime.disk.DiskException;
 import io.freshet.runtime.disk.DiskFile;
-import io.freshet.runtime.disk.DiskMap;
 import io.freshet.source.wire.ReadProtocol;
 import java.util.Collection;
 import java.util.Collections;

@@ -1,10 +1,10 @@
 package io.freshet.sim;
 
 import io.freshet.core.Check;
+import io.freshet.core.storage.DiskMap;
 import io.freshet.runtime.disk.Disk;
 import io.freshet.runtime.disk.DiskException;
 import io.freshet.runtime.disk.DiskFile;
-import io.freshet.runtime.disk.DiskMap;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -3,55 +3,52 @@ package io.freshet.sim;
 import io.freshet.core.Check;
 import io.freshet.core.Hashing;
 import io.freshet.core.codec.Codec;
-import io.freshet.core.storage.RowMapView;
-import io.freshet.core.storage.Slice;
+import io.freshet.core.storage.DiskMap;
 import io.freshet.runtime.disk.Disk;
 import io.freshet.runtime.disk.DiskFile;
-import io.freshet.runtime.disk.DiskMap;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A map on a simulated disk. Its scratch dies with the process, so only its saved form is a file that faults can strike. */
-final class SimMap implements DiskMap {
+public final class SimMap implements DiskMap {
     private static final String FILE = "entries";
     private static final Codec<Saved> SAVED = Codec.of(Saved.class);
 
-    private record Key(long place, byte[] bytes) implements Comparable<Key> {
-        static Key firstAt(long place) {
-            return new Key(place, new byte[0]);
+    private record Saved(Map<byte[], byte[]> entries) {}
+
+    private record Frozen(NavigableMap<byte[], byte[]> entries) implements Snapshot {
+        @Override
+        public byte @Nullable [] get(byte[] key) {
+            return entries.get(key);
         }
 
         @Override
-        public int compareTo(Key other) {
-            return place != other.place ? Long.compare(place, other.place) : Arrays.compareUnsigned(bytes, other.bytes);
-        }
-    }
-
-    private record Entry(Key key, byte[] value) {}
-
-    private record Saved(List<Entry> entries) {}
-
-    private record Frozen(NavigableMap<Key, byte[]> entries) implements Snapshot {
-        @Override
-        public @Nullable Slice get(long place, Slice key) {
-            byte[] value = entries.get(new Key(place, key.toBytes()));
-            return value == null ? null : Slice.of(value);
+        public void scan(byte[] from, byte @Nullable [] to, Visitor visitor) {
+            visit(to == null ? entries.tailMap(from) : entries.subMap(from, to), visitor);
         }
 
         @Override
-        public void scan(long from, long to, RowMapView.Visitor visitor) {
-            entries.subMap(Key.firstAt(from), Key.firstAt(to))
-                    .forEach((key, value) -> visitor.visit(Slice.of(key.bytes), Slice.of(value)));
+        public void scanBack(byte[] before, Visitor visitor) {
+            visit(entries.headMap(before, false).descendingMap(), visitor);
+        }
+
+        private static void visit(Map<byte[], byte[]> part, Visitor visitor) {
+            for (Map.Entry<byte[], byte[]> entry : part.entrySet()) {
+                if (!visitor.visit(entry.getKey(), entry.getValue())) {
+                    return;
+                }
+            }
         }
     }
 
     /** Replaced, and never changed, once a snapshot may have it. */
-    private NavigableMap<Key, byte[]> entries = new TreeMap<>();
+    private NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
 
     static @Nullable SimMap open(Disk disk, String prefix, List<SavedFile> files) {
         SavedFile saved = files.getFirst();
@@ -64,15 +61,13 @@ final class SimMap implements DiskMap {
                 return null;
             }
             SimMap map = new SimMap();
-            SAVED.decode(bytes).entries().forEach(entry -> map.entries.put(entry.key, entry.value));
+            map.entries.putAll(SAVED.decode(bytes).entries());
             return map;
         }
     }
 
     List<SavedFile> save(Disk disk, String prefix) {
-        byte[] bytes = SAVED.encode(new Saved(entries.entrySet().stream()
-                .map(entry -> new Entry(entry.getKey(), entry.getValue()))
-                .toList()));
+        byte[] bytes = SAVED.encode(new Saved(entries));
         try (DiskFile file = disk.open(prefix + FILE)) {
             file.write(0, ByteBuffer.wrap(bytes));
             file.sync();
@@ -82,16 +77,15 @@ final class SimMap implements DiskMap {
 
     @Override
     public void write(Consumer<Writer> changes) {
-        NavigableMap<Key, byte[]> next = new TreeMap<>(entries);
-        Key[] last = {Key.firstAt(-1)};
-        changes.accept((place, bytes, value) -> {
-            Key key = new Key(place, bytes.toBytes());
-            Check.that(last[0].compareTo(key) < 0, "the changes of a map are out of order");
+        NavigableMap<byte[], byte[]> next = new TreeMap<>(entries);
+        byte[][] last = {null};
+        changes.accept((key, value) -> {
+            Check.that(Arrays.compareUnsigned(last[0], key) < 0, "the changes of a map are out of order");
             last[0] = key;
             if (value == null) {
                 next.remove(key);
             } else {
-                next.put(key, value.toBytes());
+                next.put(key, value);
             }
         });
         entries = next;

@@ -1,8 +1,8 @@
 package io.freshet.storage;
 
+import io.freshet.core.storage.DiskMap;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.Slice;
-import io.freshet.runtime.disk.DiskMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -43,7 +43,8 @@ record Layer(RowMapView rows, RowMapView removed) {
             rows.scan(from, to, (key, value) -> page.add(new Change(key.place(), key, value)));
             removed.scan(from, to, (key, _) -> page.add(new Change(key.place(), key, null)));
             Collections.sort(page);
-            page.forEach(change -> writer.write(change.place, change.key, change.value));
+            page.forEach(change -> writer.write(
+                    Spilled.keyOnDisk(change.place, change.key), change.value == null ? null : change.value.toBytes()));
             page.clear();
             from = to;
         }

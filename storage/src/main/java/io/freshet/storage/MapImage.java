@@ -1,8 +1,8 @@
 package io.freshet.storage;
 
+import io.freshet.core.storage.DiskMap;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.Slice;
-import io.freshet.runtime.disk.DiskMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +53,7 @@ public final class MapImage implements RowMapView {
                 return value;
             }
         }
-        return spilled == null ? null : spilled.entries().get(key.place(), key);
+        return spilled == null ? null : spilled.get(key);
     }
 
     @Override
@@ -74,7 +74,7 @@ public final class MapImage implements RowMapView {
             layers.get(depth).rows().scan(start, to, unlessDecidedAbove(depth, visitor));
         }
         if (spilled != null) {
-            spilled.entries().scan(start, to, unlessDecidedAbove(layers.size(), visitor));
+            spilled.scan(start, to, unlessDecidedAbove(layers.size(), visitor));
         }
     }
 

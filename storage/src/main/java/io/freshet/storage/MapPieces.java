@@ -2,9 +2,9 @@ package io.freshet.storage;
 
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowReader;
+import io.freshet.core.storage.DiskMap;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.Slice;
-import io.freshet.runtime.disk.DiskMap;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

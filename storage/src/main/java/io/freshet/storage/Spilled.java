@@ -1,16 +1,17 @@
 package io.freshet.storage;
 
+import io.freshet.core.storage.DiskMap;
 import io.freshet.core.storage.RowMapView;
-import io.freshet.runtime.disk.DiskMap;
+import io.freshet.core.storage.Slice;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
-/**
- * The part of a map that is on disk, as it was at one time.
- *
- * @param pageWidth how many places hold a page's worth of entries
- */
-record Spilled(Files files, DiskMap.Snapshot entries, long pageWidth) {
+/** The part of a map that is on disk, as it was at one time. There a key comes after four bytes of its place. */
+final class Spilled {
     private static final int PAGE_ENTRIES = 512;
     private static final int PAGE_BYTES = 128 << 10;
+    private static final int RECENT_READS = 256;
+    private static final int MAX_RECENT_BYTES = 1 << 10;
 
     /** A map on disk. Once two forks lie on it, neither may write it: each takes a copy when it next spills. */
     static final class Files {
@@ -22,16 +23,68 @@ record Spilled(Files files, DiskMap.Snapshot entries, long pageWidth) {
         }
     }
 
+    private record Read(Slice key, @Nullable Slice value) {}
+
+    private final Files files;
+    private final DiskMap.Snapshot entries;
+
+    /** How many places hold a page's worth of entries. */
+    private final long pageWidth;
+
+    /** A change reads its key several times on its way. Threads may race here, since a record is safe to publish so. */
+    private final @Nullable Read[] recent = new Read[RECENT_READS];
+
     /** The files as they are now, which hold about so many entries and bytes. */
-    static Spilled of(Files files, long size, long byteSize) {
+    Spilled(Files files, long size, long byteSize) {
         long pages = Math.max(size / PAGE_ENTRIES, Math.min(2 * size, byteSize / PAGE_BYTES));
-        return new Spilled(
-                files,
-                new RecentReads(files.map.snapshot()),
-                Math.max(1, RowMapView.END / Long.highestOneBit(2 * pages + 1)));
+        this.files = files;
+        this.entries = files.map.snapshot();
+        this.pageWidth = Math.max(1, RowMapView.END / Long.highestOneBit(2 * pages + 1));
+    }
+
+    static byte[] keyOnDisk(long place, Slice key) {
+        return ByteBuffer.allocate(Integer.BYTES + key.length())
+                .putInt((int) place)
+                .put(key.data(), key.offset(), key.length())
+                .array();
+    }
+
+    Files files() {
+        return files;
     }
 
     long pageEnd(long place) {
         return (place | (pageWidth - 1)) + 1;
+    }
+
+    @Nullable
+    Slice get(Slice key) {
+        long place = key.place();
+        int slot = (int) place & (RECENT_READS - 1);
+        Read last = recent[slot];
+        if (last != null && last.key.equals(key)) {
+            return last.value;
+        }
+        byte[] onDisk = keyOnDisk(place, key);
+        byte[] found = entries.get(onDisk);
+        Slice value = found == null ? null : Slice.of(found);
+        if (onDisk.length + (found == null ? 0 : found.length) <= MAX_RECENT_BYTES) {
+            recent[slot] = new Read(keyIn(onDisk), value);
+        }
+        return value;
+    }
+
+    void scan(long from, long to, RowMapView.Visitor visitor) {
+        entries.scan(
+                keyOnDisk(from, Slice.EMPTY),
+                to == RowMapView.END ? null : keyOnDisk(to, Slice.EMPTY),
+                (key, value) -> {
+                    visitor.visit(keyIn(key), Slice.of(value));
+                    return true;
+                });
+    }
+
+    private static Slice keyIn(byte[] onDisk) {
+        return new Slice(onDisk, Integer.BYTES, onDisk.length - Integer.BYTES);
     }
 }

@@ -1,12 +1,12 @@
 package io.freshet.storage;
 
 import io.freshet.core.Check;
+import io.freshet.core.storage.DiskMap;
 import io.freshet.core.storage.RowMap;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.Slice;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.disk.Disk;
-import io.freshet.runtime.disk.DiskMap;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -174,7 +174,7 @@ public final class SpillingMap implements RowMap {
                 layOn(
                         new Lower(size, byteSize),
                         List.of(),
-                        Spilled.of(new Spilled.Files(onDisk.get(index)), size, byteSize));
+                        new Spilled(new Spilled.Files(onDisk.get(index)), size, byteSize));
             case MapPiece.Changes(byte[] packed) -> MapPieces.unpack(packed, this::overwrite);
         }
     }
@@ -214,7 +214,7 @@ public final class SpillingMap implements RowMap {
                     Spilled.Files target =
                             own != null ? own : new Spilled.Files(present == null ? disk.newMap() : present.map.copy());
                     frozen.reversed().forEach(layer -> target.map.write(layer::writeTo));
-                    return Spilled.of(target, size, byteSize);
+                    return new Spilled(target, size, byteSize);
                 },
                 spilled -> {
                     layOn(below, List.of(), spilled);

@@ -1,8 +1,8 @@
 package io.freshet.storage;
 
+import io.freshet.core.storage.DiskMap;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.disk.Disk;
-import io.freshet.runtime.disk.DiskMap;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -12,6 +12,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Storage {
     private static final Duration PERIOD = Duration.ofMillis(500);
-    private static final Duration RECLAIM_DELAY = Duration.ofSeconds(5);
 
     /** Each map on disk has files and caches of its own, so one under this share of the memory isn't worth it. */
     private static final int LEAST_SPILLED_SHARE = 256;
@@ -30,6 +30,7 @@ public final class Storage {
     private static final int MEASURED_SHARE = 32;
 
     private final Env env;
+    private final LongSupplier limit;
     private final List<MapOwner> owners = new ArrayList<>();
     private final List<Runnable> waitingForRoom = new ArrayList<>();
     private final Queue<Runnable> waitingSaves = new ArrayDeque<>();
@@ -41,11 +42,15 @@ public final class Storage {
     /** Whether a spill or a save is under way. */
     private boolean busy;
 
-    private boolean reclaiming;
-
     public Storage(Env env) {
+        this(env, env::mapMemoryBytes);
+    }
+
+    /** Storage with a limit of its own. */
+    public Storage(Env env, LongSupplier limit) {
         this.env = env;
-        this.limitBytes = env.mapMemoryBytes();
+        this.limit = limit;
+        this.limitBytes = limit.getAsLong();
         env.every(PERIOD, this::measure);
     }
 
@@ -113,11 +118,11 @@ public final class Storage {
     private void measure() {
         Census census = new Census();
         owners.forEach(owner -> owner.forEachMap(census));
-        limitBytes = env.mapMemoryBytes();
+        limitBytes = limit.getAsLong();
         heapBytes = census.heapBytes;
         unmeasuredBytes = 0;
         if (!census.onDisk.containsAll(onDisk)) {
-            reclaimSoon();
+            env.disk().reclaimMaps();
         }
         onDisk = census.onDisk;
         if (busy) {
@@ -131,14 +136,6 @@ public final class Storage {
                 && census.biggestBytes > limitBytes / LEAST_SPILLED_SHARE) {
             busy = true;
             census.biggest.spill(env, this::onIdle);
-        }
-    }
-
-    /** The delay lets the images of a dropped map go too. */
-    private void reclaimSoon() {
-        if (!reclaiming) {
-            reclaiming = true;
-            env.schedule(RECLAIM_DELAY, () -> env.offload(env.disk()::reclaimMaps, () -> reclaiming = false));
         }
     }
 

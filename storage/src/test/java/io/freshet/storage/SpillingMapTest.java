@@ -3,10 +3,10 @@ package io.freshet.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.core.storage.DiskMap;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.Slice;
 import io.freshet.runtime.Env;
-import io.freshet.runtime.disk.DiskMap;
 import io.freshet.sim.SimClusters;
 import io.freshet.sim.Simulation;
 import java.time.Duration;

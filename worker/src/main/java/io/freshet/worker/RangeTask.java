@@ -84,6 +84,11 @@ final class RangeTask implements Refresh.Ending {
         memory.hold(stateBytes);
     }
 
+    @Override
+    public long roomBytes() {
+        return memory.roomBytes();
+    }
+
     void stop() {
         stopping = true;
         loop.execute(() -> {

@@ -13,10 +13,12 @@ import io.freshet.core.row.Allowance;
 import io.freshet.dataflow.Dataflow;
 import io.freshet.dataflow.Limits;
 import io.freshet.dataflow.RangeDataflow;
+import io.freshet.dataflow.state.Overflow;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.admin.Readings;
 import io.freshet.runtime.config.ClusterSetting;
+import io.freshet.runtime.disk.DiskException;
 import io.freshet.store.publish.RangeOutput;
 import io.freshet.worker.exchange.Exchange;
 import io.micrometer.core.instrument.Counter;
@@ -45,6 +47,9 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
 
         /** Called often during a long computation, in which the loop hears nothing. It throws to end that. */
         void checkpoint(long stateBytes);
+
+        /** How much of its worker's memory the range's state may take before it spills. */
+        long roomBytes();
     }
 
     private enum State {
@@ -63,6 +68,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
     private final Run run;
     private final RangeDataflow dataflow;
     private final Ending ending;
+    private final Overflow overflow;
     private final Gate gate;
     private final Exchange exchange;
     private final @Nullable Lead lead;
@@ -88,7 +94,9 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
         this.leasedSteps = Counter.builder(Readings.LEASED_STEPS)
                 .description("Steps that key ranges computed while their run held its leases")
                 .register(env.metrics());
-        Limits limits = limits(env, ending);
+        this.overflow = overflowOf(env, ending);
+        Limits limits = new Limits(
+                stateLimitBytes(env), ending::checkpoint, env.config().get(ClusterSetting.WORKER_JOIN_ROWS), overflow);
         this.dataflow = group.open(range.index(), limits);
         this.meter = new LoadMeter(env, group.newKeySampler(), limits.stateBytes());
         this.operators = new OperatorMeter(env, group, dataflow, views);
@@ -104,8 +112,13 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
         return env.config().get(ClusterSetting.WORKER_RANGE_MEMORY_BYTES);
     }
 
-    private static Limits limits(Env env, Ending ending) {
-        return new Limits(stateLimitBytes(env), ending::checkpoint, env.config().get(ClusterSetting.WORKER_JOIN_ROWS));
+    private static Overflow overflowOf(Env env, Ending ending) {
+        long mostRoom = Math.min(env.mapMemoryBytes(), StateBudget.spillLineOf(stateLimitBytes(env)));
+        return new Overflow(
+                env.disk(),
+                work -> env.offload(work, () -> {}),
+                () -> Math.min(mostRoom, ending.roomBytes()),
+                env.config().get(ClusterSetting.WORKER_RANGE_DISK_BYTES));
     }
 
     /** The seq of the last moment computed. */
@@ -162,6 +175,9 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
 
     void close() {
         state = State.CLOSED;
+        if (dataflow.diskBytes() > 0) {
+            env.disk().reclaimMaps();
+        }
         gate.close();
         exchange.close();
         if (lead != null) {
@@ -222,7 +238,11 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
             }
         } catch (RuntimeException | StackOverflowError e) {
             // The range's state is only a cache, and the worker's other runs have nothing to do with it.
-            ending.broken(e);
+            if (overflow.isDiskFull() || e instanceof DiskException) {
+                ending.failed("its worker's disk is full or failing");
+            } else {
+                ending.broken(e);
+            }
             return;
         }
         releaseSteps();
@@ -257,6 +277,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
         idle = portion.idle();
         times.mark();
         if (idle) {
+            dataflow.rest();
             state = State.DELIVERING;
             return true;
         }

@@ -8,7 +8,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The memory that all of a worker's ranges hold together. Each is within its own limit, but several joins that explode at
- * once could still end the worker, and every other run there. So past this budget the biggest range stops.
+ * once could still end the worker, and every other run there. So well before this budget ranges spill to disk, those above an equal
+ * share first. Past it the biggest range stops, since its state is of a kind that can't spill.
  */
 final class StateBudget {
     /** A range tells of its growth in steps of this size, so that ranges seldom touch what they share. */
@@ -20,6 +21,11 @@ final class StateBudget {
 
     StateBudget(long limitBytes) {
         this.limitBytes = limitBytes;
+    }
+
+    /** Where spilling starts under a limit. State goes on growing while it is moved. */
+    static long spillLineOf(long limitBytes) {
+        return limitBytes / 2;
     }
 
     Share open() {
@@ -53,6 +59,11 @@ final class StateBudget {
                         "the views of its worker together need more than their limit of " + (limitBytes >> 20)
                                 + " MB of memory");
             }
+        }
+
+        long roomBytes() {
+            long line = spillLineOf(limitBytes);
+            return Math.max(line / Math.max(1, shares.size()), line - (total.get() - bytes));
         }
 
         void close() {

@@ -60,6 +60,10 @@ public record ClusterFolder(Path root) {
         return root.resolve("run").resolve(node + ".pid");
     }
 
+    Path keeperFile(String node) {
+        return root.resolve("run").resolve(node + ".keeper");
+    }
+
     /** Waits for other commands that start or stop this cluster's nodes. Closing the channel lets the next one in. */
     FileChannel lock() throws IOException {
         Path file = Files.createDirectories(root.resolve("run")).resolve("lock");

@@ -99,10 +99,10 @@ public final class LocalCluster {
     /** Starts those of these nodes that have no process, and doesn't wait for them. */
     public void startStopped(List<String> names) throws IOException {
         try (FileChannel _ = folder.lock()) {
-            spawn(names.stream()
+            keep(spawn(names.stream()
                     .filter(name -> processes.find(name).isEmpty())
                     .map(config::node)
-                    .toList());
+                    .toList()));
         }
     }
 
@@ -124,6 +124,7 @@ public final class LocalCluster {
         try (Readiness readiness = new Readiness(config)) {
             await(started, readiness::whyNotServing);
         }
+        keep(started);
     }
 
     /** Returns when the cluster serves, whoever starts its nodes. */
@@ -144,6 +145,7 @@ public final class LocalCluster {
         try (Readiness readiness = new Readiness(config)) {
             await(started, () -> readiness.whyNotAnswering(name));
         }
+        keep(started);
     }
 
     public void down() throws IOException {
@@ -156,15 +158,23 @@ public final class LocalCluster {
 
     private Map<String, Process> spawn(List<NodeSpec> nodes) throws IOException {
         require(config.layout() == null, "this cluster's nodes are started by freshet agent, on each of its machines");
+        processes.dismissKeepers(nodes.stream().map(NodeSpec::name).toList());
         if (!Poll.until(() -> Ports.problem(nodes).isEmpty(), DYING_LIMIT)) {
             Ports.requireFree(nodes);
         }
 
         Map<String, Process> started = new LinkedHashMap<>();
         for (NodeSpec node : nodes) {
-            started.put(node.name(), processes.spawn(node, config, extraJvmOptions));
+            started.put(node.name(), processes.spawnKept(node, config, extraJvmOptions));
         }
+        started.forEach(processes::awaitSpawned);
         return started;
+    }
+
+    private void keep(Map<String, Process> started) throws IOException {
+        for (Map.Entry<String, Process> node : started.entrySet()) {
+            processes.keep(node.getKey(), node.getValue());
+        }
     }
 
     private void await(Map<String, Process> started, Supplier<Optional<String>> obstacle) {

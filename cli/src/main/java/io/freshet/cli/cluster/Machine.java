@@ -3,6 +3,7 @@ package io.freshet.cli.cluster;
 import com.sun.management.OperatingSystemMXBean;
 import io.freshet.cli.CommandException;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.ClusterSetting;
 import java.lang.management.ManagementFactory;
 import java.util.Objects;
 
@@ -20,6 +21,21 @@ public record Machine(int cores, long memoryMb) {
         return new Machine(
                 Runtime.getRuntime().availableProcessors(),
                 allowed.isEmpty() ? system.getTotalMemorySize() >> 20 : Long.parseLong(allowed));
+    }
+
+    /** This machine with the memory that a cluster was planned for, unless the user now allows another amount. */
+    Machine plannedFor(ClusterConfig config) {
+        long planned = config.get(ClusterSetting.MEMORY_MB);
+        return planned == 0 || isMemoryGiven() ? this : new Machine(cores, planned);
+    }
+
+    /** The cluster's file with the memory that the user allows, if any, so that later commands plan for it too. */
+    public ClusterConfig remember(ClusterConfig config) {
+        return isMemoryGiven() ? config.withSetting(ClusterSetting.MEMORY_MB.name(), memoryMb) : config;
+    }
+
+    private static boolean isMemoryGiven() {
+        return !Objects.requireNonNullElse(System.getenv(MEMORY_VARIABLE), "").isEmpty();
     }
 
     /** Too small for each node to have threads of its own that collect and compile in the background. */

@@ -39,8 +39,12 @@ public final class NodeProcesses {
 
     /** The node's process. A pid counts only while its command line is that node's, since pids are used again. */
     public Optional<ProcessHandle> find(String node) {
+        return find(node, folder.pidFile(node));
+    }
+
+    private Optional<ProcessHandle> find(String node, Path pidFile) {
         try {
-            long pid = Long.parseLong(Files.readString(folder.pidFile(node)).strip());
+            long pid = Long.parseLong(Files.readString(pidFile).strip());
             Optional<ProcessHandle> process = ProcessHandle.of(pid);
             String commandLine = new String(Files.readAllBytes(proc(pid, "cmdline")), StandardCharsets.UTF_8);
             return process.filter(_ -> commandLine.endsWith(String.join("\0", identity(node)) + "\0"));
@@ -50,7 +54,37 @@ public final class NodeProcesses {
     }
 
     /** Starts a node in a session of its own, where the terminal's signals don't reach it. */
-    public Process spawn(NodeSpec spec, ClusterConfig config, List<String> moreJvmOptions) throws IOException {
+    public Process spawn(NodeSpec spec, ClusterConfig config) throws IOException {
+        Process process = spawn(spec, config, List.of(), List.of());
+        ClusterFolder.writePrivately(folder.pidFile(spec.name()), process.pid() + "\n");
+        return process;
+    }
+
+    /** Starts a node under a {@link Keeper}, and gives that, which ends as the node does until it is told to {@link #keep} it. */
+    Process spawnKept(NodeSpec spec, ClusterConfig config, List<String> moreJvmOptions) throws IOException {
+        Files.deleteIfExists(folder.pidFile(spec.name()));
+        return spawn(spec, config, Keeper.prefix(folder, spec.name()), moreJvmOptions);
+    }
+
+    /** Returns when others can {@link #find} the node, or it has ended. */
+    void awaitSpawned(String node, Process keeper) {
+        CommandException.require(
+                Poll.until(() -> find(node).isPresent() || !keeper.isAlive(), EXIT_LIMIT), node + " didn't start");
+    }
+
+    void keep(String node, Process keeper) throws IOException {
+        ClusterFolder.writePrivately(folder.keeperFile(node), keeper.pid() + "\n");
+    }
+
+    /** Ends the keepers of these nodes, so that none of them is started again. */
+    void dismissKeepers(List<String> nodes) {
+        end(nodes.stream()
+                .flatMap(node -> find(node, folder.keeperFile(node)).stream())
+                .toList());
+    }
+
+    private Process spawn(NodeSpec spec, ClusterConfig config, List<String> prefix, List<String> moreJvmOptions)
+            throws IOException {
         String node = spec.name();
         Path log = folder.logFile(node);
         Files.createDirectories(log.getParent());
@@ -59,11 +93,13 @@ public final class NodeProcesses {
                 folder.nodeFolder(node),
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         List<String> command = new ArrayList<>(List.of("setsid"));
-        if (JvmOptions.isCrowded(spec, config, Machine.current())) {
+        command.addAll(prefix);
+        Machine machine = Machine.current().plannedFor(config);
+        if (JvmOptions.isCrowded(spec, config, machine)) {
             command.addAll(YIELDING);
         }
         command.add(System.getProperty("java.home") + "/bin/java");
-        command.addAll(JvmOptions.of(spec, config, Machine.current()));
+        command.addAll(JvmOptions.of(spec, config, machine));
         command.addAll(moreJvmOptions);
         command.addAll(List.of("-cp", System.getProperty("java.class.path")));
         command.addAll(identity(node));
@@ -73,9 +109,7 @@ public final class NodeProcesses {
                 .redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(log.toFile()));
         builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
-        Process process = builder.start();
-        ClusterFolder.writePrivately(folder.pidFile(node), process.pid() + "\n");
-        return process;
+        return builder.start();
     }
 
     /** Sets a long log aside. It is copied and cut, since a running node has it open. */
@@ -92,8 +126,11 @@ public final class NodeProcesses {
      * what they acknowledged is on disk already, and so every start exercises the recovery that a crash needs.
      */
     public void kill(List<String> nodes) {
-        List<ProcessHandle> processes =
-                nodes.stream().map(this::find).flatMap(Optional::stream).toList();
+        dismissKeepers(nodes);
+        end(nodes.stream().map(this::find).flatMap(Optional::stream).toList());
+    }
+
+    private static void end(List<ProcessHandle> processes) {
         processes.forEach(ProcessHandle::destroyForcibly);
         if (!Poll.until(() -> processes.stream().allMatch(NodeProcesses::hasEnded), EXIT_LIMIT)) {
             throw new CommandException("some nodes are still running " + EXIT_LIMIT.toSeconds() + " s after SIGKILL");

@@ -3,6 +3,7 @@ package io.freshet.cli.command;
 import io.freshet.cli.CommandException;
 import io.freshet.cli.cluster.Layout;
 import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.cli.cluster.Machine;
 import io.freshet.runtime.config.ClusterConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -37,7 +38,10 @@ final class UpCommand extends ClusterCommand {
         LocalCluster cluster = Files.exists(dir.resolve(ClusterConfig.FILE_NAME))
                 ? existing()
                 : LocalCluster.create(
-                        dir, options.newConfig(options.layout(sources)).withAllowFaults(allowFaults));
+                        dir,
+                        Machine.current()
+                                .remember(options.newConfig(options.layout(sources)))
+                                .withAllowFaults(allowFaults));
         boolean wasRunning = cluster.isRunning();
         try {
             cluster.up();
@@ -63,6 +67,8 @@ final class UpCommand extends ClusterCommand {
                 layout.choosing(sources, options.workers, options.port).equals(layout),
                 dir + " holds a cluster made with " + layout + ": leave those options out, or use another folder");
         boolean faults = allowFaults || (cluster.isRunning() && cluster.config().allowFaults());
-        return cluster.reconfigure(options.withSettings(cluster.config()).withAllowFaults(faults));
+        ClusterConfig planned =
+                cluster.isRunning() ? cluster.config() : Machine.current().remember(cluster.config());
+        return cluster.reconfigure(options.withSettings(planned).withAllowFaults(faults));
     }
 }

@@ -173,7 +173,7 @@ public final class Agent implements AutoCloseable {
             return;
         }
         try {
-            Process child = processes.spawn(ward.spec, ClusterConfig.load(folder.configFile()), List.of());
+            Process child = processes.spawn(ward.spec, ClusterConfig.load(folder.configFile()));
             ward.child = child;
             ward.process = child.toHandle();
             say(name + " started, as pid " + child.pid());

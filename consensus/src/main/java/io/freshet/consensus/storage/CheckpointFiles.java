@@ -1,10 +1,10 @@
 package io.freshet.consensus.storage;
 
+import io.freshet.core.storage.DiskMap;
+import io.freshet.core.storage.DiskMap.SavedFile;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.disk.Disk;
 import io.freshet.runtime.disk.DiskFile;
-import io.freshet.runtime.disk.DiskMap;
-import io.freshet.runtime.disk.DiskMap.SavedFile;
 import io.freshet.storage.Storage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package io.freshet.consensus.storage;
 
 import io.freshet.core.codec.Codec;
+import io.freshet.core.storage.DiskMap;
 import io.freshet.runtime.Env;
-import io.freshet.runtime.disk.DiskMap;
 import io.freshet.runtime.disk.SegmentLog;
 import io.freshet.runtime.disk.SegmentLog.Page;
 import io.freshet.storage.Storage;

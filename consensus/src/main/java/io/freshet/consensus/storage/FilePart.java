@@ -1,6 +1,6 @@
 package io.freshet.consensus.storage;
 
-import io.freshet.runtime.disk.DiskMap;
+import io.freshet.core.storage.DiskMap;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -47,8 +47,13 @@ public sealed class RowCounts permits RowMultiset {
      */
     public long scanPage(long from, Visitor visitor) {
         long end = counts.pageEnd(from);
-        counts.scan(from, end, (row, count) -> visitor.visit(row, decode(count)));
+        scan(from, end, visitor);
         return end;
+    }
+
+    /** Visits the rows whose places are at least {@code from} and less than {@code to}. */
+    public void scan(long from, long to, Visitor visitor) {
+        counts.scan(from, to, (row, count) -> visitor.visit(row, decode(count)));
     }
 
     /** Like {@link #scanPage}, but adds pages to {@code out} until it has at least {@code bytes} or none is left. */

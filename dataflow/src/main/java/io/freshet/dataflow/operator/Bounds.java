@@ -10,6 +10,7 @@ import io.freshet.dataflow.graph.Op;
 import io.freshet.dataflow.state.Blobs;
 import io.freshet.dataflow.state.KeyedTable;
 import io.freshet.dataflow.state.StateStore;
+import io.freshet.dataflow.state.Tally;
 import io.freshet.expr.Datum;
 import io.freshet.expr.value.ValueOrder;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
@@ -58,7 +59,7 @@ final class Bounds extends Operator {
         this.last = absent;
         this.packed = new PackedRows(Columns.toArray(
                 Stream.concat(threshold.boundKeys().stream(), Stream.of(0)).toList()));
-        this.changes = new Tally(store);
+        this.changes = store.tally();
         this.keys = store.table(CHANGING + 1);
         this.values = store.blobs();
     }

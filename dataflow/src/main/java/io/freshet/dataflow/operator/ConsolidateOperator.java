@@ -5,6 +5,7 @@ import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.batch.ChunkWriter;
 import io.freshet.dataflow.batch.Layout;
 import io.freshet.dataflow.batch.PackedRows;
+import io.freshet.dataflow.state.Tally;
 
 /**
  * Passes on a step's changes with equal rows summed. Between stacked views it keeps the work from doubling at each
@@ -18,7 +19,7 @@ public final class ConsolidateOperator extends Operator {
 
     public ConsolidateOperator(Columns columns, Workspace workspace) {
         this.rows = new PackedRows(columns.input());
-        this.tally = new Tally(workspace.store());
+        this.tally = workspace.store().tally();
         this.output = workspace.writer(new Layout(columns.width(), columns.input()), this::emit);
     }
 

@@ -11,6 +11,7 @@ import io.freshet.dataflow.batch.PackedRows;
 import io.freshet.dataflow.batch.Sieve;
 import io.freshet.dataflow.state.RowIndex;
 import io.freshet.dataflow.state.RowIndex.KeyChange;
+import io.freshet.dataflow.state.Tally;
 import io.freshet.plan.JoinKind;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -58,8 +59,11 @@ public final class JoinOperator extends Operator {
                 new Matches(rightIndex, rightIndex.layout(leftWidth, columns.live(), width), 0, workspace, this::emit);
         this.fromRight =
                 new Matches(leftIndex, leftIndex.layout(0, columns.live(), width), leftWidth, workspace, this::emit);
-        this.leaving = new Tally(workspace.store());
+        this.leaving = workspace.store().tally();
         this.nullRow = nullRow(width - leftWidth);
+        if (kind != JoinKind.INNER) {
+            right.reportKeyChanges();
+        }
         leftIndex.listen(update -> unlessStopped(() -> leftChanged(update)));
         rightIndex.listen(update -> unlessStopped(() -> rightChanged(update)));
     }
@@ -92,7 +96,8 @@ public final class JoinOperator extends Operator {
         int count = 0;
         for (int i = 0; i < candidates; i++) {
             int row = leftSieve.rows()[i];
-            boolean matched = first(right, keys, row) != NONE || isLeaving(keys, row);
+            boolean matched = right.has(keys.data(), keys.start(row), keys.keyLength(row), keys.hash(row))
+                    || isLeaving(keys, row);
             kept[count] = row;
             count += matched == (kind == JoinKind.SEMI) ? 1 : 0;
         }

@@ -5,6 +5,7 @@ import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowFormat;
 import io.freshet.core.row.Vector;
 import io.freshet.dataflow.state.StateStore;
+import io.freshet.dataflow.state.Tally;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -21,7 +22,7 @@ public final class Results {
     private final Changes[] pieces;
 
     public Results(StateStore store, int views) {
-        this.tally = new Tally(store);
+        this.tally = store.tally();
         this.pieces = IntStream.range(0, views)
                 .mapToObj(_ -> new Changes(RowBatch.builder(), RowBatch.builder()))
                 .toArray(Changes[]::new);

@@ -8,6 +8,7 @@ import static io.freshet.dataflow.state.TreePage.LOW;
 import io.freshet.core.Check;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.util.Arrays;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,6 +109,33 @@ final class BTree implements RankedBag {
                 return;
             }
             page = page.children[cell];
+        }
+    }
+
+    boolean isEmpty() {
+        return root.size == 0 && waiting == 0;
+    }
+
+    /** Makes the changes that are waiting, after which reading changes nothing that {@link #forEach} uses. */
+    void settle() {
+        if (waiting > 0) {
+            addWaiting();
+        }
+    }
+
+    /** Visits a settled tree in order. Another thread may do this while the owner reads. */
+    void forEach(ObjLongConsumer<byte[]> visitor) {
+        TreeKey reader = new TreeKey(tails);
+        ByteArrayList key = new ByteArrayList();
+        TreePage first = root;
+        while (!first.isLeaf()) {
+            first = first.children[0];
+        }
+        for (TreePage leaf = first; leaf != null; leaf = leaf.next) {
+            for (int cell = 0; cell < leaf.size; cell++) {
+                reader.copy(leaf, cell, key);
+                visitor.accept(key.toByteArray(), leaf.get(cell, COUNT));
+            }
         }
     }
 
@@ -252,9 +280,7 @@ final class BTree implements RankedBag {
 
     /** The leaf that holds a key's place, after every waiting change. It leaves the key in {@link #sought}. */
     private TreePage leafFor(ByteArrayList key) {
-        if (waiting > 0) {
-            addWaiting();
-        }
+        settle();
         sought.load(key);
         TreePage page = root;
         while (!page.isLeaf()) {

@@ -27,6 +27,10 @@ final class PagedIndex implements RowIndex {
     private static final int MOST_UNHASHED = 4000;
     private static final int LONG_ROW = 64;
 
+    interface Drained {
+        void take(int keyHash, byte[] row, int offset, int length, long count);
+    }
+
     private final Arena arena;
     private final Slots heads;
     private final Slots followers;
@@ -101,6 +105,37 @@ final class PagedIndex implements RowIndex {
     @Override
     public void appendRow(int entry, RowBuilder out) {
         out.addEncoded(arena.page(entry), Arena.offset(entry) + ROW, arena.getInt(entry, LENGTH));
+    }
+
+    boolean isEmpty() {
+        return heads.isEmpty();
+    }
+
+    /** Removes whole keys until about so many rows have gone. A row may come more than once. */
+    void drain(int rows, Drained drained) {
+        for (int left = rows; left > 0 && !heads.isEmpty(); ) {
+            long slot = heads.any();
+            int head = (int) slot;
+            int keyHash = (int) (slot >>> Integer.SIZE);
+            boolean hashed = arena.getInt(head, UNHASHED) == HASHED;
+            heads.remove(keyHash, head);
+            for (int entry = head; entry != NONE; entry = next(entry), left--) {
+                drained.take(
+                        keyHash,
+                        arena.page(entry),
+                        Arena.offset(entry) + ROW,
+                        arena.getInt(entry, LENGTH),
+                        count(entry));
+                if (hashed && entry != head) {
+                    followers.remove(rowHash(entry), entry);
+                }
+            }
+        }
+        if (heads.isEmpty()) {
+            heads.clear();
+            followers.clear();
+            arena.clear();
+        }
     }
 
     private int addFollower(int head, byte[] row, int offset, int length, long count) {

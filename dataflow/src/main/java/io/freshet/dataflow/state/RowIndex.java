@@ -20,7 +20,14 @@ public interface RowIndex {
     /** Hints that these rows are about to be added. Row i lies from {@code starts[i]} to {@code starts[i + 1]}. */
     void prefetchRows(byte[] rows, int[] starts, int count);
 
+    /** Without this, an index on disk may say {@link KeyChange#NEITHER} of every change, which saves it a search. */
+    default void reportKeyChanges() {}
+
     KeyChange add(byte[] row, int offset, int keyLength, int rowLength, int keyHash, long diff);
+
+    default boolean has(byte[] key, int offset, int length, int hash) {
+        return first(key, offset, length, hash) != StateStore.NONE;
+    }
 
     /** The first of the key's entries, or {@link StateStore#NONE}. */
     int first(byte[] key, int offset, int length, int hash);

@@ -14,11 +14,15 @@ final class Slots {
     /** A table this small isn't worth shrinking. */
     private static final int KEPT_CAPACITY = 1 << 14;
 
+    /** It is odd, so it reaches every slot. */
+    private static final int STRIDE = 0x9E3779B1;
+
     private final HeapStore store;
     private final Arena arena;
     private final int keyAt;
     private long[] slots = new long[MIN_CAPACITY];
     private int size;
+    private int lastTaken;
 
     /** Keeps the compiler from dropping the loads of {@link #prefetch}. */
     @SuppressWarnings("UnusedVariable")
@@ -70,6 +74,15 @@ final class Slots {
             }
         }
         return StateStore.NONE;
+    }
+
+    /** The hash and the record of some slot.  The table must not be empty. */
+    long any() {
+        // Taking neighbours in turn would leave the rest crowded together when the table shrinks.
+        do {
+            lastTaken = (lastTaken + STRIDE) & (slots.length - 1);
+        } while (slots[lastTaken] == 0);
+        return slots[lastTaken];
     }
 
     boolean startsWith(int record, byte[] key, int offset, int length) {

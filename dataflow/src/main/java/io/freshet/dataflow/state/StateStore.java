@@ -6,13 +6,24 @@ public interface StateStore {
     int NONE = 0;
 
     static StateStore inMemory() {
-        return new HeapStore(null);
+        return new HeapStore(null, null);
+    }
+
+    /** A store whose join indexes, sorted bags and tallies go to disk when it is short of memory. */
+    static StateStore spillingTo(Overflow overflow) {
+        return new HeapStore(overflow);
     }
 
     /** A table with this many words in each entry. */
     KeyedTable table(int words);
 
+    /** An index that stays in memory, and whose entries may be held across changes to others. */
     RowIndex index();
+
+    /** An index that may spill. Each search of it must be followed to its end, unless it is changed first. */
+    RowIndex joinIndex();
+
+    Tally tally();
 
     SortedBag sortedBag();
 
@@ -27,4 +38,13 @@ public interface StateStore {
 
     /** The memory that all the structures take. */
     long bytes();
+
+    /** How much of its state is on disk. */
+    long diskBytes();
+
+    /** Starts to spill if memory is short, and waits for that if it is very short. It may be called at any time. */
+    void relieve();
+
+    /** Like {@link #relieve}, while no operator is at work, which lets it do more. */
+    void relieveBetweenPasses();
 }

@@ -13,7 +13,8 @@ class RunawayViewTest {
     void aJoinThatExplodesIsStoppedAndSaysWhyWhileItsNeighbourGoesOn() {
         String rowsWithOneKey =
                 IntStream.range(0, 2000).mapToObj(id -> "(" + id + ", 1)").collect(Collectors.joining(","));
-        try (TestCluster cluster = TestCluster.start(List.of("shop"), "--set", "worker.range_memory_mb=16")) {
+        try (TestCluster cluster = TestCluster.start(
+                List.of("shop"), "--set", "worker.range_memory_mb=16", "--set", "worker.range_disk_bytes=8MB")) {
             cluster.psql(
                             "CREATE TABLE shop.t (id int PRIMARY KEY, k int)",
                             "CREATE MATERIALIZED VIEW pairs AS SELECT a.id, b.id AS other FROM shop.t a JOIN shop.t b"
@@ -30,7 +31,7 @@ class RunawayViewTest {
                     "the view to say why it has stopped",
                     () -> cluster.psql("SELECT frontier, waiting_for FROM freshet.views WHERE name = 'pairs'")
                             .succeeded()
-                            .matches("(?s)shop:0.*limit of 16 MB of memory.*"));
+                            .matches("(?s)shop:0.*limit of 8 MB of disk.*"));
             assertThat(cluster.psql(
                                     "CREATE OR REPLACE MATERIALIZED VIEW total AS SELECT count(DISTINCT (id * 10000 + other)) FROM pairs")
                             .failed())

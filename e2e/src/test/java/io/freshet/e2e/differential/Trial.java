@@ -2,6 +2,7 @@ package io.freshet.e2e.differential;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.dataflow.Limits;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
@@ -96,7 +97,8 @@ final class Trial {
         Map<Long, Long> hints = new HashMap<>();
         catalog.tables()
                 .forEach(table -> hints.put(table.id(), tuning.pick(List.of(10L, 5_000L, 200_000L, 5_000_000L))));
-        Engine engine = new Engine(List.copyOf(catalog.views()), catalog, subject.ranges(), hints);
+        Limits limits = subject.tuning() % 3 == 0 ? Cramped.limits(subject.tuning()) : Limits.NONE;
+        Engine engine = new Engine(List.copyOf(catalog.views()), catalog, subject.ranges(), hints, limits);
         Instant time = START;
         boolean manyPasses = tuning.percent(50);
         for (int step = 0; step < subject.transactions().size(); step++) {

@@ -62,7 +62,7 @@ public final class FeedWriter {
                 output.write(encoded(update));
                 nextPiece = (nextPiece + 1) % UpdateFormat.pieces(update);
                 unfinished = nextPiece == 0 ? null : update;
-                if (output.size() >= TURN_BYTES || !output.hasRoom()) {
+                if (output.size() >= TURN_BYTES || update.isStreamed() || !output.hasRoom()) {
                     output.flush();
                     Futures.onDone(output.room(job).thenCompose(_ -> feed.nextTurn(job)), this::write);
                     return;
@@ -74,6 +74,9 @@ public final class FeedWriter {
     }
 
     private byte[] encoded(Update update) {
+        if (update.isStreamed()) {
+            return format.encode(update, nextPiece);
+        }
         AtomicReferenceArray<byte[]> pieces =
                 update.encoding(format.key(), shared -> new AtomicReferenceArray<>(UpdateFormat.pieces(shared)));
         byte[] bytes = pieces.get(nextPiece);

@@ -1,7 +1,6 @@
 package io.freshet.gateway.subscribe;
 
 import io.freshet.gateway.limit.Claim;
-import io.freshet.gateway.rows.Rows;
 import io.freshet.mirror.Update;
 
 /** The memory of an update with a view's whole contents, claimed once for as long as any subscriber is still reading it. */
@@ -12,7 +11,7 @@ final class HeldUpdate {
 
     private HeldUpdate(Update update) {
         // The update keeps its encoding too.
-        this.bytes = 2 * Rows.byteSize(update.changes());
+        this.bytes = 2 * update.heapBytes();
     }
 
     /** Adds a reader, or fails if there is no room for the update. */

@@ -35,6 +35,15 @@ final class DeclaredIndexes {
         return added;
     }
 
+    int count() {
+        return all.size();
+    }
+
+    void clear() {
+        all.clear();
+        built.clear();
+    }
+
     void markBuilt(IndexDef index) {
         if (all.containsKey(index)) {
             built.add(index);

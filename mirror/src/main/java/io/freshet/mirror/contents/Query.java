@@ -5,6 +5,7 @@ import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.runtime.Env;
 import io.freshet.store.rows.Batches;
+import io.freshet.store.rows.Pieces;
 import io.freshet.store.rows.RowSum;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,10 +20,13 @@ public record Query(Filter filter, Changes added, Changes removed) {
     /** Big queries take turns with an eighth of the heap. Each copies its rows by key, as a sum, and as what passes. */
     private static final int WORKING_KIB = (int) (Runtime.getRuntime().maxMemory() / 8 / 1024);
 
+    /** An answer from bags is streamed if it would take more of the heap than this. */
+    private static final long MAX_COLLECTED_BYTES = Runtime.getRuntime().maxMemory() / 64;
+
     private static final int COPIES = 3;
     private static final Semaphore WORKING_MEMORY = new Semaphore(WORKING_KIB);
 
-    /** Gives each row once. It completes on the loop, and fails with an error row that remains, or the filter's. */
+    /** Gives each row once, perhaps as {@link StreamedRows}. It completes on the loop, and fails with an error row that remains, or the filter's. */
     public CompletableFuture<List<RowBatch>> run(Env env) {
         if (added.byteSize() + removed.byteSize() <= MAX_INLINE_BYTES) {
             return attempt();
@@ -50,7 +54,7 @@ public record Query(Filter filter, Changes added, Changes removed) {
     }
 
     private CompletableFuture<List<RowBatch>> attemptInTurn() {
-        int needed = (int) Math.min(WORKING_KIB, (COPIES * (added.byteSize() + removed.byteSize())) >> 10);
+        int needed = (int) Math.min(WORKING_KIB, (COPIES * heapBytes()) >> 10);
         WORKING_MEMORY.acquireUninterruptibly(needed);
         try {
             return attempt();
@@ -67,7 +71,21 @@ public record Query(Filter filter, Changes added, Changes removed) {
         }
     }
 
+    private boolean isStreamed() {
+        return added.bagBytes() + removed.bagBytes() > MAX_COLLECTED_BYTES;
+    }
+
+    private long heapBytes() {
+        long bytes = added.byteSize() + removed.byteSize();
+        return isStreamed() ? bytes - added.bagBytes() - removed.bagBytes() + MAX_COLLECTED_BYTES : bytes;
+    }
+
     private List<RowBatch> compute() {
+        return isStreamed() ? new StreamedRows(this).collectedIfWithin(MAX_COLLECTED_BYTES) : addUp();
+    }
+
+    /** Computes the whole answer on the heap, or throws its error. */
+    List<RowBatch> addUp() {
         Batches addedErrors = new Batches();
         Batches removedErrors = new Batches();
         List<RowBatch> addedRows = withKey(added, addedErrors);
@@ -93,9 +111,8 @@ public record Query(Filter filter, Changes added, Changes removed) {
     private List<RowBatch> withKey(Changes changes, Batches errors) {
         RowBuilder scratch = new RowBuilder();
         Batches kept = new Batches();
-        for (RowBatch batch = changes.pieces().next();
-                batch != null;
-                batch = changes.pieces().next()) {
+        Pieces<RowBatch> pieces = changes.pieces();
+        for (RowBatch batch = pieces.next(); batch != null; batch = pieces.next()) {
             for (RowBatch.Cursor row = batch.cursor(); row.next(); ) {
                 if (ErrorRows.isError(row)) {
                     errors.add(row);

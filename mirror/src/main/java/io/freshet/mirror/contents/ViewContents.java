@@ -8,6 +8,9 @@ import io.freshet.plan.IndexScan;
 import io.freshet.plan.Top;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
+import io.freshet.storage.MapOwner;
+import io.freshet.storage.SpillingMap;
+import io.freshet.storage.Storage;
 import io.freshet.store.rows.Batches;
 import io.freshet.store.rows.Pieces;
 import io.freshet.store.rows.RowBag;
@@ -18,8 +21,10 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A view's rows and errors. Each index holds every row, so a view that is filtered one way is kept just once. */
-public final class ViewContents {
+/** A view's rows and errors. Each index holds every row, so a view that is filtered one way is kept just once.
+ * A view that the heap has no room for has no index, and spills to disk.
+ */
+public final class ViewContents implements MapOwner {
     private static final int MAX_INDEXES = 4;
     private static final long MIN_BYTES_TO_INDEX = 16 << 10;
     /** A transaction that is further behind than this reads without the declared indexes. */
@@ -31,7 +36,8 @@ public final class ViewContents {
     private static final Duration UNUSED_AFTER = Duration.ofMinutes(1);
 
     private final Env env;
-    /** The first is always complete. */
+    private final Storage storage;
+    /** The first is always complete. There are none if the rows are {@link #unindexed}. */
     private final List<Use> indexes = new ArrayList<>();
 
     private final RowBag errors = new RowBag();
@@ -40,6 +46,7 @@ public final class ViewContents {
     private final List<RowBatch> recent = new ArrayList<>();
 
     private long recentBytes;
+    private @Nullable UnindexedRows unindexed;
 
     private static final class Use {
         final RowIndex index;
@@ -54,17 +61,52 @@ public final class ViewContents {
     }
 
     /** Empty contents, to be indexed by these columns. */
-    public ViewContents(Env env, KeyColumns columns, long expectedBytes) {
+    public ViewContents(Env env, Storage storage, KeyColumns columns, long expectedBytes) {
         this.env = env;
+        this.storage = storage;
         indexes.add(new Use(new RowIndex(columns, expectedBytes), true, env.nanoTime()));
+    }
+
+    /** How much of the heap its indexes take. */
+    public long indexedBytes() {
+        long bytes = 0;
+        for (Use use : indexes) {
+            bytes += use.index.byteSize();
+        }
+        return indexes.isEmpty()
+                ? 0
+                : bytes + declared.count() * indexes.getFirst().index.byteSize();
+    }
+
+    /** Frees the heap, for good. From now on every read goes through all the rows. */
+    public void giveUpIndexes() {
+        indexRecent();
+        unindexed = new UnindexedRows(env, storage, indexes.getFirst().index.all());
+        indexes.clear();
+        declared.clear();
+    }
+
+    @Override
+    public void forEachMap(Consumer<SpillingMap> visitor) {
+        if (unindexed != null) {
+            unindexed.forEachMap(visitor);
+        }
     }
 
     /** Adds a piece of the snapshot that the contents start from. */
     public void load(RowBatch piece) {
-        indexes.getFirst().index.add(takeErrors(piece), true);
+        if (unindexed == null) {
+            indexes.getFirst().index.add(takeErrors(piece), true);
+        } else {
+            add(piece);
+        }
     }
 
     public void add(RowBatch changes) {
+        if (unindexed != null) {
+            unindexed.add(takeErrors(changes));
+            return;
+        }
         boolean wasDue = recentBytes > MAX_RECENT_BYTES;
         recent.add(takeErrors(changes));
         recentBytes += changes.byteSize();
@@ -89,18 +131,21 @@ public final class ViewContents {
     /** Every row, added up only as it is read; or null if that can't be done, or the view has an error to report. */
     public @Nullable List<RowBatch> lazyRows() {
         indexRecent();
-        return error() == null ? indexes.getFirst().index.lazySum() : null;
+        return unindexed == null && error() == null ? indexes.getFirst().index.lazySum() : null;
     }
 
     /** Changes that add up to the errors and at least the rows that pass the filter. */
     public Changes candidates(Filter filter) {
+        if (unindexed != null) {
+            return unindexed.all().plus(errors());
+        }
         Use use = filter.keyColumns().isEmpty() ? null : find(filter.keyColumns());
-        Changes unindexed = Changes.of(List.copyOf(recent)).plus(errors());
+        Changes others = Changes.of(List.copyOf(recent)).plus(errors());
         if (use == null || !use.complete) {
-            return Changes.of(indexes.getFirst().index.all()).plus(unindexed);
+            return Changes.of(indexes.getFirst().index.all()).plus(others);
         }
         use.usedNanos = env.nanoTime();
-        return Changes.of(use.index.lookUp(filter.key())).plus(unindexed);
+        return Changes.of(use.index.lookUp(filter.key())).plus(others);
     }
 
     /**
@@ -109,6 +154,9 @@ public final class ViewContents {
      * @param onBuilt called when an index that this call started is complete
      */
     public boolean prepare(Filter filter, Runnable onBuilt) {
+        if (unindexed != null) {
+            return unindexed.isReady(onBuilt);
+        }
         Use use = find(filter.keyColumns());
         if (use != null) {
             return use.complete;
@@ -128,7 +176,7 @@ public final class ViewContents {
 
     /** Keeps the ordered indexes that the catalog has for the view, and builds new ones between other events. */
     public void declare(ViewDef view, List<IndexDef> wanted) {
-        declared.declare(view, wanted)
+        declared.declare(view, unindexed == null ? wanted : List.of())
                 .forEach((definition, index) -> fill(
                         index::add, Pieces.of(indexes.getFirst().index.all()), () -> declared.markBuilt(definition)));
     }
@@ -175,7 +223,7 @@ public final class ViewContents {
     private void fill(Consumer<RowBatch> index, Pieces<RowBatch> rows, Runnable onBuilt) {
         env.schedule(Duration.ZERO, () -> {
             for (long bytes = 0; bytes < Batches.PIECE_BYTES; ) {
-                RowBatch batch = rows.next();
+                RowBatch batch = unindexed == null ? rows.next() : null;
                 if (batch == null) {
                     onBuilt.run();
                     return;
@@ -188,6 +236,9 @@ public final class ViewContents {
     }
 
     private void complete(Use use) {
+        if (unindexed != null) {
+            return;
+        }
         use.complete = true;
         indexes.remove(use);
         indexes.addFirst(use);

@@ -1,14 +1,12 @@
 package io.freshet.mirror.delivery;
 
 import io.freshet.core.Frontier;
-import io.freshet.core.row.RowBatch;
 import io.freshet.mirror.contents.Changes;
 import io.freshet.mirror.contents.Filter;
 import io.freshet.mirror.contents.Query;
 import io.freshet.mirror.follow.FollowedView;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.ViewDef;
-import java.util.List;
 
 /**
  * The rows that a subscriber has from a definition that is being replaced. It is sent the successor's rows less these.
@@ -16,16 +14,13 @@ import java.util.List;
  * @param rows changes that add up to that definition's rows at some later point
  * @param later what changed between the subscriber's frontier and that point
  */
-record Handover(long definition, List<RowBatch> rows, List<RowBatch> later) {
+record Handover(long definition, Changes rows, Changes later) {
     static Handover of(FollowedView view, Filter filter, Changes later) {
-        return new Handover(
-                view.ref().id(),
-                view.contents().candidates(filter).pieces().toList(),
-                later.pieces().toList());
+        return new Handover(view.ref().id(), view.contents().candidates(filter), later);
     }
 
     Query differenceTo(FollowedView successor, Filter filter) {
-        return new Query(filter, successor.contents().candidates(filter).plus(Changes.of(later)), Changes.of(rows));
+        return new Query(filter, successor.contents().candidates(filter).plus(later), rows);
     }
 
     /** The definition that published a frontier, as far as one with the same columns is still kept. */

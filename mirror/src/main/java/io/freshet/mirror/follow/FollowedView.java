@@ -13,12 +13,15 @@ import io.freshet.mirror.contents.KeyColumns;
 import io.freshet.mirror.contents.ViewContents;
 import io.freshet.plan.Catalog;
 import io.freshet.runtime.Env;
+import io.freshet.storage.SpillingMap;
 import io.freshet.store.ViewRef;
 import io.freshet.store.protocol.Feed;
 import io.freshet.store.rows.Batches;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The mirror's copy of one view. */
@@ -54,7 +57,7 @@ public final class FollowedView {
         this.ref = ref;
         this.handle = handle;
         this.firstIndex = firstIndex;
-        this.contents = new ViewContents(env, firstIndex, 0);
+        this.contents = new ViewContents(env, feed.memory().storage(), firstIndex, 0);
         this.history = new ViewHistory(feed.pins(), Frontier.EMPTY);
     }
 
@@ -110,6 +113,20 @@ public final class FollowedView {
             return new Past.Known(changes);
         }
         return history.oldest().covers(frontier) && recall.want(frontier) ? new Past.Recalling() : new Past.Unknown();
+    }
+
+    /** Its contents, and those of a snapshot that is arriving. */
+    Stream<ViewContents> allContents() {
+        return snapshot == null ? Stream.of(contents) : Stream.of(contents, snapshot);
+    }
+
+    long historyBytes() {
+        return history.byteSize();
+    }
+
+    void forEachMap(Consumer<SpillingMap> visitor) {
+        allContents().forEach(each -> each.forEachMap(visitor));
+        history.forEachMap(visitor);
     }
 
     int handle() {
@@ -191,10 +208,15 @@ public final class FollowedView {
 
     void onReset(long byteSize, Tombstones lastFrontiers) {
         tombstones = lastFrontiers;
-        snapshot = new ViewContents(env, firstIndex, byteSize);
+        boolean fits = byteSize <= feed.memory().indexBytes();
+        snapshot = new ViewContents(env, feed.memory().storage(), firstIndex, fits ? byteSize : 0);
+        if (!fits) {
+            snapshot.giveUpIndexes();
+        }
     }
 
     void onPiece(RowBatch changes) {
+        feed.memory().noteArrived(changes.byteSize());
         if (snapshot != null) {
             snapshot.load(changes);
             return;
@@ -235,8 +257,8 @@ public final class FollowedView {
             watcher.onAdvanced(quiet.to(), quiet.movesFrontier());
         }
         answerWaiting();
-        if (live && awaitingRecall.isEmpty()) {
-            history.trim(quiet.to());
+        if (awaitingRecall.isEmpty()) {
+            history.trim(quiet.to(), live, feed.memory().historyBytes());
         }
     }
 

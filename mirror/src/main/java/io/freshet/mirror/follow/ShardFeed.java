@@ -22,6 +22,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,7 @@ public final class ShardFeed {
 
     private final Env env;
     private final Pins pins;
+    private final MirrorMemory memory;
     private final LeaderLink<Feed.Request, Feed.Event> link;
     private final Int2ObjectMap<FollowedView> byHandle = new Int2ObjectLinkedOpenHashMap<>();
     private final Long2ObjectMap<FollowedView> byId = new Long2ObjectOpenHashMap<>();
@@ -51,9 +53,17 @@ public final class ShardFeed {
     private long asked;
     private long confirmed;
     private int lastHandle;
+    private boolean waitingForDisk;
 
     /** Connects to the shard. */
-    ShardFeed(Env env, List<String> voters, Pins pins, LongLinkedOpenHashSet dropped, Supplier<Catalog> catalog) {
+    ShardFeed(
+            Env env,
+            List<String> voters,
+            Pins pins,
+            MirrorMemory memory,
+            LongLinkedOpenHashSet dropped,
+            Supplier<Catalog> catalog) {
+        this.memory = memory;
         this.catalog = catalog;
         this.dropped = dropped;
         this.env = env;
@@ -123,6 +133,14 @@ public final class ShardFeed {
 
     public Catalog catalog() {
         return catalog.get();
+    }
+
+    MirrorMemory memory() {
+        return memory;
+    }
+
+    Stream<FollowedView> views() {
+        return byHandle.values().stream();
     }
 
     Pins pins() {
@@ -215,6 +233,18 @@ public final class ShardFeed {
         link.send(new Feed.Unfollow(view.handle()));
     }
 
+    /** The store queues nothing for a mirror that doesn't read. */
+    private void waitForDisk() {
+        if (!waitingForDisk && !memory.storage().hasRoom()) {
+            waitingForDisk = true;
+            link.setReading(false);
+            memory.storage().whenRoom(() -> {
+                waitingForDisk = false;
+                link.setReading(true);
+            });
+        }
+    }
+
     private void sweep() {
         for (FollowedView view : List.copyOf(byHandle.values())) {
             if (view.sweep() > UNFOLLOW_AFTER.toNanos()) {
@@ -247,6 +277,7 @@ public final class ShardFeed {
                     link.send(new Feed.Consumed());
                 }
             }
+            waitForDisk();
         }
 
         @Override

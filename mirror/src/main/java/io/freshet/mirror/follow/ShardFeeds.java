@@ -31,8 +31,10 @@ public final class ShardFeeds {
 
     /** Connects to the shards. Call it on the loop, before anything else. */
     public void start() {
-        env.onMembership(this::followMembership);
-        followMembership();
+        MirrorMemory memory =
+                new MirrorMemory(env, () -> feeds.values().stream().flatMap(ShardFeed::views));
+        env.onMembership(() -> followMembership(memory));
+        followMembership(memory);
     }
 
     public ShardFeed of(ViewRef view) {
@@ -53,12 +55,12 @@ public final class ShardFeeds {
         feeds.values().forEach(feed -> feed.forget(view));
     }
 
-    private void followMembership() {
+    private void followMembership(MirrorMemory memory) {
         ClusterConfig config = env.config();
         map = config.shardMap();
         List<Integer> shards = map.shards();
         shards.forEach(shard -> feeds.computeIfAbsent(
-                shard, _ -> new ShardFeed(env, config.storeVoters(shard), pins, dropped, () -> catalog)));
+                shard, _ -> new ShardFeed(env, config.storeVoters(shard), pins, memory, dropped, () -> catalog)));
         new TreeMap<>(feeds).forEach((shard, feed) -> {
             feed.rehome(this::of);
             if (!shards.contains(shard)) {

@@ -4,6 +4,8 @@ import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.row.RowBatch;
 import io.freshet.mirror.contents.Changes;
+import io.freshet.storage.SpillingMap;
+import io.freshet.store.rows.Batches;
 import io.freshet.store.rows.Pieces;
 import io.freshet.store.rows.RowBag;
 import java.util.ArrayDeque;
@@ -11,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +27,7 @@ final class ViewHistory {
     private final Deque<ViewStep> steps = new ArrayDeque<>();
     private final List<Anchor> anchors = new ArrayList<>();
     private Frontier current;
+    private long byteSize;
     /** Where the last anchor's changes end. */
     private Frontier anchoredTo;
 
@@ -41,6 +45,15 @@ final class ViewHistory {
         return steps.isEmpty() ? current : steps.getFirst().from();
     }
 
+    /** The size of its steps. */
+    long byteSize() {
+        return byteSize;
+    }
+
+    void forEachMap(Consumer<SpillingMap> visitor) {
+        anchors.forEach(anchor -> anchor.changes.forEachMap(visitor));
+    }
+
     boolean isPinned() {
         return !anchors.isEmpty();
     }
@@ -48,6 +61,7 @@ final class ViewHistory {
     void append(ViewStep step) {
         if (step.movesFrontier()) {
             steps.addLast(step);
+            byteSize += Batches.byteSize(step.changes());
             current = step.to().frontier();
         }
     }
@@ -56,6 +70,7 @@ final class ViewHistory {
     void prepend(ViewStep step) {
         if (step.to().frontier().equals(oldest())) {
             steps.addFirst(step);
+            byteSize += Batches.byteSize(step.changes());
         }
     }
 
@@ -78,8 +93,12 @@ final class ViewHistory {
         return null;
     }
 
-    void trim(Moment now) {
-        while (!steps.isEmpty() && now.tickMicros() - steps.getFirst().to().tickMicros() > KEPT_MICROS) {
+    /** Lets the oldest steps go while they are too many or, if the view is {@code live}, too old. */
+    void trim(Moment now, boolean live, long maxBytes) {
+        while (!steps.isEmpty()
+                && (byteSize > maxBytes
+                        || (live && now.tickMicros() - steps.getFirst().to().tickMicros() > KEPT_MICROS))) {
+            byteSize -= Batches.byteSize(steps.getFirst().changes());
             retire(steps.removeFirst());
         }
         while (!anchors.isEmpty() && !pins.holds(anchors.getFirst().from, now)) {
@@ -117,7 +136,9 @@ final class ViewHistory {
         for (int i = anchors.size() - 1; i > 0; i--) {
             if (!pins.holds(anchors.get(i).from, later)) {
                 Pieces<RowBatch> merged = anchors.remove(i).changes.snapshot();
-                merged.toList().forEach(anchors.get(i - 1).changes::add);
+                for (RowBatch rows = merged.next(); rows != null; rows = merged.next()) {
+                    anchors.get(i - 1).changes.add(rows);
+                }
             }
         }
     }

@@ -18,6 +18,7 @@ import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.sim.SimClusters;
 import io.freshet.sim.Simulation;
+import io.freshet.storage.Storage;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -43,8 +44,8 @@ class DeclaredIndexesTest {
     private final Random random = new Random(1);
     private final Simulation sim = new Simulation(1, SimClusters.of(List.of(), 1, 0, 0));
     private final Env env = sim.tool("gateway");
-    private final ViewContents contents =
-            new ViewContents(env, Filter.compile(VIEW, Exprs.TRUE).keyColumns(), 0);
+    private final ViewContents contents = new ViewContents(
+            env, new Storage(env), Filter.compile(VIEW, Exprs.TRUE).keyColumns(), 0);
     private final Deque<byte[]> rows = new ArrayDeque<>();
     private long lastId;
 

@@ -17,6 +17,7 @@ import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.sim.SimClusters;
 import io.freshet.sim.Simulation;
+import io.freshet.storage.Storage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -36,8 +37,8 @@ class ViewContentsTest {
 
     private final Simulation sim = new Simulation(1, SimClusters.of(List.of(), 1, 0, 0));
     private final Env env = sim.tool("gateway");
-    private final ViewContents contents =
-            new ViewContents(env, Filter.compile(VIEW, Exprs.TRUE).keyColumns(), 0);
+    private final ViewContents contents = new ViewContents(
+            env, new Storage(env), Filter.compile(VIEW, Exprs.TRUE).keyColumns(), 0);
 
     @Test
     void anIndexFindsEqualNumbersHoweverTheyAreWritten() {

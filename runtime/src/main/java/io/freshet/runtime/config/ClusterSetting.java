@@ -34,6 +34,7 @@ public final class ClusterSetting<T> {
 
     public static final ClusterSetting<String> PASSWORD = text("password");
     public static final ClusterSetting<String> JAVA_OPTIONS = text("java_options");
+    public static final ClusterSetting<Long> MEMORY_MB = count("memory_mb", 0, 0, Integer.MAX_VALUE);
     public static final ClusterSetting<Long> HISTORY_BASE = count("history.base", 0, 0, ANY);
 
     public static final ClusterSetting<Encryption> LINK_TLS = choice("link_tls", Encryption.AUTO);
@@ -90,6 +91,7 @@ public final class ClusterSetting<T> {
     public static final ClusterSetting<Long> WORKER_MEMORY_BYTES = megabytes("worker.memory_mb", HEAP / 4 * 3);
     public static final ClusterSetting<Long> WORKER_RANGE_MEMORY_BYTES =
             megabytes("worker.range_memory_mb", HEAP / 5 * 2);
+    public static final ClusterSetting<Long> WORKER_RANGE_DISK_BYTES = bytes("worker.range_disk_bytes", 32_768 * MB);
     public static final ClusterSetting<Long> WORKER_JOIN_ROWS = count("worker.join_rows", 1_000_000, 0, ANY);
     public static final ClusterSetting<Long> WORKER_FAN_OUT = count("worker.fan_out", 8, 2, 1024);
 

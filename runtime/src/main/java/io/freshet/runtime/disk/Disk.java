@@ -1,5 +1,7 @@
 package io.freshet.runtime.disk;
 
+import io.freshet.core.storage.DiskMap;
+import io.freshet.core.storage.Scratch;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Calls block, may come from any thread, and throw {@link DiskException}. Creating, renaming and deleting a file are
  * durable when they return. What is written to a file is durable only after {@link DiskFile#sync}.
  */
-public interface Disk {
+public interface Disk extends Scratch {
     /** Opens a file for reading and writing. It is created, with its folders, if it is missing. */
     DiskFile open(String path);
 
@@ -25,19 +27,10 @@ public interface Disk {
     /** Deletes a file if it exists. Whoever has it open can still read it. */
     void delete(String path);
 
-    /** How many more bytes fit on the disk. */
-    long freeBytes();
-
-    /** An empty map. */
-    DiskMap newMap();
-
     /** Durably saves one of this disk's maps as new files, whose paths are {@code prefix} and their names. */
     List<DiskMap.SavedFile> saveMap(DiskMap map, String prefix);
 
     /** A map that starts equal to a saved one and leaves its files alone, or null if they are damaged or missing. */
     @Nullable
     DiskMap openMap(String prefix, List<DiskMap.SavedFile> files);
-
-    /** Frees the files of maps that can no longer be reached, without waiting for the collector's next round. */
-    void reclaimMaps();
 }

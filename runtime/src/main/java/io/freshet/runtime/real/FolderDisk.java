@@ -5,10 +5,10 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.freshet.core.Check;
+import io.freshet.core.storage.DiskMap;
 import io.freshet.runtime.disk.Disk;
 import io.freshet.runtime.disk.DiskException;
 import io.freshet.runtime.disk.DiskFile;
-import io.freshet.runtime.disk.DiskMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -129,7 +129,7 @@ final class FolderDisk implements Disk {
 
     @Override
     public void reclaimMaps() {
-        System.gc();
+        maps.reclaimSoon();
     }
 
     /** Deletes what an earlier process left of its maps. Only the holder of the folder's lock may. */

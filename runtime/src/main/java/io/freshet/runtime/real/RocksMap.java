@@ -1,16 +1,14 @@
 package io.freshet.runtime.real;
 
-import io.freshet.core.storage.RowMapView;
-import io.freshet.core.storage.Slice;
+import io.freshet.core.storage.DiskMap;
 import io.freshet.runtime.disk.DiskException;
-import io.freshet.runtime.disk.DiskMap;
 import java.io.IOException;
 import java.lang.ref.Cleaner;
 import java.lang.ref.Reference;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -25,7 +23,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.SstFileWriter;
 
-/** One RocksDB, whose keys are four bytes of place and then the key. */
+/** One RocksDB. Changes are written as a sorted file, which it takes over. */
 final class RocksMap implements DiskMap {
     /** Snapshots are read on any thread for any time, so only the collector knows when one may be closed. */
     private static final Cleaner CLEANER = Cleaner.create();
@@ -113,13 +111,13 @@ final class RocksMap implements DiskMap {
                 SstFileWriter out = new SstFileWriter(plain, maps.options())) {
             out.open(file.toString());
             boolean[] any = {false};
-            changes.accept((place, key, value) -> {
+            changes.accept((key, value) -> {
                 any[0] = true;
                 try {
                     if (value == null) {
-                        out.delete(keyOf(place, key));
+                        out.delete(key);
                     } else {
-                        out.put(keyOf(place, key), value.toBytes());
+                        out.put(key, value);
                     }
                 } catch (RocksDBException e) {
                     throw new DiskException("cannot write " + file + ": " + e.getMessage(), e);
@@ -141,13 +139,6 @@ final class RocksMap implements DiskMap {
         }
     }
 
-    private static byte[] keyOf(long place, Slice key) {
-        return ByteBuffer.allocate(Integer.BYTES + key.length())
-                .putInt((int) place)
-                .put(key.data(), key.offset(), key.length())
-                .array();
-    }
-
     private final class View implements Snapshot {
         private final org.rocksdb.Snapshot snapshot = database.rocks.getSnapshot();
         private final ReadOptions lookups = new ReadOptions().setSnapshot(snapshot);
@@ -166,24 +157,43 @@ final class RocksMap implements DiskMap {
         }
 
         @Override
-        public @Nullable Slice get(long place, Slice key) {
-            byte[] value = hold("read", this, () -> database.rocks.get(lookups, keyOf(place, key)));
-            return value == null ? null : Slice.of(value);
+        public byte @Nullable [] get(byte[] key) {
+            return RocksMap.this.<byte @Nullable []>hold("read", this, () -> database.rocks.get(lookups, key));
         }
 
         @Override
-        public void scan(long from, long to, RowMapView.Visitor visitor) {
+        public void scan(byte[] from, byte @Nullable [] to, Visitor visitor) {
+            if (to == null) {
+                walk(lookups, entries -> entries.seek(from), RocksIterator::next, visitor);
+                return;
+            }
+            // The bound keeps a search from walking through the removed keys beyond it. Such scans don't come back for
+            // more.
+            try (org.rocksdb.Slice end = new org.rocksdb.Slice(to);
+                    ReadOptions bounded = new ReadOptions()
+                            .setSnapshot(snapshot)
+                            .setFillCache(false)
+                            .setIterateUpperBound(end)) {
+                walk(bounded, entries -> entries.seek(from), RocksIterator::next, visitor);
+            }
+        }
+
+        @Override
+        public void scanBack(byte[] before, Visitor visitor) {
+            walk(
+                    lookups,
+                    entries -> entries.seekForPrev(before),
+                    RocksIterator::prev,
+                    (key, value) -> Arrays.equals(key, before) || visitor.visit(key, value));
+        }
+
+        private void walk(
+                ReadOptions options, Consumer<RocksIterator> start, Consumer<RocksIterator> step, Visitor visitor) {
             hold("read", this, () -> {
-                // The bound keeps a search from walking through the removed keys beyond it.
-                try (org.rocksdb.Slice end = new org.rocksdb.Slice(keyOf(to, Slice.EMPTY));
-                        ReadOptions once =
-                                new ReadOptions().setSnapshot(snapshot).setFillCache(false);
-                        RocksIterator entries = database.rocks.newIterator(
-                                to < RowMapView.END ? once.setIterateUpperBound(end) : once)) {
-                    for (entries.seek(keyOf(from, Slice.EMPTY)); entries.isValid(); entries.next()) {
-                        byte[] key = entries.key();
-                        visitor.visit(
-                                new Slice(key, Integer.BYTES, key.length - Integer.BYTES), Slice.of(entries.value()));
+                try (RocksIterator entries = database.rocks.newIterator(options)) {
+                    start.accept(entries);
+                    while (entries.isValid() && visitor.visit(entries.key(), entries.value())) {
+                        step.accept(entries);
                     }
                     entries.status();
                 }

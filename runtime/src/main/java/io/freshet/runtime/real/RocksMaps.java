@@ -1,13 +1,16 @@
 package io.freshet.runtime.real;
 
 import io.freshet.core.Hashing;
+import io.freshet.core.storage.DiskMap.SavedFile;
 import io.freshet.runtime.disk.DiskException;
-import io.freshet.runtime.disk.DiskMap.SavedFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -35,9 +38,11 @@ final class RocksMaps {
     private static final int HEAP_PER_CACHE_BYTE = 8;
     private static final int BLOOM_BITS_PER_KEY = 10;
     private static final int MAX_OPEN_FILES = 512;
+    private static final int RECLAIM_DELAY_SECONDS = 5;
 
     private final Path scratch;
     private final AtomicLong folders = new AtomicLong();
+    private final AtomicBoolean reclaiming = new AtomicBoolean();
     private @Nullable Options options;
 
     interface Work<T extends @Nullable Object> {
@@ -65,6 +70,17 @@ final class RocksMaps {
 
     void clear() {
         delete(scratch);
+    }
+
+    /** The delay lets the images of a dropped map go too, and makes one collection serve many maps. */
+    void reclaimSoon() {
+        if (!reclaiming.getAndSet(true)) {
+            CompletableFuture.delayedExecutor(RECLAIM_DELAY_SECONDS, TimeUnit.SECONDS)
+                    .execute(() -> {
+                        reclaiming.set(false);
+                        System.gc();
+                    });
+        }
     }
 
     RocksMap create() {

@@ -2,10 +2,8 @@ package io.freshet.runtime.real;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.core.storage.RowMapView;
-import io.freshet.core.storage.Slice;
+import io.freshet.core.storage.DiskMap;
 import io.freshet.runtime.disk.Disk;
-import io.freshet.runtime.disk.DiskMap;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -18,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class RocksMapTest {
     private static final int ENTRIES = 5000;
-    private static final long PLACES_APART = RowMapView.END / ENTRIES;
+
     private static final String SAVED = "saved/one-";
 
     @TempDir
@@ -39,8 +37,8 @@ class RocksMapTest {
         assertThat(valuesOf(first)).hasSize(ENTRIES).containsOnly("first");
         assertThat(valuesOf(map.snapshot())).hasSize(ENTRIES / 2).containsOnly("first");
         assertThat(valuesOf(copy.snapshot())).hasSize(ENTRIES).containsOnly("second");
-        assertThat(map.snapshot().get(0, keyOf(0))).isNull();
-        assertThat(first.get(0, keyOf(0))).isEqualTo(slice("first"));
+        assertThat(map.snapshot().get(keyOf(0))).isNull();
+        assertThat(first.get(keyOf(0))).isEqualTo(bytes("first"));
         for (int twice = 0; twice < 2; twice++) {
             DiskMap opened = disk.openMap(SAVED, files);
             assertThat(valuesOf(opened.snapshot())).hasSize(ENTRIES).containsOnly("first");
@@ -49,12 +47,14 @@ class RocksMapTest {
     }
 
     @Test
-    void aScanStopsAtItsPlaces() {
+    void scansKeepToTheirBoundsInBothDirections() {
         DiskMap map = new FolderDisk(folder).newMap();
         write(map, 1, "value");
-        List<Slice> keys = new ArrayList<>();
-        map.snapshot().scan(4000 * PLACES_APART, 4002 * PLACES_APART, (key, _) -> keys.add(key));
-        assertThat(keys).containsExactly(keyOf(4000), keyOf(4001));
+        List<byte[]> keys = new ArrayList<>();
+        map.snapshot().scan(keyOf(4000), keyOf(4002), (key, _) -> keys.add(key));
+        map.snapshot().scanBack(keyOf(2), (key, _) -> keys.add(key));
+        map.snapshot().scan(keyOf(7), null, (key, _) -> !keys.add(key));
+        assertThat(keys).containsExactly(keyOf(4000), keyOf(4001), keyOf(1), keyOf(0), keyOf(7));
     }
 
     @Test
@@ -103,22 +103,22 @@ class RocksMapTest {
     private static void write(DiskMap map, int stride, String value) {
         map.write(writer -> {
             for (int entry = 0; entry < ENTRIES; entry += stride) {
-                writer.write(entry * PLACES_APART, keyOf(entry), value == null ? null : slice(value));
+                writer.write(keyOf(entry), value == null ? null : bytes(value));
             }
         });
     }
 
     private static List<String> valuesOf(DiskMap.Snapshot snapshot) {
         List<String> values = new ArrayList<>();
-        snapshot.scan(0, RowMapView.END, (_, value) -> values.add(new String(value.toBytes(), StandardCharsets.UTF_8)));
+        snapshot.scan(new byte[0], null, (_, value) -> values.add(new String(value, StandardCharsets.UTF_8)));
         return values;
     }
 
-    private static Slice keyOf(int entry) {
-        return slice("key " + entry);
+    private static byte[] keyOf(int entry) {
+        return bytes("key %04d".formatted(entry));
     }
 
-    private static Slice slice(String text) {
-        return Slice.of(text.getBytes(StandardCharsets.UTF_8));
+    private static byte[] bytes(String text) {
+        return text.getBytes(StandardCharsets.UTF_8);
     }
 }

@@ -1,7 +1,7 @@
 package io.freshet.source.state;
 
 import io.freshet.consensus.Checkpoint;
-import io.freshet.runtime.disk.DiskMap;
+import io.freshet.core.storage.DiskMap;
 import io.freshet.source.log.LogEntry;
 import io.freshet.source.log.LogPoint;
 import io.freshet.storage.MapPiece;

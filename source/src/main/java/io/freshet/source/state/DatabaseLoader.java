@@ -2,8 +2,8 @@ package io.freshet.source.state;
 
 import io.freshet.consensus.Restore;
 import io.freshet.core.Check;
+import io.freshet.core.storage.DiskMap;
 import io.freshet.core.storage.RowMapView;
-import io.freshet.runtime.disk.DiskMap;
 import io.freshet.source.log.LogEntry;
 import io.freshet.storage.MapOwner;
 import io.freshet.storage.MapPiece;

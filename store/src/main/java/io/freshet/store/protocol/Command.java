@@ -52,10 +52,33 @@ public sealed interface Command {
      * @param replace whether the pieces are whole contents, for the views that are empty or older than {@code to}
      * @param index the piece's place, from 0
      * @param count how many pieces the step has
+     * @param repeats whether a row may come more than once, so that the store must add them up; null in format 2
      */
     record Apply(
-            FencingToken token, long from, Moment to, boolean replace, int index, int count, List<ViewDelta> deltas)
+            FencingToken token,
+            long from,
+            Moment to,
+            boolean replace,
+            int index,
+            int count,
+            List<ViewDelta> deltas,
+            @Nullable Boolean repeats)
             implements Leased {
+        public Apply(
+                FencingToken token,
+                long from,
+                Moment to,
+                boolean replace,
+                int index,
+                int count,
+                List<ViewDelta> deltas) {
+            this(token, from, to, replace, index, count, deltas, false);
+        }
+
+        public boolean mayRepeatRows() {
+            return Boolean.TRUE.equals(repeats);
+        }
+
         public boolean isLast() {
             return index == count - 1;
         }

@@ -1,6 +1,5 @@
 package io.freshet.store.publish;
 
-import io.freshet.store.protocol.ViewDelta;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -9,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What a run has computed for one shard and the shard may still lack. A standby keeps it too, to take over with. */
 final class Backlog {
-    private static final long MAX_BYTES = 64 << 20;
+    private static final long MAX_BYTES =
+            Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 64);
     private static final long STEP_BYTES = 4 << 10;
 
     private final Deque<Entry> steps = new ArrayDeque<>();
@@ -46,7 +46,7 @@ final class Backlog {
     }
 
     void add(ComputedStep step, long tick) {
-        Entry entry = new Entry(step, ViewDelta.byteSize(step.deltas()) + STEP_BYTES, tick);
+        Entry entry = new Entry(step, KeptDelta.byteSize(step.deltas()) + STEP_BYTES, tick);
         head = step.to().seq();
         if (step.isFill()) {
             fill = entry;

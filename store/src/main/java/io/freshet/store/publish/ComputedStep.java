@@ -1,7 +1,6 @@
 package io.freshet.store.publish;
 
 import io.freshet.core.Moment;
-import io.freshet.store.protocol.ViewDelta;
 import java.util.List;
 import java.util.function.LongPredicate;
 
@@ -9,9 +8,10 @@ import java.util.function.LongPredicate;
  * A step that every key range has delivered.
  *
  * @param from the version that it starts at, or 0 for the fill
- * @param deltas sorted by view, in small batches. Except in the fill, each row of a view appears once.
+ * @param deltas sorted by view, in small batches.
+ * @param repeats whether a row of a view may appear more than once
  */
-record ComputedStep(long from, Moment to, List<ViewDelta> deltas) {
+record ComputedStep(long from, Moment to, List<KeptDelta> deltas, boolean repeats) {
     boolean isFill() {
         return from == 0;
     }
@@ -20,6 +20,7 @@ record ComputedStep(long from, Moment to, List<ViewDelta> deltas) {
         return new ComputedStep(
                 from,
                 to,
-                deltas.stream().filter(delta -> views.test(delta.view())).toList());
+                deltas.stream().filter(delta -> views.test(delta.view())).toList(),
+                repeats);
     }
 }

@@ -10,7 +10,9 @@ import io.freshet.store.rows.RowSum;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -23,13 +25,19 @@ final class StepAssembler {
     private final Env env;
     private final Consumer<ComputedStep> output;
     private final List<Deque<Share>> shares = new ArrayList<>();
+    private final long maxHeldBytes;
+
+    /** Where the shares of steps went that would have taken more than that, by their moments. */
+    private final Map<Long, Spool> spools = new HashMap<>();
+
+    private long heldBytes;
     private long version;
     private boolean adding;
 
     /** What one range has delivered of one step. */
     private static final class Share {
         final Moment moment;
-        final List<RangeOutput.ViewChanges> changes = new ArrayList<>();
+        final List<ViewDelta> deltas = new ArrayList<>();
         long bytes;
         boolean complete;
 
@@ -41,6 +49,7 @@ final class StepAssembler {
     StepAssembler(Env env, int ranges, Consumer<ComputedStep> output) {
         this.env = env;
         this.output = output;
+        this.maxHeldBytes = env.mapMemoryBytes() / 16;
         for (int range = 0; range < ranges; range++) {
             shares.add(new ArrayDeque<>());
         }
@@ -59,11 +68,27 @@ final class StepAssembler {
         Share share = queue.getLast();
         Check.that(share.moment.equals(piece.moment()), "range %d left its step to %s open", range, share.moment);
         for (RangeOutput.ViewChanges changes : piece.changes()) {
-            share.changes.add(changes);
-            share.bytes += changes.rows().byteSize() + changes.errors().byteSize();
+            for (RowBatch whole : List.of(changes.rows(), changes.errors())) {
+                Batches.split(whole).forEach(rows -> share.deltas.add(new ViewDelta(changes.view(), rows)));
+                share.bytes += whole.byteSize();
+                heldBytes += whole.byteSize();
+            }
         }
         share.complete = piece.last();
+        if (heldBytes > maxHeldBytes) {
+            shares.forEach(ofRange -> ofRange.forEach(this::spool));
+        }
         assembleDelivered();
+    }
+
+    private void spool(Share share) {
+        if (!share.deltas.isEmpty()) {
+            spools.computeIfAbsent(share.moment.seq(), _ -> new Spool(env.disk()))
+                    .write(share.deltas);
+            share.deltas.clear();
+            heldBytes -= share.bytes;
+            share.bytes = 0;
+        }
     }
 
     private void assembleDelivered() {
@@ -76,7 +101,14 @@ final class StepAssembler {
                     version);
             long from = version;
             version = to.seq();
-            if (step.stream().mapToLong(share -> share.bytes).sum() <= MAX_INLINE_BYTES) {
+            if (spools.containsKey(version)) {
+                step.forEach(this::spool);
+                output.accept(new ComputedStep(from, to, spools.remove(version).deltas(), step.size() > 1));
+                continue;
+            }
+            long bytes = step.stream().mapToLong(share -> share.bytes).sum();
+            heldBytes -= bytes;
+            if (bytes <= MAX_INLINE_BYTES) {
                 output.accept(addUp(from, to, step));
             } else {
                 adding = true;
@@ -94,20 +126,17 @@ final class StepAssembler {
     private static ComputedStep addUp(long from, Moment to, List<Share> step) {
         SortedMap<Long, List<RowBatch>> byView = new TreeMap<>();
         for (Share share : step) {
-            for (RangeOutput.ViewChanges changes : share.changes) {
-                List<RowBatch> batches = byView.computeIfAbsent(changes.view(), _ -> new ArrayList<>());
-                batches.addAll(Batches.split(changes.rows()));
-                batches.addAll(Batches.split(changes.errors()));
-            }
+            share.deltas.forEach(delta ->
+                    byView.computeIfAbsent(delta.view(), _ -> new ArrayList<>()).add(delta.rows()));
         }
         // One range's change can cancel another's. The store adds up a fill anyway, and shows nobody its pieces.
         boolean mayOverlap = step.size() > 1 && from != 0;
-        List<ViewDelta> deltas = new ArrayList<>();
+        List<KeptDelta> deltas = new ArrayList<>();
         byView.forEach((view, batches) -> {
             for (RowBatch rows : mayOverlap && batches.size() > 1 ? RowSum.of(batches) : batches) {
-                deltas.add(new ViewDelta(view, rows));
+                deltas.add(KeptDelta.of(view, rows));
             }
         });
-        return new ComputedStep(from, to, deltas);
+        return new ComputedStep(from, to, deltas, from == 0);
     }
 }

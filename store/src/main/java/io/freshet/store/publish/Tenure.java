@@ -16,6 +16,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One lease in its holder's hands: turns steps into commands, and keeps each until the store has answered it. */
@@ -28,7 +29,9 @@ final class Tenure {
 
     private final FencingToken token;
     private final Long2LongMap grantedAt = new Long2LongLinkedOpenHashMap();
-    private final Deque<Command.Leased> unsent = new ArrayDeque<>();
+    /** A piece of a step reads its rows only when it is sent. */
+    private final Deque<Supplier<Command.Leased>> unsent = new ArrayDeque<>();
+
     private final Deque<Command.Leased> inFlight = new ArrayDeque<>();
     private final LongPriorityQueue queuedAt = new LongArrayFIFOQueue();
     private final LongSupplier clock;
@@ -85,10 +88,19 @@ final class Tenure {
         if (!step.isFill() && step.from() != version) {
             return false;
         }
-        List<List<ViewDelta>> pieces = cut(step);
-        for (int index = 0; index < pieces.size(); index++) {
-            unsent.addLast(new Command.Apply(
-                    token, version, step.to(), step.isFill(), index, pieces.size(), pieces.get(index)));
+        List<List<KeptDelta>> pieces = cut(step);
+        long from = version;
+        for (int i = 0; i < pieces.size(); i++) {
+            int index = i;
+            unsent.addLast(() -> new Command.Apply(
+                    token,
+                    from,
+                    step.to(),
+                    step.isFill(),
+                    index,
+                    pieces.size(),
+                    pieces.get(index).stream().map(KeptDelta::read).toList(),
+                    step.repeats()));
         }
         version = to;
         queuedAt.enqueue(clock.getAsLong());
@@ -99,12 +111,12 @@ final class Tenure {
     void abandon(long view) {
         if (grantedAt.containsKey(view)) {
             grantedAt.remove(view);
-            unsent.addLast(new Command.Abandon(token, view));
+            unsent.addLast(() -> new Command.Abandon(token, view));
         }
     }
 
     void queueRenewal() {
-        unsent.addLast(new Command.Renew(token));
+        unsent.addLast(() -> new Command.Renew(token));
     }
 
     /** The next command to send, or null if there is none or enough are in flight. */
@@ -112,7 +124,7 @@ final class Tenure {
         if (unsent.isEmpty() || bytesInFlight >= MAX_BYTES_IN_FLIGHT || inFlight.size() >= MAX_COMMANDS_IN_FLIGHT) {
             return null;
         }
-        Command.Leased command = unsent.removeFirst();
+        Command.Leased command = unsent.removeFirst().get();
         inFlight.addLast(command);
         bytesInFlight += byteSize(command);
         return command;
@@ -131,16 +143,17 @@ final class Tenure {
     /** Sends what was in flight again, unchanged, so that the store can recognise what it has had. */
     void rewind() {
         while (!inFlight.isEmpty()) {
-            unsent.addFirst(inFlight.removeLast());
+            Command.Leased command = inFlight.removeLast();
+            unsent.addFirst(() -> command);
         }
         bytesInFlight = 0;
     }
 
-    private List<List<ViewDelta>> cut(ComputedStep step) {
-        List<List<ViewDelta>> pieces = new ArrayList<>();
+    private List<List<KeptDelta>> cut(ComputedStep step) {
+        List<List<KeptDelta>> pieces = new ArrayList<>();
         pieces.add(new ArrayList<>());
         long bytes = 0;
-        for (ViewDelta delta : step.deltas()) {
+        for (KeptDelta delta : step.deltas()) {
             if (grantedAt.getOrDefault(delta.view(), Long.MAX_VALUE) < step.to().seq()) {
                 if (bytes >= COMMAND_BYTES) {
                     pieces.add(new ArrayList<>());

@@ -1,11 +1,11 @@
 package io.freshet.store.rows;
 
 import io.freshet.core.row.RowBatch;
+import io.freshet.core.storage.DiskMap;
 import io.freshet.core.storage.RowCounts;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.RowMultiset;
 import io.freshet.core.storage.Slice;
-import io.freshet.runtime.disk.DiskMap;
 import io.freshet.storage.MapOwner;
 import io.freshet.storage.MapPiece;
 import io.freshet.storage.MapPieces;
@@ -72,7 +72,14 @@ public final class RowBag implements MapOwner {
 
     /** The rows as they are now. Taking it copies none, and it can be read at leisure on any one thread. */
     public Pieces<RowBatch> snapshot() {
-        RowCounts image = rows.image();
+        return piecesOf(rows.image());
+    }
+
+    public RowCounts image() {
+        return rows.image();
+    }
+
+    public static Pieces<RowBatch> piecesOf(RowCounts image) {
         return new Pieces<>() {
             private long place;
 

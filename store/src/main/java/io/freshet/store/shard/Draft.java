@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 sealed interface Draft extends MapOwner {
     RowBag contents();
 
-    void add(RowBatch rows);
+    /** @param summed whether to keep the rows in a map, which adds up those that repeat and can spill */
+    void add(RowBatch rows, boolean summed);
 
     /** The size of {@link #difference}. */
     long differenceBytes();
@@ -25,14 +26,6 @@ sealed interface Draft extends MapOwner {
 
     /** Batches that would make the same draft again, to be read on any thread. */
     Pieces<RowBatch> received();
-
-    /** How much of the heap it takes outside its maps. */
-    default long listedBytes() {
-        return 0;
-    }
-
-    /** Moves what it keeps outside its maps into one, which can spill. */
-    default void unlist() {}
 
     /** The view's contents, and changes to them. */
     final class Amendment implements Draft {
@@ -51,10 +44,14 @@ sealed interface Draft extends MapOwner {
         }
 
         @Override
-        public void add(RowBatch rows) {
+        public void add(RowBatch rows, boolean summed) {
             contents.add(rows);
-            listed.add(rows);
-            listedBytes += rows.byteSize();
+            if (summed) {
+                unlisted.add(rows);
+            } else {
+                listed.add(rows);
+                listedBytes += rows.byteSize();
+            }
         }
 
         @Override
@@ -73,20 +70,6 @@ sealed interface Draft extends MapOwner {
         }
 
         @Override
-        public long listedBytes() {
-            return listedBytes;
-        }
-
-        @Override
-        public void unlist() {
-            if (!listed.isEmpty()) {
-                RowBatch last = listed.removeLast();
-                unlisted.add(last);
-                listedBytes -= last.byteSize();
-            }
-        }
-
-        @Override
         public void forEachMap(Consumer<SpillingMap> visitor) {
             contents.forEachMap(visitor);
             unlisted.forEachMap(visitor);
@@ -96,7 +79,7 @@ sealed interface Draft extends MapOwner {
     /** @param surplus the old contents less the new so far; null for a first fill, which nobody needs as a delta */
     record Replacement(RowBag contents, @Nullable RowBag surplus) implements Draft {
         @Override
-        public void add(RowBatch rows) {
+        public void add(RowBatch rows, boolean summed) {
             contents.add(rows);
             if (surplus != null) {
                 surplus.subtract(rows);

@@ -1,7 +1,7 @@
 package io.freshet.store.shard;
 
 import io.freshet.consensus.Checkpoint;
-import io.freshet.runtime.disk.DiskMap;
+import io.freshet.core.storage.DiskMap;
 import io.freshet.store.protocol.FencingToken;
 import io.freshet.store.protocol.ViewDelta;
 import io.freshet.store.rows.Pieces;

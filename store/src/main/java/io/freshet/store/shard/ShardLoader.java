@@ -1,7 +1,7 @@
 package io.freshet.store.shard;
 
 import io.freshet.core.Check;
-import io.freshet.runtime.disk.DiskMap;
+import io.freshet.core.storage.DiskMap;
 import io.freshet.storage.MapPiece;
 import io.freshet.store.protocol.FencingToken;
 import io.freshet.store.protocol.Publishing;
@@ -68,7 +68,7 @@ public final class ShardLoader {
             case SavedLease saved -> loadLease(saved);
             case StagedRows(FencingToken token, ViewDelta rows) -> {
                 Lease lease = Check.notNull(shard.leases().find(token), "the lease of staged rows");
-                Check.notNull(lease.staging(), "the step of staged rows").add(view(rows.view()), rows.rows());
+                Check.notNull(lease.staging(), "the step of staged rows").add(view(rows.view()), rows.rows(), true);
             }
             case SavedLineage saved -> loadLineage(view(saved.view()), saved.stretches());
             case StepRows(ViewDelta rows) -> stepRows.add(rows);

@@ -23,7 +23,7 @@ final class Staging implements MapOwner {
     private final Mark mark;
     private final Map<StoredView, Draft> drafts = new LinkedHashMap<>();
     private final long maxKeptBytes;
-    private long listedBytes;
+    private long addedBytes;
     private int pieces;
 
     /** What identifies a step within its lease. */
@@ -63,14 +63,9 @@ final class Staging implements MapOwner {
         draftOf(view);
     }
 
-    void add(StoredView view, RowBatch rows) {
-        Draft draft = draftOf(view);
-        long before = draft.listedBytes();
-        draft.add(rows);
-        if (listedBytes > maxKeptBytes) {
-            draft.unlist();
-        }
-        listedBytes += draft.listedBytes() - before;
+    void add(StoredView view, RowBatch rows, boolean mayRepeat) {
+        addedBytes += rows.byteSize();
+        draftOf(view).add(rows, mayRepeat || addedBytes > maxKeptBytes);
     }
 
     @Override

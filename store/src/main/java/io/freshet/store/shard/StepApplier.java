@@ -35,7 +35,7 @@ final class StepApplier {
         }
         List<ViewDelta> deltas = new ArrayList<>(piece.deltas());
         deltas.removeIf(delta -> !isMoved(directory.find(delta.view()), lease, piece.to()));
-        return piece.count() == 1 && !piece.replace()
+        return piece.count() == 1 && !piece.replace() && !piece.mayRepeatRows()
                 ? applyInPlace(lease, piece, deltas)
                 : applyStaged(lease, piece, deltas);
     }
@@ -96,7 +96,7 @@ final class StepApplier {
             lease.setStaging(staging);
         }
         for (ViewDelta delta : deltas) {
-            staging.add(viewOf(delta), delta.rows());
+            staging.add(viewOf(delta), delta.rows(), piece.mayRepeatRows());
         }
         staging.countPiece();
         if (!piece.isLast()) {

@@ -11,11 +11,11 @@ import io.freshet.dataflow.graph.WindowFunction;
 import io.freshet.dataflow.operator.Columns;
 import io.freshet.dataflow.operator.Operator;
 import io.freshet.dataflow.operator.RowOrder;
-import io.freshet.dataflow.operator.Tally;
 import io.freshet.dataflow.operator.TreeKeys;
 import io.freshet.dataflow.operator.Workspace;
 import io.freshet.dataflow.state.KeyedTable;
 import io.freshet.dataflow.state.SortedBag;
+import io.freshet.dataflow.state.Tally;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
@@ -73,7 +73,7 @@ public final class WindowOperator extends Operator {
         this.pending = workspace.store().sortedBag();
         this.inRows = rows.cursor();
         this.inPending = pending.cursor();
-        this.changes = new Tally(workspace.store());
+        this.changes = workspace.store().tally();
     }
 
     @Override

@@ -1,0 +1,43 @@
+package io.freshet.cli.cluster;
+
+import io.freshet.runtime.real.NodeProcess;
+import java.util.List;
+
+/**
+ * A shell that runs one node and starts it again when it ends by itself: out of memory, on a bad disk or a bug, or in a crash
+ * of the JVM. A node that is killed stays down. So does one that fails before it has been seen to start, since whoever is
+ * starting it reports that.
+ */
+final class Keeper {
+    /** The pause doubles from 1 s to 16 s while the node keeps ending within a minute. */
+    private static final String SCRIPT = """
+            pid_file=$1 keeper_file=$2 pause=1
+            shift 2
+            while :; do
+              began=$(date +%s)
+              "$@" &
+              (umask 077 && echo $! >"$pid_file.new" && mv "$pid_file.new" "$pid_file")
+              wait $! 2>/dev/null
+              status=$?
+              case $status in 3 | FAILED | 134) ;; *) exit $status ;; esac
+              [ "$(cat "$keeper_file" 2>/dev/null)" = $$ ] || exit $status
+              [ $(($(date +%s) - began)) -lt 60 ] || pause=1
+              echo "The node ended with status $status, and starts again in $pause s."
+              sleep $pause
+              [ $pause -ge 16 ] || pause=$((2 * pause))
+            done
+            """.replace("FAILED", Integer.toString(NodeProcess.FAILED));
+
+    private Keeper() {}
+
+    /** What goes before the node's command. The keeper restarts it only once its own pid is in the keeper's file. */
+    static List<String> prefix(ClusterFolder folder, String node) {
+        return List.of(
+                "sh",
+                "-c",
+                SCRIPT,
+                "freshet-keeper",
+                folder.pidFile(node).toString(),
+                folder.keeperFile(node).toString());
+    }
+}

@@ -1,0 +1,40 @@
+package io.freshet.e2e.differential;
+
+import io.freshet.core.storage.DiskMap;
+import io.freshet.core.storage.Scratch;
+import io.freshet.dataflow.Limits;
+import io.freshet.dataflow.state.Overflow;
+import io.freshet.sim.SimMap;
+import java.util.Random;
+
+/** A worker whose room comes and goes, so that even a few rows are met in memory, on their way to disk and there. */
+final class Cramped implements Scratch {
+    private Cramped() {}
+
+    static Limits limits(long seed) {
+        Random random = new Random(seed);
+        Overflow overflow = new Overflow(
+                new Cramped(),
+                work -> {
+                    if (random.nextBoolean()) {
+                        work.run();
+                    }
+                },
+                () -> random.nextInt(3) == 0 ? 0 : Long.MAX_VALUE,
+                Long.MAX_VALUE);
+        return new Limits(Long.MAX_VALUE, _ -> {}, Long.MAX_VALUE, overflow);
+    }
+
+    @Override
+    public DiskMap newMap() {
+        return new SimMap();
+    }
+
+    @Override
+    public void reclaimMaps() {}
+
+    @Override
+    public long freeBytes() {
+        return Long.MAX_VALUE;
+    }
+}
