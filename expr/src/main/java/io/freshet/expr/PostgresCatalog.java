@@ -1,11 +1,5 @@
 package io.freshet.expr;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.freshet.core.Check;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,7 +8,10 @@ import java.util.stream.Collectors;
 /** The names that PostgreSQL has built in, so that the use of one that Freshet lacks is told from a mistake. */
 public final class PostgresCatalog {
     /** The words of each line of {@code postgres-catalog.txt} after its first two, by those. */
-    private static final Map<String, String> ENTRIES = load();
+    private static final Map<String, String> ENTRIES =
+            Resources.lines(PostgresCatalog.class, "postgres-catalog.txt").stream()
+                    .map(line -> (line + " ").split(" ", 3))
+                    .collect(Collectors.toMap(words -> words[0] + " " + words[1], words -> words[2]));
 
     private PostgresCatalog() {}
 
@@ -31,17 +28,5 @@ public final class PostgresCatalog {
     public static List<String> overloads(String name) {
         String overloads = ENTRIES.get("function " + name);
         return overloads == null ? List.of() : List.of(overloads.split(" "));
-    }
-
-    private static Map<String, String> load() {
-        try (InputStream list = Check.notNull(
-                PostgresCatalog.class.getResourceAsStream("postgres-catalog.txt"), "PostgreSQL's catalog")) {
-            return new String(list.readAllBytes(), UTF_8)
-                    .lines()
-                    .map(line -> (line + " ").split(" ", 3))
-                    .collect(Collectors.toMap(words -> words[0] + " " + words[1], words -> words[2]));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 }

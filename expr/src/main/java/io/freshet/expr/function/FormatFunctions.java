@@ -59,10 +59,12 @@ final class FormatFunctions {
                 a -> a.text(1).isEmpty()
                         ? Datum.NULL
                         : a.remembered(a.text(1), NumberTemplate::new).read(a.text(0)));
-        library.strict("to_date(text, text) date", a -> Datum.of(new TimeScanner(a.text(0), template(a)).date()));
+        library.strict(
+                "to_date(text, text) date",
+                a -> Datum.of(TimeScanner.scan(a.text(0), template(a), a.zone()).date()));
         library.strict(
                 "to_timestamp(text, text) timestamptz",
-                a -> Datum.of(new TimeScanner(a.text(0), template(a)).timestamp(a.zone())));
+                a -> Datum.of(TimeScanner.scan(a.text(0), template(a), a.zone()).timestamp(a.zone())));
     }
 
     private static List<TimeTemplate.Part> template(Arguments a) {

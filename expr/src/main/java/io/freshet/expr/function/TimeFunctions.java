@@ -6,7 +6,6 @@ import static io.freshet.expr.value.Times.MICROS_PER_MINUTE;
 import static io.freshet.expr.value.Times.MICROS_PER_SECOND;
 
 import io.freshet.expr.Datum;
-import io.freshet.expr.value.Ascii;
 import io.freshet.expr.value.Errors;
 import io.freshet.expr.value.Interval;
 import io.freshet.expr.value.TimeZones;
@@ -56,7 +55,7 @@ final class TimeFunctions {
                 a -> Datum.of(toInstant(makeTimestamp(a), a.zone())));
         library.strict(
                 "make_timestamptz(" + DATE_AND_TIME + ", text) timestamptz",
-                a -> Datum.of(toInstant(makeTimestamp(a), zoneOrIsoOffset(a.text(6)))));
+                a -> Datum.of(toInstant(makeTimestamp(a), zoneOrIsoOffset(a.text(6), a.zone()))));
         List<String> fields = List.of("int4", "int4", "int4", "int4", "int4", "int4", "float8");
         for (int count = 0; count <= fields.size(); count++) {
             String parameters = String.join(", ", fields.subList(0, count));
@@ -92,15 +91,17 @@ final class TimeFunctions {
     }
 
     static ZoneId zone(Arguments a, int index) {
-        return a.remembered(a.text(index), TimeZones::named);
+        return a.remembered(a.text(index), name -> TimeZones.named(name, a.zone()));
     }
 
-    /** Here alone a bare offset counts east as positive. */
-    private static ZoneId zoneOrIsoOffset(String name) {
-        ZoneId zone = TimeZones.named(name);
-        return zone instanceof ZoneOffset posix && !Ascii.isLetter(name.charAt(0))
-                ? ZoneOffset.ofTotalSeconds(-posix.getTotalSeconds())
-                : zone;
+    /** Here alone a bare offset counts east as positive, and needs its sign. */
+    private static ZoneId zoneOrIsoOffset(String name, ZoneId session) {
+        if (name.matches("\\d.*")) {
+            throw Errors.invalidParameter("invalid input syntax for type numeric time zone: \"" + name + "\"");
+        }
+        ZoneId offset = TimeZones.isoOffset(
+                name, () -> Errors.invalidParameter("numeric time zone \"" + name + "\" out of range"));
+        return offset != null ? offset : TimeZones.named(name, session);
     }
 
     /** Adds the months and then the days on the zone's calendar, and then the time. */

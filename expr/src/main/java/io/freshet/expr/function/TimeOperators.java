@@ -83,9 +83,9 @@ final class TimeOperators {
     }
 
     private static void defineTimes(Library library) {
-        library.strict("+(time, interval) time", a -> Datum.of(Times.timeOf(a.word(0) + timeOf(a.interval(1)))));
-        library.strict("+(interval, time) time", a -> Datum.of(Times.timeOf(a.word(1) + timeOf(a.interval(0)))));
-        library.strict("-(time, interval) time", a -> Datum.of(Times.timeOf(a.word(0) - timeOf(a.interval(1)))));
+        library.strict("+(time, interval) time", a -> Datum.of(Times.timeOf(a.word(0) + finiteMicros(a.interval(1)))));
+        library.strict("+(interval, time) time", a -> Datum.of(Times.timeOf(a.word(1) + finiteMicros(a.interval(0)))));
+        library.strict("-(time, interval) time", a -> Datum.of(Times.timeOf(a.word(0) - finiteMicros(a.interval(1)))));
         library.strict(
                 "-(time, time) interval",
                 a -> Interval.of(0, 0, a.word(0) - a.word(1)).toDatum());
@@ -175,9 +175,13 @@ final class TimeOperators {
 
     /** The time of day that a span moves a clock by. */
     static long timeOf(Interval span) {
+        return Times.timeOf(finiteMicros(span));
+    }
+
+    private static long finiteMicros(Interval span) {
         if (!span.isFinite()) {
             throw Errors.datetimeOverflow("a time cannot take an infinite interval");
         }
-        return Times.timeOf(span.micros());
+        return span.micros();
     }
 }

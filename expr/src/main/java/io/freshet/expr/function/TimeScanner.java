@@ -1,16 +1,10 @@
 package io.freshet.expr.function;
 
-import static io.freshet.expr.value.Times.MICROS_PER_MINUTE;
-import static io.freshet.expr.value.Times.MICROS_PER_SECOND;
-
 import io.freshet.core.SqlException;
-import io.freshet.core.SqlState;
+import io.freshet.expr.function.ScannedTime.Slot;
 import io.freshet.expr.value.Ascii;
-import io.freshet.expr.value.Errors;
-import io.freshet.expr.value.Times;
-import java.time.DateTimeException;
+import io.freshet.expr.value.TimeZones;
 import java.time.DayOfWeek;
-import java.time.LocalDate;
 import java.time.Month;
 import java.time.ZoneId;
 import java.util.List;
@@ -18,198 +12,199 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Reads text by a template, for {@code to_date} and {@code to_timestamp}. Like PostgreSQL, it is loose about separators. */
+/** Reads text by a template, for {@code to_date} and {@code to_timestamp}. Unless FX says otherwise, it is loose about separators. */
 final class TimeScanner {
-    private static final Pattern NUMBER = Pattern.compile("[+-]?\\d+");
+    private static final Pattern NUMBER = Pattern.compile("\\s*+([+-]?\\d+)");
+    private static final Pattern THOUSANDS = Pattern.compile("\\s*+([+-]?\\d{1,6}),\\s*+([+-]\\d{1,2}|\\d{1,3})");
+    private static final Pattern NUMERIC_FIELD = Pattern.compile("I?Y+|Y,YYY|[CIJQW]+|I?D+|HH.*|M[MIS]|S+|US|FF.|TZM");
+    private static final Pattern GREGORIAN_FIELD = Pattern.compile("D+|MM|MON.*|RM|W+|Y.*");
+    private static final List<String> ROMAN =
+            List.of("XII", "XI", "X", "IX", "VIII", "VII", "VI", "V", "IV", "III", "II", "I");
+    private static final int MAX_ABBREVIATION = 10;
 
     private final String text;
+    private final ScannedTime time;
+    private final ZoneId session;
     private int at;
-    /** Spaces passed since the last field, which stand in for as many of the template's separators. */
-    private int spareSpaces;
+    private boolean exact;
 
-    private int year;
-    private int month;
-    private int day;
-    private int dayOfYear;
-    private boolean isoYear;
-    private int isoWeek;
-    private int isoDay;
-    private int hour;
-    private int minute;
-    private int second;
-    private long micros;
-    private int precision = 6;
-    private boolean twelveHourClock;
-    private boolean afternoon;
-    private int zoneSign = 1;
-    private long zoneMinutes;
-    private boolean hasOffset;
+    /** Spaces and separators passed since the last field, less those of the template. */
+    private int spare;
 
-    TimeScanner(String text, List<TimeTemplate.Part> template) {
+    /** Whether the number that is being read ends at the first other character, and not after its usual width. */
+    private boolean delimited;
+
+    private TimeScanner(String text, ZoneId session) {
+        this.session = session;
         this.text = text;
-        skipSpaces();
-        for (int i = 0; i < template.size() && at < text.length(); i++) {
+        this.time = new ScannedTime(text);
+    }
+
+    static ScannedTime scan(String text, List<TimeTemplate.Part> template, ZoneId session) {
+        TimeScanner scanner = new TimeScanner(text, session);
+        for (int i = 0; i < template.size() && scanner.at < text.length(); i++) {
             TimeTemplate.Part part = template.get(i);
+            if (part.field().isEmpty() ? i == 0 : !part.field().equals("FX")) {
+                scanner.skipSpaces();
+            }
             if (part.field().isEmpty()) {
-                part.text().chars().forEach(this::skipLiteral);
+                part.text().codePoints().forEach(c -> scanner.skipLiteral(!part.quoted() && isSeparator(c)));
             } else {
-                boolean delimited = i + 1 == template.size() || !startsWithDigit(template.get(i + 1));
-                skipSpaces();
-                readField(
-                        part.field(),
-                        delimited || part.compact() || !part.ordinal().isEmpty());
-                at = Math.min(text.length(), at + part.ordinal().length());
-                spareSpaces = 0;
-                skipSpaces();
+                scanner.read(part, i + 1 == template.size() || !startsWithDigit(template.get(i + 1)));
             }
         }
-        if (twelveHourClock && (hour < 1 || hour > 12)) {
-            throw invalid("the hour of a 12-hour clock");
-        }
-        hour = twelveHourClock ? hour % 12 + (afternoon ? 12 : 0) : hour;
-    }
-
-    long date() {
-        if (hour < 0
-                || hour > 23
-                || minute < 0
-                || minute > 59
-                || second < 0
-                || second > 59
-                || micros < 0
-                || micros >= MICROS_PER_SECOND) {
-            throw outOfRange();
-        }
-        try {
-            int fullYear = year < 0 ? year + 1 : year;
-            LocalDate date = isoYear
-                    ? isoDate(fullYear)
-                    : dayOfYear != 0
-                            ? LocalDate.ofYearDay(fullYear, dayOfYear)
-                            : LocalDate.of(fullYear, month == 0 ? 1 : month, day == 0 ? 1 : day);
-            return Times.checkedDate(Times.days(date));
-        } catch (DateTimeException _) {
-            throw outOfRange();
-        }
-    }
-
-    private LocalDate isoDate(int fullYear) {
-        if (month != 0 || day != 0 || dayOfYear != 0) {
-            throw new SqlException(SqlState.INVALID_DATETIME_FORMAT, "invalid combination of date conventions");
-        }
-        if (isoWeek == 0) {
-            return LocalDate.of(fullYear, 1, 1);
-        }
-        return LocalDate.of(fullYear, 1, 4)
-                .with(DayOfWeek.MONDAY)
-                .plusWeeks(isoWeek - 1L)
-                .plusDays(Math.clamp(isoDay, 1, 7) - 1L);
-    }
-
-    /** @param assumed the zone, unless the text gives an offset */
-    long timestamp(ZoneId assumed) {
-        long minutes = hour * 60L + minute - zoneSign * zoneMinutes;
-        long read = Times.timestamp(date(), minutes * MICROS_PER_MINUTE + second * MICROS_PER_SECOND + micros);
-        return Times.round(hasOffset ? read : TimeFunctions.toInstant(read, assumed), precision);
+        return scanner.time;
     }
 
     private static boolean startsWithDigit(TimeTemplate.Part part) {
         return part.field().isEmpty()
-                ? part.text().matches("\\d.*")
-                : part.field().matches("I?Y+|I[WD]|D+|HH.*|M[MIS]|SS|US|FF.|TZM");
+                ? part.text().matches("(?s)\\d.*")
+                : NUMERIC_FIELD.matcher(part.field()).matches();
     }
 
-    private void readField(String field, boolean delimited) {
-        switch (field) {
-            case "YYYY" -> year = number(field, 4, delimited);
-            case "YY" -> {
-                int start = at;
-                year = number(field, 2, delimited);
-                year += at - start >= 4 ? 0 : year < 70 ? 2000 : year < 100 ? 1900 : year < 520 ? 2000 : 1000;
-            }
-            case "IYYY" -> {
-                year = number(field, 4, delimited);
-                isoYear = true;
-            }
-            case "IW" -> isoWeek = isoPart(field, 2, delimited);
-            case "ID" -> isoDay = isoPart(field, 1, delimited);
+    private void read(TimeTemplate.Part part, boolean beforeSeparator) {
+        String field = part.field();
+        delimited = beforeSeparator || part.compact() || !part.ordinal().isEmpty();
+        if (field.startsWith("I") || GREGORIAN_FIELD.matcher(field).matches()) {
+            time.useIsoWeeks(field.startsWith("I"));
+        }
+        readField(field);
+        for (int i = 0;
+                i < part.ordinal().length() && NUMERIC_FIELD.matcher(field).matches();
+                i++) {
+            skipCharacter();
+        }
+        spare = exact ? spare : 0;
+        skipSpaces();
+    }
 
-            case "MM" -> month = number(field, 2, delimited);
-            case "MONTH", "MON" ->
-                month = 1 + name(field, Stream.of(Month.values()).map(Month::name), field.equals("MON"));
-            case "DAY", "DY" -> name(field, Stream.of(DayOfWeek.values()).map(DayOfWeek::name), field.equals("DY"));
-            case "DD" -> day = number(field, 2, delimited);
-            case "DDD" -> dayOfYear = number(field, 3, delimited);
-            case "HH", "HH12", "HH24" -> {
-                hour = number(field, 2, delimited);
-                twelveHourClock |= !field.equals("HH24");
-            }
-            case "MI" -> minute = number(field, 2, delimited);
-            case "SS" -> second = number(field, 2, delimited);
-            case "MS" -> micros += 1000 * fraction(field, 3, delimited);
-            case "US", "FF6" -> micros += fraction(field, 6, delimited);
-            case "FF1", "FF2", "FF3", "FF4", "FF5" -> {
-                precision = field.charAt(2) - '0';
+    private void readField(String field) {
+        switch (field) {
+            case "FX" -> exact = true;
+            case "YYYY", "IYYY", "YYY", "IYY", "YY", "IY", "Y", "I" -> {
                 int start = at;
-                micros += number(field, precision, delimited) * Math.powExact(10L, Math.max(0, 6 - (at - start)));
+                int year = number(field, field.length());
+                boolean whole = field.length() == 4 || at - start >= 4 || year >= 1000;
+                time.setYear(
+                        field,
+                        year,
+                        year + (whole ? 0 : year < 70 ? 2000 : year < 100 ? 1900 : year < 520 ? 2000 : 1000),
+                        field.length());
             }
-            case "AM", "PM" -> {
-                afternoon = name(field, Stream.of("AM", "PM"), false) == 1;
-                twelveHourClock = true;
+            case "Y,YYY" -> {
+                Matcher parts = take(THOUSANDS, text.length(), field);
+                int year = Integer.parseInt(parts.group(1)) * 1000 + Integer.parseInt(parts.group(2));
+                time.setYear(field, year, year, 4);
             }
-            case "TZH" -> readZoneHours(field, delimited);
-            case "OF" -> {
-                readZoneHours(field, delimited);
-                if (text.startsWith(":", at)) {
-                    at++;
-                    zoneMinutes += zonePart(number(field, 2, delimited), 59);
-                }
+            case "CC" -> time.set(Slot.CENTURY, field, number(field, 2));
+            case "BC", "AD", "B.C.", "A.D." -> time.set(Slot.BEFORE_CHRIST, field, either(field, "AD", "BC"));
+            case "J" -> time.set(Slot.JULIAN, field, number(field, 1));
+            case "Q" -> number(field, 1);
+            case "MM" -> time.set(Slot.MONTH, field, number(field, 2));
+            case "MONTH", "MON" ->
+                time.set(
+                        Slot.MONTH,
+                        field,
+                        1 + name(field, Stream.of(Month.values()).map(Month::name), field.equals("MON")));
+            case "RM" -> time.set(Slot.MONTH, field, 12 - name(field, ROMAN.stream(), false));
+            case "WW", "IW" -> time.set(Slot.WEEK, field, number(field, 2));
+            case "W" -> time.set(Slot.WEEK_OF_MONTH, field, number(field, 1));
+            case "DD" -> time.set(Slot.DAY, field, number(field, 2));
+            case "DDD", "IDDD" -> time.set(Slot.DAY_OF_YEAR, field, number(field, 3));
+            case "D" -> time.set(Slot.WEEKDAY, field, number(field, 1));
+            case "ID" -> {
+                int fromMonday = number(field, 1);
+                time.set(Slot.WEEKDAY, field, fromMonday, fromMonday < 7 ? fromMonday + 1 : 1);
             }
-            case "TZM" -> zoneMinutes += zonePart(number(field, 2, delimited), 59);
-            default -> throw SqlException.unsupported(field + " in a template for input");
+            case "DAY", "DY" -> {
+                int fromSunday =
+                        (1 + name(field, Stream.of(DayOfWeek.values()).map(DayOfWeek::name), field.equals("DY"))) % 7;
+                time.set(Slot.WEEKDAY, field, fromSunday, fromSunday + 1);
+            }
+            case "TZH", "TZM", "TZ", "OF" -> readZone(field);
+            default -> readClock(field);
         }
     }
 
-    private int number(String field, int width, boolean delimited) {
-        Matcher number =
-                NUMBER.matcher(text).region(at, delimited ? text.length() : Math.min(text.length(), at + width));
-        if (!number.lookingAt() || (!delimited && number.end() - at < width)) {
+    private void readClock(String field) {
+        time.twelveHours |= field.matches("HH|HH12|[AP].*");
+        switch (field) {
+            case "HH", "HH12", "HH24" -> time.set(Slot.HOUR, field, number(field, 2));
+            case "MI" -> time.set(Slot.MINUTE, field, number(field, 2));
+            case "SS" -> time.set(Slot.SECOND, field, number(field, 2));
+            case "SSSS", "SSSSS" -> time.set(Slot.SECOND_OF_DAY, field, number(field, field.length()));
+            case "MS" -> readFraction(Slot.MILLISECOND, field, 3, 3);
+            case "US" -> readFraction(Slot.MICROSECOND, field, 6, 6);
+            case "AM", "PM", "A.M.", "P.M." -> time.set(Slot.AFTERNOON, field, either(field, "AM", "PM"));
+            default -> {
+                time.precision = field.charAt(2) - '0';
+                readFraction(Slot.MICROSECOND, field, time.precision, 6);
+            }
+        }
+    }
+
+    private void readZone(String field) {
+        if (field.equals("TZM")) {
+            time.zoneSign = time.zoneSign == 0 ? 1 : time.zoneSign;
+            time.set(Slot.ZONE_MINUTES, field, number(field, 2));
+            return;
+        }
+        for (int end = Math.min(text.length(), at + MAX_ABBREVIATION); field.equals("TZ") && end > at; end--) {
+            TimeZones.Abbreviation abbreviation = TimeZones.abbreviation(Ascii.lower(text.substring(at, end)), session);
+            if (abbreviation != null) {
+                time.zone = abbreviation.zone();
+                time.zoneSign = 0;
+                at = end;
+                return;
+            }
+        }
+        boolean signed = at < text.length() && "+- ".indexOf(text.charAt(at)) >= 0;
+        // A separator in the template may have taken the sign.
+        time.zoneSign = (signed ? text.startsWith("-", at++) : spare > 0 && text.startsWith("-", at - 1)) ? -1 : 1;
+        time.set(Slot.ZONE_HOURS, field, number(field, 2));
+        if (!field.equals("TZH") && text.startsWith(":", at)) {
+            at++;
+            time.set(Slot.ZONE_MINUTES, field, number(field, 2));
+        }
+    }
+
+    private int number(String field, int width) {
+        int start = at;
+        while (start < text.length() && Ascii.isSpace(text.charAt(start))) {
+            start++;
+        }
+        Matcher number = take(NUMBER, delimited ? text.length() : Math.min(text.length(), start + width), field);
+        if (!delimited && at - start < width) {
             throw invalid(field);
         }
-        at = number.end();
         try {
-            return Integer.parseInt(number.group());
+            return Integer.parseInt(number.group(1));
         } catch (NumberFormatException _) {
-            throw outOfRange();
+            throw time.outOfRange();
         }
     }
 
-    private int isoPart(String field, int width, boolean delimited) {
-        if (!isoYear) {
-            throw SqlException.unsupported(field + " before IYYY in a template for input");
+    private Matcher take(Pattern pattern, int limit, String field) {
+        Matcher match = pattern.matcher(text).region(at, limit);
+        if (!match.lookingAt()) {
+            throw invalid(field);
         }
-        return number(field, width, delimited);
+        at = match.end();
+        return match;
     }
 
-    private long fraction(String field, int digits, boolean delimited) {
+    private void readFraction(Slot slot, String field, int width, int digits) {
         int start = at;
-        return number(field, digits, delimited) * Math.powExact(10L, Math.max(0, digits - (at - start)));
+        int written = number(field, width);
+        time.set(slot, field, written, written * Math.powExact(10, Math.max(0, digits - (at - start))));
     }
 
-    private void readZoneHours(String field, boolean delimited) {
-        // A separator in the template may have taken the sign.
-        boolean taken = text.startsWith("-", at - 1);
-        zoneSign = taken || text.startsWith("-", at) ? -1 : 1;
-        at += text.startsWith("-", at) || text.startsWith("+", at) ? 1 : 0;
-        zoneMinutes += 60 * zonePart(number(field, 2, delimited), 15);
-    }
-
-    private long zonePart(int value, int most) {
-        hasOffset = true;
-        if (value < 0 || value > most) {
-            throw Errors.zoneOutOfRange(text);
-        }
-        return value;
+    /** 0 or 1, for two abbreviations that have points if the field does. */
+    private int either(String field, String first, String second) {
+        return name(
+                field,
+                Stream.of(first, second).map(name -> field.contains(".") ? name.replaceAll(".", "$0.") : name),
+                false);
     }
 
     /** Takes one of the names, and returns its index. */
@@ -225,21 +220,16 @@ final class TimeScanner {
         throw invalid(field);
     }
 
-    private void skipLiteral(int c) {
-        if (at == text.length()) {
-            return;
-        }
-        if (isSeparator(c)) {
-            if (isSeparator(text.charAt(at))) {
-                at++;
-            } else {
-                spareSpaces--;
-            }
-        } else if (spareSpaces > 0) {
-            spareSpaces--;
+    private void skipLiteral(boolean separator) {
+        if (exact || (separator ? at < text.length() && isSeparator(text.charAt(at)) : spare <= 0)) {
+            skipCharacter();
         } else {
-            at++;
+            spare--;
         }
+    }
+
+    private void skipCharacter() {
+        at = at < text.length() ? text.offsetByCodePoints(at, 1) : at;
     }
 
     private static boolean isSeparator(int c) {
@@ -247,17 +237,12 @@ final class TimeScanner {
     }
 
     private void skipSpaces() {
-        for (; at < text.length() && Ascii.isSpace(text.charAt(at)); at++) {
-            spareSpaces++;
+        for (; !exact && at < text.length() && Ascii.isSpace(text.charAt(at)); at++) {
+            spare++;
         }
     }
 
     private SqlException invalid(String field) {
-        return new SqlException(
-                SqlState.INVALID_DATETIME_FORMAT, "invalid value for " + field + " in \"" + text + "\"");
-    }
-
-    private SqlException outOfRange() {
-        return Errors.datetimeOverflow("date/time field value out of range: \"" + text + "\"");
+        return ScannedTime.malformed("invalid value for " + field + " in \"" + text + "\"");
     }
 }

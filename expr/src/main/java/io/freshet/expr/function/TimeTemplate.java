@@ -24,8 +24,9 @@ final class TimeTemplate {
      * @param text the field as written, whose case names take, or else the text
      * @param compact whether padding is left out
      * @param ordinal {@code TH}, {@code th} or nothing
+     * @param quoted whether text stood in quotes
      */
-    record Part(String field, String text, boolean compact, String ordinal) {}
+    record Part(String field, String text, boolean compact, String ordinal, boolean quoted) {}
 
     private TimeTemplate() {}
 
@@ -36,12 +37,14 @@ final class TimeTemplate {
     private static Part part(MatchResult match) {
         String field = match.group("field");
         if (field == null) {
-            return new Part("", unquote(match.group("text")), false, "");
+            return new Part(
+                    "", unquote(match.group("text")), false, "", match.group().startsWith("\""));
         }
         // TM asks for names in the locale's language, which also leaves them unpadded.
         String prefix = Ascii.upper(Objects.requireNonNullElse(match.group("prefix"), ""));
         boolean compact = prefix.equals("FM") || (prefix.equals("TM") && field.matches("(?i)day|month"));
-        return new Part(Ascii.upper(field), field, compact, Objects.requireNonNullElse(match.group("suffix"), ""));
+        return new Part(
+                Ascii.upper(field), field, compact, Objects.requireNonNullElse(match.group("suffix"), ""), false);
     }
 
     /** The text that a match of {@link #LITERAL} stands for. */

@@ -23,6 +23,7 @@ import io.freshet.expr.function.SetFunctions;
 import io.freshet.expr.value.ArrayValues;
 import io.freshet.expr.value.Ascii;
 import io.freshet.expr.value.Integers;
+import io.freshet.expr.value.Times;
 import io.freshet.expr.value.ValueType;
 import java.math.BigInteger;
 import java.util.List;
@@ -364,6 +365,14 @@ public final class Resolver {
     }
 
     private Expr comparand(Expr operand, SqlType own, SqlType other) {
+        if (operand instanceof Expr.Literal(Datum.Word(long day), SqlType type)
+                && type.kind() == TypeKind.DATE
+                && other.kind() != TypeKind.DATE
+                && Times.isFinite(day)
+                && day >= Times.END_OF_TIMESTAMPS) {
+            // Dates go on for longer than timestamps do, but not for ever.
+            return new Expr.Literal(Datum.of(Times.INFINITY - 1), other);
+        }
         // A varchar already has the representation of text, and a bare column is what planners look for.
         boolean isText = operand.type().kind() == TypeKind.VARCHAR && own.kind() == TypeKind.TEXT;
         return isText

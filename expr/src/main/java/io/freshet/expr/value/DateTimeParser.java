@@ -1,60 +1,58 @@
 package io.freshet.expr.value;
 
-import static io.freshet.expr.value.Times.MICROS_PER_DAY;
-import static io.freshet.expr.value.Times.MICROS_PER_HOUR;
 import static io.freshet.expr.value.Times.MICROS_PER_SECOND;
 
 import io.freshet.core.SqlException;
 import io.freshet.expr.TypeKind;
+import io.freshet.expr.value.TimeFields.Field;
+import io.freshet.expr.value.TimeFields.Shape;
+import io.freshet.expr.value.TimeParts.Part;
 import java.time.DateTimeException;
 import java.time.LocalDate;
-import java.time.Month;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
-import java.util.regex.MatchResult;
-import java.util.regex.Matcher;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads dates, times and timestamps in the many spellings that PostgreSQL takes. */
 final class DateTimeParser {
-    private static final int MAX_LENGTH = 256;
-    private static final Pattern TOKEN = Pattern.compile("""
-            (?<clock>\\d++:[\\d:.]*+)
-            | (?<date>\\d++(?:-\\d[\\d-]*+ | /\\d[\\d/]*+ | \\.\\d++\\.[\\d.]*+
-                | -[a-z][a-z\\d-]*+ | /[a-z][a-z\\d/]*+ | \\.[a-z][a-z\\d.]*+)
-              | (?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*+[-/.][\\d/.-]++)
-            | (?<number>\\d++(?![-/])(?:\\.\\d*+)?+)
-            | (?<offset>[+-]\\s*+\\d[\\d:]*+)
-            | (?<julian>j\\d++)
-            | (?<word>t(?=\\d) | [+-]?+[a-z]++(?:[-+/\\d][a-z\\d+/_:-]*+)?+)
-            | [\\s\\p{Punct}&&[^+-]]
-            """, Pattern.COMMENTS);
-    private static final Pattern CLOCK = Pattern.compile("(\\d++):(\\d*+)(?::(\\d*+))?+(\\.\\d*+)?+");
-    private static final Pattern PACKED_CLOCK = Pattern.compile("(\\d\\d)(\\d\\d)(\\d\\d)?+(\\.\\d*+)?+");
-    private static final Pattern OFFSET =
-            Pattern.compile("([+-])\\s*+(?:(\\d+)(\\d\\d)|(\\d++)(?::(\\d*+)(?::(\\d*+))?+)?+)");
-    private static final Pattern DATE_PART = Pattern.compile("[a-z\\d]++");
-    private static final Pattern WEEKDAY =
-            Pattern.compile("sun(day)?|mon(day)?|tue(s|sday)?|wed(s|nesday)?|thu(r|rs|rsday)?|fri(day)?|sat(urday)?");
+    private static final int ROOM = 153;
+
+    private static final Pattern WEEKDAY = Pattern.compile(TimeFields.WEEKDAYS);
+
+    /** What a word says about the field after it. */
+    private enum Prefix {
+        NONE,
+        JULIAN,
+        CLOCK,
+        OTHER
+    }
 
     private final String text;
-    private final TypeKind kind;
-    private final DateFields date = new DateFields();
-    private boolean hasClock;
-    private long micros;
+    private final boolean timeOnly;
+    private final List<Field> fields;
+    private final TimeParts parts;
+    private final ZoneId session;
+    private Prefix prefix = Prefix.NONE;
     private @Nullable ZoneId zone;
-    /** Its own abbreviations come before those that are the same in every session. */
-    private ZoneId sessionZone = ZoneOffset.UTC;
 
-    private @Nullable String meridiem;
-    private long infinity;
+    /** Whether the zone was given by its full name, and not by an offset or abbreviation. */
+    private boolean named;
+
+    private boolean afternoon;
+    private boolean beforeChrist;
+    private @Nullable Long special;
     private long days;
+    private long micros;
 
-    private DateTimeParser(String text, TypeKind kind) {
+    private DateTimeParser(String text, TypeKind kind, @Nullable ZoneId session) {
         this.text = text;
-        this.kind = kind;
+        this.timeOnly = kind == TypeKind.TIME;
+        this.fields = TimeFields.of(text, ROOM, kind);
+        this.parts = new TimeParts(() -> Errors.invalidDatetime(kind, text));
+        this.session = Objects.requireNonNullElse(session, ZoneOffset.UTC);
     }
 
     static long date(String text) {
@@ -62,12 +60,12 @@ final class DateTimeParser {
         if (iso != IsoTimestamps.NO_MATCH) {
             return Times.dayOf(iso);
         }
-        long days = new DateTimeParser(text, TypeKind.DATE).parse().days;
+        long days = new DateTimeParser(text, TypeKind.DATE, null).parse().days;
         return Times.isFinite(days) ? Times.checkedDate(days) : days;
     }
 
     static long time(String text) {
-        return new DateTimeParser(text, TypeKind.TIME).parse().micros;
+        return new DateTimeParser(text, TypeKind.TIME, null).parse().micros;
     }
 
     /** @param assumed the zone of a time that names none; null for a timestamp without time zone */
@@ -78,9 +76,8 @@ final class DateTimeParser {
                 && (assumed == null || assumed.equals(ZoneOffset.UTC) || IsoTimestamps.hasOffset(text))) {
             return iso;
         }
-        DateTimeParser parsed = new DateTimeParser(text, zoned ? TypeKind.TIMESTAMPTZ : TypeKind.TIMESTAMP);
-        parsed.sessionZone = assumed == null ? ZoneOffset.UTC : assumed;
-        var _ = parsed.parse();
+        DateTimeParser parsed =
+                new DateTimeParser(text, zoned ? TypeKind.TIMESTAMPTZ : TypeKind.TIMESTAMP, assumed).parse();
         ZoneId zone = parsed.zone != null ? parsed.zone : assumed;
         long offset = zoned && zone != null && Times.isFinite(parsed.days)
                 ? TimeZones.offsetAtLocal(zone, parsed.days, parsed.micros)
@@ -88,137 +85,153 @@ final class DateTimeParser {
         return Times.timestamp(parsed.days, parsed.micros - offset);
     }
 
-    private DateTimeParser parse() {
-        require(text.length() <= MAX_LENGTH);
-        try {
-            Matcher token = TOKEN.matcher(Ascii.lower(text));
-            for (int at = 0; at < text.length(); at = token.end()) {
-                require(token.region(at, text.length()).lookingAt());
-                read(token);
-            }
-            finish();
-            return this;
-        } catch (DateTimeException | NumberFormatException _) {
-            throw fieldOutOfRange();
-        }
-    }
-
-    private void read(Matcher token) {
-        String field = token.group();
-        if (token.group("clock") != null) {
-            readClock(CLOCK.matcher(field));
-        } else if (token.group("date") != null) {
-            readDate(field);
-        } else if (token.group("number") != null) {
-            readNumber(field);
-        } else if (token.group("offset") != null) {
-            readOffset(field);
-        } else if (token.group("julian") != null) {
-            require(date.set(Times.date(Integer.parseInt(field.substring(1)) - Times.JULIAN_EPOCH)));
-        } else if (token.group("word") != null) {
-            readWord(field);
-        }
-    }
-
-    private void finish() {
-        if (meridiem != null) {
-            if (micros >= 13 * MICROS_PER_HOUR) {
-                throw fieldOutOfRange();
-            }
-            micros = micros % (12 * MICROS_PER_HOUR) + (meridiem.equals("pm") ? 12 * MICROS_PER_HOUR : 0);
-        }
-        require(kind == TypeKind.TIME ? hasClock && infinity == 0 : date.isComplete() || infinity != 0);
-        days = date.isComplete() ? date.days() : infinity;
-    }
-
-    private void readClock(Matcher clock) {
-        require(!hasClock && clock.matches());
-        hasClock = true;
-        // With a fraction, two fields are minutes and seconds.
-        boolean noHour = clock.group(3) == null
-                && clock.group(4) != null
-                && clock.pattern().equals(CLOCK);
-        long hour = noHour ? 0 : number(clock.group(1));
-        long minute = number(clock.group(noHour ? 1 : 2));
-        long second = number(clock.group(noHour ? 2 : 3));
-        micros = ((hour * 60 + minute) * 60 + second) * MICROS_PER_SECOND + fractionMicros(clock.group(4));
-        if (minute > 59 || second > 60 || micros > MICROS_PER_DAY) {
-            throw fieldOutOfRange();
-        }
-    }
-
     /** The microseconds in a fraction of a second that starts with its point, or in none. */
     static long fractionMicros(@Nullable String fraction) {
         return fraction == null ? 0 : (long) Math.rint(Double.parseDouble("0" + fraction) * MICROS_PER_SECOND);
     }
 
-    private static int number(@Nullable String digits) {
-        return digits == null || digits.isEmpty() ? 0 : Integer.parseInt(digits);
+    private DateTimeParser parse() {
+        try {
+            for (int i = 0; i < fields.size(); i++) {
+                String field = fields.get(i).text();
+                switch (fields.get(i).shape()) {
+                    case DATE -> readSeparated(field, i == 0);
+                    case NUMBER -> readNumber(field, i == 0);
+                    case SIGNED -> readOffset(field);
+                    case WORD -> readWord(field);
+                    case CLOCK -> {
+                        endPrefix();
+                        parts.addClock(field);
+                    }
+                }
+            }
+            finish();
+            return this;
+        } catch (DateTimeException | NumberFormatException _) {
+            throw Errors.datetimeOverflow("date/time field value out of range: \"" + text + "\"");
+        }
     }
 
-    private void readDate(String field) {
-        int minus = field.indexOf('-');
-        if (date.isComplete() && minus > 0) {
-            readClock(PACKED_CLOCK.matcher(field.substring(0, minus)));
-            readOffset(field.substring(minus));
+    private void finish() {
+        parts.require(prefix == Prefix.NONE);
+        if (special != null) {
+            days = special;
             return;
         }
-        List<String> parts =
-                DATE_PART.matcher(field).results().map(MatchResult::group).toList();
-        for (String part : parts) {
-            if (Ascii.isLetter(part.charAt(0))) {
-                require(monthNamed(part) > 0 && date.addMonthName(monthNamed(part)));
-            }
+        days = parts.days(beforeChrist);
+        if (parts.has(Part.MERIDIEM)) {
+            parts.applyMeridiem(afternoon);
         }
-        for (String part : parts) {
-            if (Ascii.isDigit(part.charAt(0))) {
-                require(part.chars().allMatch(Ascii::isDigit) && date.addNumber(part));
-            }
+        if (timeOnly) {
+            parts.checkClock();
         }
-        require(date.isComplete());
+        micros = parts.micros();
+        boolean needsDate =
+                !timeOnly || (named && zone != null && !zone.getRules().isFixedOffset());
+        parts.require((!timeOnly || parts.has(Part.CLOCK)) && (!needsDate || parts.hasWholeDate()));
+        parts.require(!parts.has(Part.DAYLIGHT_SUFFIX) || (!named && zone instanceof ZoneOffset));
     }
 
-    private void readNumber(String field) {
-        if (date.isComplete() || kind == TypeKind.TIME) {
-            readClock(PACKED_CLOCK.matcher(field));
-        } else if (field.contains(".")) {
-            readDate(field);
+    /** A date, the name of a zone, or a time or Julian day with an offset. */
+    private void readSeparated(String field, boolean first) {
+        boolean isDate = timeOnly
+                ? first
+                        && fields.size() > 1
+                        && (fields.getLast().shape() == Shape.DATE
+                                || fields.get(1).shape() == Shape.CLOCK)
+                : prefix == Prefix.NONE && !parts.has(Part.DAY);
+        int minus = field.indexOf('-');
+        if (isDate) {
+            parts.addDate(field);
+        } else if (!Ascii.isDigit(field.charAt(0)) && (timeOnly || prefix == Prefix.NONE)) {
+            named = true;
+            setZone(TimeZones.fullyNamed(field));
+        } else if (prefix == Prefix.JULIAN && !timeOnly) {
+            parts.require(minus > 0 && field.lastIndexOf('.', minus) < 0);
+            readOffset(field.substring(minus));
+            parts.addJulian(field.substring(0, minus) + ".");
+            prefix = Prefix.NONE;
         } else {
-            require((field.length() >= 6 && date.isEmpty()) ? date.addRunTogether(field) : date.addNumber(field));
+            if (!timeOnly) {
+                endPrefix();
+            }
+            parts.require(minus > 0 && !parts.has(Part.CLOCK));
+            readOffset(field.substring(minus));
+            readPacked(field.substring(0, minus));
         }
     }
 
-    private void readOffset(String field) {
-        Matcher offset = OFFSET.matcher(field);
-        require(zone == null && offset.matches());
-        boolean packed = offset.group(2) != null;
-        int hours = number(offset.group(packed ? 2 : 4));
-        int minutes = number(offset.group(packed ? 3 : 5));
-        int seconds = number(offset.group(6));
-        if (hours > 15 || minutes > 59 || seconds > 59) {
-            throw Errors.zoneOutOfRange(text);
+    private void readNumber(String field, boolean first) {
+        int point = field.indexOf('.');
+        if (prefix == Prefix.JULIAN) {
+            prefix = Prefix.NONE;
+            parts.addJulian(point == 0 ? "0" + field : field);
+        } else if (prefix != Prefix.NONE) {
+            endPrefix();
+            parts.addPackedClock(field);
+        } else if (point >= 0 && (timeOnly ? first && fields.getLast().shape() == Shape.DATE : parts.hasNoDate())) {
+            parts.addDate(field);
+        } else if (timeOnly || point > 2 || (field.length() >= 6 && (parts.hasNoDate() || !parts.has(Part.CLOCK)))) {
+            readPacked(field);
+        } else {
+            parts.addNumber(field);
         }
-        zone = ZoneOffset.ofTotalSeconds((field.startsWith("-") ? -1 : 1) * ((hours * 60 + minutes) * 60 + seconds));
+    }
+
+    private void readPacked(String field) {
+        if (timeOnly) {
+            parts.addPackedClock(field);
+        } else {
+            parts.addPacked(field);
+        }
+    }
+
+    private void endPrefix() {
+        parts.require(prefix == Prefix.NONE || prefix == Prefix.CLOCK);
+        prefix = Prefix.NONE;
     }
 
     private void readWord(String word) {
+        TimeZones.Abbreviation abbreviation = TimeZones.abbreviation(word, session);
+        if (abbreviation != null) {
+            setZone(abbreviation.zone());
+            if (abbreviation.daylight() || !(abbreviation.zone() instanceof ZoneOffset)) {
+                parts.claim(Part.DAYLIGHT);
+            }
+            return;
+        }
         switch (word) {
-            case "t", "at", "on", "ad" -> {}
-            case "bc" -> date.setBeforeChrist();
+            case "at", "on" -> {}
+            case "dst" -> {
+                parts.claim(Part.DAYLIGHT, Part.DAYLIGHT_SUFFIX);
+                zone = zone instanceof ZoneOffset standard
+                        ? ZoneOffset.ofTotalSeconds(standard.getTotalSeconds() + 3600)
+                        : zone;
+            }
+            case "ad", "bc" -> {
+                parts.claim(Part.ERA);
+                beforeChrist = word.equals("bc");
+            }
             case "am", "pm" -> {
-                require(meridiem == null);
-                meridiem = word;
+                parts.claim(Part.MERIDIEM);
+                afternoon = word.equals("pm");
             }
-            case "infinity", "+infinity", "-infinity" -> {
-                requireAlone(word);
-                infinity = word.startsWith("-") ? Times.NEGATIVE_INFINITY : Times.INFINITY;
+            case "t", "j", "jd", "julian", "y", "m", "d", "h", "mm", "s", "dow", "doy", "isodow", "isoyear" -> {
+                parts.require(prefix == Prefix.NONE && (!word.equals("t") || timeOnly || parts.hasWholeDate()));
+                prefix = word.equals("t") ? Prefix.CLOCK : word.startsWith("j") ? Prefix.JULIAN : Prefix.OTHER;
             }
-            case "epoch" -> {
-                requireAlone(word);
-                require(date.set(LocalDate.EPOCH));
-                zone = ZoneOffset.UTC;
+            case "epoch", "infinity", "+infinity", "-infinity" -> {
+                parts.require(!timeOnly);
+                parts.claim(Part.YEAR, Part.MONTH, Part.DAY, Part.CLOCK);
+                setZone(ZoneOffset.UTC);
+                special = word.equals("epoch")
+                        ? Times.days(LocalDate.EPOCH)
+                        : word.startsWith("-") ? Times.NEGATIVE_INFINITY : Times.INFINITY;
             }
-            case "allballs" -> readClock(CLOCK.matcher("0:0"));
+            case "allballs" -> {
+                parts.addClock("0:0");
+                setZone(ZoneOffset.UTC);
+            }
             case "now", "today", "tomorrow", "yesterday" ->
                 throw SqlException.unsupported("\"" + word + "\" within a value");
             default -> readName(word);
@@ -226,38 +239,26 @@ final class DateTimeParser {
     }
 
     private void readName(String word) {
-        if (monthNamed(word) > 0) {
-            require(date.addMonthName(monthNamed(word)));
-        } else if (!WEEKDAY.matcher(word).matches()) {
-            require(zone == null);
-            ZoneId own = ZoneAbbreviations.meaning(word, sessionZone);
-            zone = own != null ? own : word.contains("/") ? TimeZones.named(word) : TimeZones.find(word);
-            require(zone != null);
+        if (TimeFields.month(word) > 0) {
+            parts.require(!timeOnly);
+            parts.addMonthName(TimeFields.month(word));
+        } else if (WEEKDAY.matcher(word).matches()) {
+            parts.require(!timeOnly);
+            parts.claim(Part.WEEKDAY);
+        } else {
+            named = true;
+            setZone(ZoneDatabase.find(word));
+            parts.require(zone != null);
         }
     }
 
-    /** The month that has this name or abbreviation, or 0. */
-    private static int monthNamed(String word) {
-        for (Month month : Month.values()) {
-            String name = Ascii.lower(month.name());
-            if (name.startsWith(word) && (word.length() == 3 || word.equals(name) || word.equals("sept"))) {
-                return month.getValue();
-            }
-        }
-        return 0;
+    private void readOffset(String field) {
+        setZone(TimeZones.isoOffset(field, () -> Errors.zoneOutOfRange(text)));
+        parts.require(zone != null);
     }
 
-    private void requireAlone(String word) {
-        require(Ascii.trim(text).length() == word.length());
-    }
-
-    private void require(boolean wellFormed) {
-        if (!wellFormed) {
-            throw Errors.invalidDatetime(kind, text);
-        }
-    }
-
-    private SqlException fieldOutOfRange() {
-        return Errors.datetimeOverflow("date/time field value out of range: \"" + text + "\"");
+    private void setZone(@Nullable ZoneId given) {
+        parts.claim(Part.ZONE);
+        zone = given;
     }
 }

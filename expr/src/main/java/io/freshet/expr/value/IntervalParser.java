@@ -10,7 +10,6 @@ import io.freshet.core.SqlState;
 import io.freshet.expr.IntervalFields;
 import io.freshet.expr.TypeKind;
 import java.math.BigDecimal;
-import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -22,11 +21,10 @@ import org.jspecify.annotations.Nullable;
 /** Reads intervals in PostgreSQL's own spelling, the SQL standard's, and ISO 8601's. */
 final class IntervalParser {
     private static final int MAX_LENGTH = 256;
-    private static final String NUMBER = "(?:\\d++\\.?+\\d*+|\\.\\d++)";
-    private static final Pattern TOKEN = Pattern.compile("(?:[+-]\\s*+)?+(?:\\d++:[\\d:.]*+|\\d++-\\d++|" + NUMBER
-            + ")(?![-.])" + "|[a-z]++(?![-+.\\d])|(?:[dhmsy]|mon)(?=[+\\d])|(?<skip>[\\s@,]++)");
-    private static final Pattern CLOCK = Pattern.compile("[+-]?+(\\d++):(\\d++)(?::(\\d++))?+(\\.\\d*+)?+");
-    private static final Pattern YEARS_AND_MONTHS = Pattern.compile("([+-]?+)(\\d++)-(\\d++)");
+
+    private static final Pattern AMOUNT = Pattern.compile("[+-]?+(?:\\d++\\.?+\\d*+|\\.\\d*+)");
+    private static final Pattern CLOCK = Pattern.compile("[+-]?+(\\d++):(\\d*+)(?::(\\d*+))?+(\\.\\d*+)?+");
+    private static final Pattern YEARS_AND_MONTHS = Pattern.compile("([+-]?+)(\\d++)-(\\d*+)");
     private static final Pattern ISO_FIELD = Pattern.compile("(-?+(\\d*+)(?:\\.\\d*+)?+(?:[eE][+-]?+\\d++)?+)(.?+)");
     private static final Map<String, TimeUnit> ISO_DATE =
             Map.of("Y", TimeUnit.YEAR, "M", TimeUnit.MONTH, "W", TimeUnit.WEEK, "D", TimeUnit.DAY);
@@ -58,30 +56,45 @@ final class IntervalParser {
     }
 
     private Interval parse() {
-        require(text.length() <= MAX_LENGTH);
-        String lower = Ascii.lower(Ascii.trim(text));
-        if (lower.matches("[+-]?infinity")) {
-            return Interval.infinity(lower.startsWith("-") ? -1 : 1);
-        }
         if (text.startsWith("P")) {
-            require(text.length() > 1);
+            require(text.length() > 1 && text.length() <= MAX_LENGTH);
             String[] halves = text.substring(1).split("T", -1);
             for (int i = 0; i < halves.length; i++) {
+                require(i == 0 || i == halves.length - 1 || halves[i].matches("(.*[HMS])?"));
                 readIso(halves[i], i > 0);
             }
-            return Interval.of(years * 12L + months, days, micros);
+            return total();
         }
-        List<String> tokens = tokens(lower);
+        List<String> tokens = TimeFields.of(text, MAX_LENGTH, TypeKind.INTERVAL).stream()
+                .map(TimeFields.Field::text)
+                .toList();
+        if (!tokens.isEmpty() && tokens.getLast().matches("[+-]?infinity")) {
+            // It takes the place of every field that a date or time has.
+            claim(TimeUnit.YEAR, TimeUnit.MONTH, TimeUnit.DAY);
+            claimClock();
+            List<String> others = tokens.subList(0, tokens.size() - 1);
+            readTokens(others);
+            return Interval.infinity(tokens.getLast().startsWith("-") ? -1 : 1);
+        }
         boolean ago = !tokens.isEmpty() && tokens.getLast().equals("ago");
         List<String> amounts = ago ? tokens.subList(0, tokens.size() - 1) : tokens;
-        require(!ago || amounts.isEmpty() || !amounts.getLast().matches("[+-]?" + NUMBER));
+        require(!ago || amounts.isEmpty() || !AMOUNT.matcher(amounts.getLast()).matches());
         readTokens(amounts);
         return ago ? result().negate() : result();
     }
 
     private Interval result() {
         require(!seen.isEmpty());
-        return Interval.of(years * 12L + months, days, micros);
+        return total();
+    }
+
+    /** The values at the very ends of the range are how PostgreSQL keeps the infinities. */
+    private Interval total() {
+        long allMonths = years * 12L + months;
+        Interval end = Interval.infinity(micros < 0 ? -1 : 1);
+        return allMonths == end.months() && days == end.days() && micros == end.micros()
+                ? end
+                : Interval.of(allMonths, days, micros);
     }
 
     /** ISO 8601's date or time: numbers with their units' letters, or by position, with separators or without. */
@@ -119,18 +132,6 @@ final class IntervalParser {
         }
     }
 
-    private List<String> tokens(String lower) {
-        List<String> tokens = new ArrayList<>();
-        Matcher token = TOKEN.matcher(lower);
-        for (int at = 0; at < lower.length(); at = token.end()) {
-            require(token.region(at, lower.length()).lookingAt());
-            if (token.group("skip") == null) {
-                tokens.add(token.group().replaceAll("\\s", ""));
-            }
-        }
-        return tokens;
-    }
-
     /** Reads from the right, since a unit follows its number, and a bare number before hours is days. */
     private void readTokens(List<String> tokens) {
         TimeUnit unit = lastField();
@@ -152,7 +153,8 @@ final class IntervalParser {
                 unit = TimeUnit.MONTH;
                 add(yearsAndMonths.group(1) + total, unit);
             } else {
-                add(token, unit);
+                require(AMOUNT.matcher(token).matches());
+                add(token.endsWith(".") ? token + "0" : token, unit);
                 unit = unit == TimeUnit.HOUR ? TimeUnit.DAY : unit;
             }
             unitAwaitsNumber = isUnit;
@@ -174,7 +176,9 @@ final class IntervalParser {
     private void readClock(String token) {
         Matcher clock = CLOCK.matcher(token);
         require(clock.matches());
-        claim(TimeUnit.MICROSECOND, TimeUnit.MILLISECOND, TimeUnit.SECOND, TimeUnit.MINUTE, TimeUnit.HOUR);
+        claimClock();
+        // As in PostgreSQL, it replaces what the fraction of a later day or week has given.
+        micros = 0;
         boolean noHour =
                 clock.group(3) == null && (clock.group(4) != null || fields == IntervalFields.MINUTE_TO_SECOND);
         long hours = noHour ? 0 : Long.parseLong(clock.group(1));
@@ -185,8 +189,12 @@ final class IntervalParser {
         addMicros(sign * rest, 0, 1);
     }
 
+    private void claimClock() {
+        claim(TimeUnit.MICROSECOND, TimeUnit.MILLISECOND, TimeUnit.SECOND, TimeUnit.MINUTE, TimeUnit.HOUR);
+    }
+
     private static long below(int limit, @Nullable String digits) {
-        long number = digits == null ? 0 : Long.parseLong(digits);
+        long number = TimeParts.numberOrZero(digits);
         if (number >= limit) {
             throw new ArithmeticException("field out of range");
         }

@@ -1,10 +1,8 @@
 package io.freshet.expr.value;
 
-import io.freshet.core.SqlException;
 import io.freshet.expr.SqlType;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +14,6 @@ public final class SessionZones {
     /** POSIX counts west of Greenwich as positive. */
     private static final Pattern POSIX =
             Pattern.compile("(?:<[^>]*>|[A-Z]*)([+-]?)(\\d{1,2})(?::(\\d{1,2})(?::(\\d{1,2}))?)?");
-
-    private static final Pattern WITH_DAYLIGHT_SAVING = Pattern.compile(POSIX.pattern() + "[A-Z<].*");
 
     private SessionZones() {}
 
@@ -65,23 +61,10 @@ public final class SessionZones {
 
     /** The zone of a {@link #spelling}. */
     public static ZoneId named(String name) {
-        ZoneId region = ZoneDatabase.find(Ascii.lower(name));
-        if (region != null) {
-            return region;
+        ZoneId zone = TimeZones.findFullyNamed(name);
+        if (zone == null) {
+            throw Errors.invalidParameter("invalid value for parameter \"TimeZone\": \"" + name + "\"");
         }
-        Matcher posix = POSIX.matcher(name);
-        if (posix.matches()) {
-            int seconds = 0;
-            for (int group = 2; group <= 4; group++) {
-                seconds = seconds * 60 + Integer.parseInt(Objects.requireNonNullElse(posix.group(group), "0"));
-            }
-            if (seconds <= ZoneOffset.MAX.getTotalSeconds()) {
-                return ZoneOffset.ofTotalSeconds(posix.group(1).equals("-") ? seconds : -seconds);
-            }
-        }
-        if (WITH_DAYLIGHT_SAVING.matcher(name).matches()) {
-            throw SqlException.unsupported("a POSIX time zone with daylight saving, rather than a region's name,");
-        }
-        throw Errors.invalidParameter("invalid value for parameter \"TimeZone\": \"" + name + "\"");
+        return zone;
     }
 }

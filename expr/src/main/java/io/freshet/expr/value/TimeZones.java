@@ -2,73 +2,109 @@ package io.freshet.expr.value;
 
 import static io.freshet.expr.value.Times.MICROS_PER_SECOND;
 
+import io.freshet.core.SqlException;
+import io.freshet.expr.Resources;
+import java.time.DateTimeException;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.Objects;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Time zones by IANA name, common abbreviation or POSIX offset. Their rules are in {@link ZoneDatabase}. */
+/** Time zones by IANA name, abbreviation or offset. Their rules are in {@link ZoneDatabase}. */
 public final class TimeZones {
-    private static final Pattern POSIX_OFFSET = Pattern.compile("(?:utc|gmt)?+([+-]?+)(\\d{1,2})(?::(\\d{1,2}))?");
+    /** An abbreviation may stand for a region, whose offset has changed over the years. */
+    public record Abbreviation(ZoneId zone, boolean daylight) {}
+
+    private static final Pattern ISO_OFFSET = Pattern.compile("([+-])(\\d*+)(:(-?\\d++)?+(?::(-?\\d++)?+)?+)?+");
+    private static final Pattern POSIX = Pattern.compile(
+            "(?:<[^>]*+>|[^-+,\\d]*+)([+-]?+)(\\d{1,9})(?::(\\d{1,9})(?::(\\d{1,9}))?)?([^-+,:\\d].*)?");
+    private static final int MAX_POSIX_HOURS = 167;
+
+    /** PostgreSQL's default abbreviations, each with its offset in seconds or its region. */
+    private static final Map<String, List<String>> ABBREVIATIONS =
+            Resources.lines(TimeZones.class, "zone-abbreviations.txt").stream()
+                    .map(line -> List.of(line.split(" ")))
+                    .collect(Collectors.toMap(List::getFirst, words -> words));
 
     private TimeZones() {}
 
-    /** The zone of this name, in any case; 22023 if there is none. */
-    public static ZoneId named(String name) {
-        ZoneId zone = find(Ascii.lower(name));
+    /** The zone of this name or abbreviation, in any case; 22023 if there is none. */
+    public static ZoneId named(String name, ZoneId session) {
+        Abbreviation abbreviation = abbreviation(Ascii.lower(name), session);
+        return abbreviation != null ? abbreviation.zone : fullyNamed(name);
+    }
+
+    static ZoneId fullyNamed(String name) {
+        ZoneId zone = findFullyNamed(name);
         if (zone == null) {
             throw Errors.invalidParameter("time zone \"" + name + "\" not recognized");
         }
         return zone;
     }
 
-    static @Nullable ZoneId find(String lowerCaseName) {
-        String abbreviated = abbreviation(lowerCaseName);
-        ZoneId zone = abbreviated != null ? ZoneId.of(abbreviated) : ZoneDatabase.find(lowerCaseName);
-        if (zone != null) {
-            return zone;
+    /** A region, or a name with an offset as POSIX writes it, for which west of Greenwich is positive. */
+    static @Nullable ZoneId findFullyNamed(String name) {
+        ZoneId region = ZoneDatabase.find(Ascii.lower(name));
+        Matcher posix = POSIX.matcher(name);
+        if (region != null || !posix.matches()) {
+            return region;
         }
-        Matcher posix = POSIX_OFFSET.matcher(lowerCaseName);
-        if (!posix.matches()) {
+        int hours = Integer.parseInt(posix.group(2));
+        int minutes = TimeParts.numberOrZero(posix.group(3));
+        int seconds = TimeParts.numberOrZero(posix.group(4));
+        if (hours > MAX_POSIX_HOURS || minutes > 59 || seconds > 60) {
             return null;
         }
-        // POSIX counts west of Greenwich as positive.
-        int minutes = Integer.parseInt(posix.group(2)) * 60
-                + Integer.parseInt(Objects.requireNonNullElse(posix.group(3), "0"));
-        int seconds = (posix.group(1).equals("-") ? 60 : -60) * minutes;
-        return Math.abs(seconds) <= ZoneOffset.MAX.getTotalSeconds() ? ZoneOffset.ofTotalSeconds(seconds) : null;
+        int west = (hours * 60 + minutes) * 60 + seconds;
+        if (posix.group(5) != null || west > ZoneOffset.MAX.getTotalSeconds()) {
+            throw SqlException.unsupported(
+                    "the time zone \"" + name + "\", with rules of its own or over 18 hours from UTC,");
+        }
+        return ZoneOffset.ofTotalSeconds(posix.group(1).equals("-") ? west : -west);
     }
 
-    private static @Nullable String abbreviation(String name) {
-        return switch (name) {
-            case "z", "zulu", "ut", "utc", "uct", "gmt", "wet" -> "Z";
-            case "bst", "cet", "met", "mez", "wat" -> "+01";
-            case "cest", "mest", "mesz", "eet", "ist", "sast" -> "+02";
-            case "eest", "eat", "idt" -> "+03";
-            case "pkt" -> "+05";
-            case "awst", "hkt" -> "+08";
-            case "jst", "kst" -> "+09";
-            case "acst" -> "+09:30";
-            case "aest" -> "+10";
-            case "acdt" -> "+10:30";
-            case "aedt" -> "+11";
-            case "nzst" -> "+12";
-            case "nzdt" -> "+13";
-            case "ndt" -> "-02:30";
-            case "adt", "brt" -> "-03";
-            case "nst" -> "-03:30";
-            case "ast", "edt" -> "-04";
-            case "est", "cdt" -> "-05";
-            case "cst", "mdt" -> "-06";
-            case "mst", "pdt" -> "-07";
-            case "pst", "akdt" -> "-08";
-            case "akst" -> "-09";
-            case "hst" -> "-10";
-            default -> null;
-        };
+    /** The session's zone has the first say in what an abbreviation means. */
+    public static @Nullable Abbreviation abbreviation(String lowerCase, ZoneId session) {
+        ZoneOffset own = ZoneAbbreviations.meaning(lowerCase, session);
+        List<String> entry = ABBREVIATIONS.get(lowerCase);
+        if (own != null || entry == null) {
+            return own == null ? null : new Abbreviation(own, false);
+        }
+        String meaning = entry.get(1);
+        ZoneId zone = lowerCase.equals("msk")
+                ? ZoneDatabase.MOSCOW_STANDARD
+                : meaning.contains("/") ? fullyNamed(meaning) : ZoneOffset.ofTotalSeconds(Integer.parseInt(meaning));
+        return new Abbreviation(zone, entry.size() > 2);
+    }
+
+    /** An offset such as {@code +05:30} or {@code -0800}, for which east is positive; null if the text is none. */
+    public static @Nullable ZoneOffset isoOffset(String text, Supplier<SqlException> outOfRange) {
+        Matcher offset = ISO_OFFSET.matcher(text);
+        if (!offset.lookingAt()) {
+            return null;
+        }
+        try {
+            int first = TimeParts.numberOrZero(offset.group(2));
+            boolean packed = offset.group(3) == null && offset.end() == text.length() && text.length() > 3;
+            int minutes = packed ? first % 100 : TimeParts.numberOrZero(offset.group(4));
+            int seconds = LocalTime.of(packed ? first / 100 : first, minutes, TimeParts.numberOrZero(offset.group(5)))
+                    .toSecondOfDay();
+            if (seconds >= 16 * 3600) {
+                throw outOfRange.get();
+            }
+            return offset.end() < text.length()
+                    ? null
+                    : ZoneOffset.ofTotalSeconds(text.startsWith("-") ? -seconds : seconds);
+        } catch (DateTimeException | NumberFormatException _) {
+            throw outOfRange.get();
+        }
     }
 
     /** How far the zone's clocks are ahead of UTC at an instant, in microseconds. */

@@ -26,7 +26,7 @@ public final class Times {
     public static final long UNIX_EPOCH = -UNIX_DAYS * MICROS_PER_DAY;
 
     private static final long END_OF_DATES = days(LocalDate.of(5_874_898, 1, 1));
-    private static final long END_OF_TIMESTAMPS = days(LocalDate.of(294_277, 1, 1));
+    public static final long END_OF_TIMESTAMPS = days(LocalDate.of(294_277, 1, 1));
 
     private Times() {}
 

@@ -52,9 +52,20 @@ final class ZoneDatabase extends ZoneRulesProvider {
 
     private static final Map<String, ZoneRules> RULES = new ConcurrentHashMap<>();
 
+    private static final String MSK = PREFIX + "MSK";
+
     static {
+        // Unlike the region, the abbreviation has no summer time. It was an hour later for three years.
+        ZoneOffset usual = ZoneOffset.ofHours(3);
+        ZoneOffset later = ZoneOffset.ofHours(4);
+        List<ZoneOffsetTransition> changes = List.of(
+                ZoneOffsetTransition.of(LocalDateTime.parse("2011-03-27T02:00"), usual, later),
+                ZoneOffsetTransition.of(LocalDateTime.parse("2014-10-26T02:00"), later, usual));
+        RULES.put(MSK, ZoneRules.of(usual, usual, changes, changes, List.of()));
         registerProvider(new ZoneDatabase());
     }
+
+    static final ZoneId MOSCOW_STANDARD = ZoneId.of(MSK);
 
     private ZoneDatabase() {}
 
@@ -70,7 +81,8 @@ final class ZoneDatabase extends ZoneRulesProvider {
 
     @Override
     protected Set<String> provideZoneIds() {
-        return NAMES.values().stream().map(name -> PREFIX + name).collect(Collectors.toSet());
+        return Stream.concat(Stream.of(MSK), NAMES.values().stream().map(name -> PREFIX + name))
+                .collect(Collectors.toSet());
     }
 
     @Override

@@ -13,7 +13,9 @@ class ZoneDatabaseTest {
     @Test
     void theRulesAreNoOlderThanThoseOfPostgres18_6() {
         assertThat(TimeZone.getTZDataVersion()).isGreaterThanOrEqualTo("2026c");
-        assertThat(TimeZones.named("America/Vancouver").getRules().getOffset(Instant.parse("2027-01-15T12:00:00Z")))
+        assertThat(TimeZones.fullyNamed("America/Vancouver")
+                        .getRules()
+                        .getOffset(Instant.parse("2027-01-15T12:00:00Z")))
                 .isEqualTo(ZoneOffset.ofHours(-7));
     }
 
