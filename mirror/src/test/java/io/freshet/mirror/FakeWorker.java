@@ -34,6 +34,7 @@ final class FakeWorker implements Node {
     private Moment computed;
     private int rebuilds;
     private boolean corruptNextStep;
+    private boolean inventNextStep;
     private boolean computing = true;
     private Duration stepTime = Duration.ZERO;
     private long nextStepNanos;
@@ -69,6 +70,11 @@ final class FakeWorker implements Node {
     /** Makes the next step remove a row that was never there. */
     void corruptNextStep() {
         corruptNextStep = true;
+    }
+
+    /** Makes the next step add a row that no other run computes, as a worker of another build might. */
+    void inventARow() {
+        inventNextStep = true;
     }
 
     void setComputing(boolean isComputing) {
@@ -125,6 +131,10 @@ final class FakeWorker implements Node {
         if (corruptNextStep) {
             corruptNextStep = false;
             delta.put(new Row(0, -1, 0), -1L);
+        }
+        if (inventNextStep) {
+            inventNextStep = false;
+            delta.put(new Row(0, -1, 0), 1L);
         }
         RowBatch.Builder rows = RowBatch.builder();
         delta.forEach((row, diff) -> rows.add(diff, Oracle.encode(view, row)));

@@ -70,6 +70,7 @@ class TakeoverTest {
         failure.strike(cluster.sim.node("worker-1"));
         cluster.runSeconds(2);
 
+        assertThat(standby.rebuilds()).isZero();
         assertThat(standby.published().holdsAllLeases()).isTrue();
         assertThat(dispatcher.takeWorstLag()).isLessThan(Duration.ofMillis(550));
     }
@@ -82,6 +83,20 @@ class TakeoverTest {
 
         assertThat(dispatcher.isCurrent()).isTrue();
         assertThat(dispatcher.takeWorstLag()).isLessThan(Duration.ofSeconds(1));
+    }
+
+    @Test
+    void aStandbyWhoseRowsDifferIsRebuiltInsteadOfTakingOver() {
+        FakeWorker standby = cluster.startWorker(2, views, 0);
+        cluster.runSeconds(1);
+        standby.inventARow();
+        cluster.runSeconds(1);
+        cluster.sim.node("worker-1").kill();
+        cluster.runSeconds(3);
+
+        assertThat(standby.rebuilds()).isEqualTo(1);
+        assertThat(standby.published().holdsAllLeases()).isTrue();
+        assertThat(dispatcher.isCurrent()).isTrue();
     }
 
     @Test

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param published the moment that readers get, or null while the view is filling or recovering from a restore
  * @param holder the run that holds its lease, or null if none does
  * @param closed whether it is no longer shown as the latest, because it is being replaced
+ * @param failing whether its query fails on a row, so that reads of it get that error
  */
 public record ViewStatus(
-        long view, @Nullable Moment published, @Nullable Long holder, boolean closed) {}
+        long view, @Nullable Moment published, @Nullable Long holder, boolean closed, boolean failing) {}

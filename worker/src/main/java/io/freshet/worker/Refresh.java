@@ -102,7 +102,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
         this.operators = new OperatorMeter(env, group, dataflow, views);
         this.reportsShares = range.index() < ViewShares.REPORTING_RANGES;
         this.gate = new Gate(env, group.inputs(), range, run.start(), this);
-        this.exchange = new Exchange(env, run, range, this);
+        this.exchange = new Exchange(env, run, range, group, this);
         this.lead = range.index() == 0 ? new Lead(env, run, views, exchange.branches(), this::onProgress) : null;
         onProgress();
     }
@@ -211,8 +211,8 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
     }
 
     @Override
-    public void onBroken(String peer) {
-        ending.failed("its link to " + peer + " broke");
+    public void onFailed(String reason) {
+        ending.failed(reason);
     }
 
     @Override

@@ -2,8 +2,8 @@ package io.freshet.mirror.contents;
 
 import io.freshet.core.SqlError;
 import io.freshet.core.row.RowBatch;
-import io.freshet.core.row.RowFormat;
 import io.freshet.core.row.RowReader;
+import io.freshet.store.rows.RowDigest;
 
 /** A view's errors travel among its rows, each as a row of one ERROR value. */
 public final class ErrorRows {
@@ -13,7 +13,7 @@ public final class ErrorRows {
     private ErrorRows() {}
 
     public static boolean isError(RowBatch.Cursor row) {
-        return row.length() > 0 && RowFormat.tag(row.data(), row.offset()) == RowFormat.ERROR;
+        return RowDigest.isError(row);
     }
 
     static boolean anyIn(RowBatch rows) {

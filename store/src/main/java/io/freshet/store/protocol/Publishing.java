@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The conversation between a publisher and a shard's leader. */
 public final class Publishing {
-    public static final Protocol<Request, Reply> PROTOCOL = Protocol.of("store.publish", 1, Request.class, Reply.class);
+    public static final Protocol<Request, Reply> PROTOCOL = Protocol.of("store.publish", 2, Request.class, Reply.class);
 
     private Publishing() {}
 

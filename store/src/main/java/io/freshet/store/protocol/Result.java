@@ -1,5 +1,8 @@
 package io.freshet.store.protocol;
 
+import io.freshet.store.rows.RowDigest;
+import java.util.List;
+
 /** What came of a {@link Command}. */
 public sealed interface Result {
     record Applied() implements Result {}
@@ -7,8 +10,8 @@ public sealed interface Result {
     /** The same command was applied before: this is a retry after a lost reply. */
     record AlreadyApplied() implements Result {}
 
-    /** The lease is granted, and these are its views and their versions. Views that don't exist are left out. */
-    record Granted(FencingToken token, long[] views, long[] versions) implements Result {}
+    /** The lease is granted, and these are its views, their versions and their contents. Views that don't exist are left out. */
+    record Granted(FencingToken token, long[] views, long[] versions, List<RowDigest> digests) implements Result {}
 
     /** A claim no longer holds, so nothing was granted. */
     record Contested() implements Result {}

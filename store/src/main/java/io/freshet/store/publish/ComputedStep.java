@@ -1,7 +1,9 @@
 package io.freshet.store.publish;
 
 import io.freshet.core.Moment;
+import io.freshet.store.rows.RowDigest;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongPredicate;
 
 /**
@@ -10,8 +12,9 @@ import java.util.function.LongPredicate;
  * @param from the version that it starts at, or 0 for the fill
  * @param deltas sorted by view, in small batches.
  * @param repeats whether a row of a view may appear more than once
+ * @param digests of each changed view's deltas
  */
-record ComputedStep(long from, Moment to, List<KeptDelta> deltas, boolean repeats) {
+record ComputedStep(long from, Moment to, List<KeptDelta> deltas, boolean repeats, Map<Long, RowDigest> digests) {
     boolean isFill() {
         return from == 0;
     }
@@ -21,6 +24,7 @@ record ComputedStep(long from, Moment to, List<KeptDelta> deltas, boolean repeat
                 from,
                 to,
                 deltas.stream().filter(delta -> views.test(delta.view())).toList(),
-                repeats);
+                repeats,
+                digests);
     }
 }

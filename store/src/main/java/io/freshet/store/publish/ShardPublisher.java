@@ -30,6 +30,7 @@ final class ShardPublisher implements LeaderLink.Listener<Publishing.Reply> {
     private final Runnable onTrimmed;
     private final Standings standings;
     private final Backlog backlog = new Backlog();
+    private final TakeoverCheck check = new TakeoverCheck(backlog);
     private final TakeoverPolicy policy;
     private final LeaderLink<Publishing.Request, Publishing.Reply> link;
     private @Nullable Tenure tenure;
@@ -64,6 +65,8 @@ final class ShardPublisher implements LeaderLink.Listener<Publishing.Reply> {
         }
         ComputedStep step = whole.only(standings.views()::contains);
         backlog.add(step, policy.now());
+        check.add(step);
+        compareContents();
         queue(step);
         advance();
     }
@@ -84,6 +87,7 @@ final class ShardPublisher implements LeaderLink.Listener<Publishing.Reply> {
     void drop(long view) {
         if (standings.views().contains(view)) {
             standings.drop(view);
+            check.forget(view);
             if (tenure != null) {
                 tenure.abandon(view);
             }
@@ -204,7 +208,15 @@ final class ShardPublisher implements LeaderLink.Listener<Publishing.Reply> {
                 tenure.abandon(view);
             }
         }
+        check.expect(grant, standings.views()::contains);
+        compareContents();
         backlog.all().forEach(this::queue);
+    }
+
+    private void compareContents() {
+        if (tenure != null && check.findsDifference()) {
+            giveUp("its rows differ from those that shard " + shard + " holds for the same moment");
+        }
     }
 
     /** What was reported before the answer is out of date, and acting on it would claim the same views again. */

@@ -6,6 +6,7 @@ import io.freshet.core.row.RowBatch;
 import io.freshet.runtime.Env;
 import io.freshet.store.protocol.ViewDelta;
 import io.freshet.store.rows.Batches;
+import io.freshet.store.rows.RowDigest;
 import io.freshet.store.rows.RowSum;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -38,6 +39,7 @@ final class StepAssembler {
     private static final class Share {
         final Moment moment;
         final List<ViewDelta> deltas = new ArrayList<>();
+        final Map<Long, RowDigest> digests = new HashMap<>();
         long bytes;
         boolean complete;
 
@@ -70,6 +72,7 @@ final class StepAssembler {
         for (RangeOutput.ViewChanges changes : piece.changes()) {
             for (RowBatch whole : List.of(changes.rows(), changes.errors())) {
                 Batches.split(whole).forEach(rows -> share.deltas.add(new ViewDelta(changes.view(), rows)));
+                share.digests.merge(changes.view(), RowDigest.of(whole), RowDigest::plus);
                 share.bytes += whole.byteSize();
                 heldBytes += whole.byteSize();
             }
@@ -103,7 +106,8 @@ final class StepAssembler {
             version = to.seq();
             if (spools.containsKey(version)) {
                 step.forEach(this::spool);
-                output.accept(new ComputedStep(from, to, spools.remove(version).deltas(), step.size() > 1));
+                output.accept(
+                        new ComputedStep(from, to, spools.remove(version).deltas(), step.size() > 1, digests(step)));
                 continue;
             }
             long bytes = step.stream().mapToLong(share -> share.bytes).sum();
@@ -137,6 +141,12 @@ final class StepAssembler {
                 deltas.add(KeptDelta.of(view, rows));
             }
         });
-        return new ComputedStep(from, to, deltas, from == 0);
+        return new ComputedStep(from, to, deltas, from == 0, digests(step));
+    }
+
+    private static Map<Long, RowDigest> digests(List<Share> step) {
+        Map<Long, RowDigest> sums = new HashMap<>();
+        step.forEach(share -> share.digests.forEach((view, digest) -> sums.merge(view, digest, RowDigest::plus)));
+        return sums;
     }
 }

@@ -22,12 +22,14 @@ public final class RowBag implements MapOwner {
     private final SpillingMap map;
     private final RowMultiset rows;
     private long negatives;
+    private RowDigest digest;
 
     public RowBag() {
-        this(new SpillingMap(), 0);
+        this(new SpillingMap(), 0, RowDigest.EMPTY);
     }
 
-    private RowBag(SpillingMap map, long negatives) {
+    private RowBag(SpillingMap map, long negatives, RowDigest digest) {
+        this.digest = digest;
         this.map = map;
         this.rows = new RowMultiset(map);
         this.negatives = negatives;
@@ -36,6 +38,15 @@ public final class RowBag implements MapOwner {
     /** About the length of all the different rows together. */
     public long byteSize() {
         return rows.byteSize();
+    }
+
+    public RowDigest digest() {
+        return digest;
+    }
+
+    /** Takes the digest of the rows that {@link #load} is given, which it would otherwise have to read from disk. */
+    public void loadDigest(RowDigest saved) {
+        digest = saved;
     }
 
     public boolean hasNegativeCount() {
@@ -52,7 +63,7 @@ public final class RowBag implements MapOwner {
 
     /** A copy that shares its pages until either side changes them. */
     public RowBag fork() {
-        return new RowBag(map.fork(), negatives);
+        return new RowBag(map.fork(), negatives, digest);
     }
 
     @Override
@@ -96,6 +107,7 @@ public final class RowBag implements MapOwner {
     }
 
     private void add(RowBatch batch, int sign) {
+        digest = sign > 0 ? digest.plus(RowDigest.of(batch)) : digest.minus(RowDigest.of(batch));
         long[] places = new long[Math.min(batch.size(), PREFETCHED_ROWS)];
         RowBatch.Cursor ahead = batch.cursor();
         RowBatch.Cursor row = batch.cursor();

@@ -3,6 +3,7 @@ package io.freshet.store.serve;
 import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.net.Link;
 import io.freshet.runtime.net.Outcome;
 import io.freshet.store.ViewStatus;
@@ -62,7 +63,7 @@ public final class Leadership implements ShardListener {
             return holdUntilReopened(link);
         }
         PublisherSession session = new PublisherSession(
-                this, link, audit, env.config().setting("store.data_bytes", Long.MAX_VALUE), publishers::remove);
+                this, link, audit, env.config().get(ClusterSetting.STORE_DATA_BYTES), publishers::remove);
         publishers.add(session);
         confirm(link, session::begin);
         return session;
@@ -167,6 +168,7 @@ public final class Leadership implements ShardListener {
                 view.id(),
                 isSealed() ? null : shard.published(view),
                 lease == null ? null : lease.holder().run(),
-                shard.directory().isClosed(view.id()));
+                shard.directory().isClosed(view.id()),
+                view.digest().errors() > 0);
     }
 }

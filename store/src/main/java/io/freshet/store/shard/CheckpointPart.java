@@ -7,6 +7,7 @@ import io.freshet.store.ViewRef;
 import io.freshet.store.protocol.FencingToken;
 import io.freshet.store.protocol.Publishing;
 import io.freshet.store.protocol.ViewDelta;
+import io.freshet.store.rows.RowDigest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,9 @@ sealed interface CheckpointPart {
 
     record SavedTimeline(FencingToken token, @Nullable Moment evicted) implements CheckpointPart {}
 
-    record SavedView(ViewRef ref, @Nullable Moment moment) implements CheckpointPart {}
+    /** @param digest null in format 2, whose rows are added up as they are read */
+    record SavedView(
+            ViewRef ref, @Nullable Moment moment, @Nullable RowDigest digest) implements CheckpointPart {}
 
     record Contents(long view, MapPiece piece) implements CheckpointPart {}
 

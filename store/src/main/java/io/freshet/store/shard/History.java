@@ -2,6 +2,7 @@ package io.freshet.store.shard;
 
 import io.freshet.core.Moment;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.store.protocol.FencingToken;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -30,16 +31,13 @@ public final class History {
      * @param maxStepBytes the most that is kept of one step. Twice this is all that a burst may add.
      */
     public record Limits(long maxBytes, Duration maxAge, Duration minAge, long maxStepBytes) {
-        private static final long DEFAULT_MAX_BYTES = 512L << 20;
 
         public static Limits of(ClusterConfig config) {
-            long heap = Runtime.getRuntime().maxMemory();
-            long affordable = Math.min(DEFAULT_MAX_BYTES, heap / 8);
             return new Limits(
-                    config.setting("store.history_bytes", affordable),
-                    Duration.ofSeconds(config.setting("store.history_seconds", 900)),
-                    Duration.ofSeconds(config.setting("store.history_min_seconds", 5)),
-                    config.setting("store.step_bytes", heap / 16));
+                    config.get(ClusterSetting.STORE_HISTORY_BYTES),
+                    config.get(ClusterSetting.STORE_HISTORY),
+                    config.get(ClusterSetting.STORE_LEAST_HISTORY),
+                    config.get(ClusterSetting.STORE_STEP_BYTES));
         }
     }
 

@@ -75,7 +75,8 @@ public final class LeaseTable {
         return new Result.Granted(
                 lease.token(),
                 views.stream().mapToLong(StoredView::id).toArray(),
-                views.stream().mapToLong(StoredView::version).toArray());
+                views.stream().mapToLong(StoredView::version).toArray(),
+                views.stream().map(StoredView::digest).toList());
     }
 
     void install(Lease lease, Collection<StoredView> views) {

@@ -93,7 +93,7 @@ public final class ShardCheckpoint implements Checkpoint {
     private Pieces<CheckpointPart> contents(StoredView view) {
         long id = view.id();
         return Pieces.concat(List.of(
-                Pieces.one(new SavedView(view.ref(), view.moment())),
+                Pieces.one(new SavedView(view.ref(), view.moment(), view.digest())),
                 view.contents().save(maps).map(piece -> new CheckpointPart.Contents(id, piece))));
     }
 

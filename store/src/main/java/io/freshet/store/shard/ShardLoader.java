@@ -6,6 +6,7 @@ import io.freshet.storage.MapPiece;
 import io.freshet.store.protocol.FencingToken;
 import io.freshet.store.protocol.Publishing;
 import io.freshet.store.protocol.ViewDelta;
+import io.freshet.store.rows.RowDigest;
 import io.freshet.store.shard.CheckpointPart.Header;
 import io.freshet.store.shard.CheckpointPart.Rows;
 import io.freshet.store.shard.CheckpointPart.SavedLease;
@@ -21,6 +22,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Builds a shard from the pieces of a {@link ShardCheckpoint}. */
 public final class ShardLoader {
@@ -61,7 +63,7 @@ public final class ShardLoader {
             case Header header ->
                 shard = new Shard(limits, listener, header.directory(), header.lastToken(), header.opening());
             case SavedTimeline saved -> timelines.put(saved.token(), new Timeline(saved.token(), saved.evicted()));
-            case SavedView saved -> shard.directory().add(new StoredView(saved.ref(), saved.moment()));
+            case SavedView saved -> loadView(saved);
             case CheckpointPart.Contents(long view, MapPiece piece) ->
                 view(view).contents().load(piece, onDisk);
             case Rows(ViewDelta rows) -> view(rows.view()).contents().add(rows.rows());
@@ -74,6 +76,12 @@ public final class ShardLoader {
             case StepRows(ViewDelta rows) -> stepRows.add(rows);
             case SavedStep saved -> loadStep(saved);
         }
+    }
+
+    private void loadView(SavedView saved) {
+        StoredView view = new StoredView(saved.ref(), saved.moment());
+        view.contents().loadDigest(Objects.requireNonNullElse(saved.digest(), RowDigest.EMPTY));
+        shard.directory().add(view);
     }
 
     private void loadLease(SavedLease saved) {

@@ -5,6 +5,7 @@ import io.freshet.core.row.RowBatch;
 import io.freshet.store.ViewRef;
 import io.freshet.store.rows.Pieces;
 import io.freshet.store.rows.RowBag;
+import io.freshet.store.rows.RowDigest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +63,10 @@ public final class StoredView {
 
     public long byteSize() {
         return contents.byteSize();
+    }
+
+    public RowDigest digest() {
+        return contents.digest();
     }
 
     RowBag contents() {

@@ -3,6 +3,7 @@ package io.freshet.worker.exchange;
 import io.freshet.controller.placement.Run;
 import io.freshet.core.KeyRange;
 import io.freshet.core.Moment;
+import io.freshet.dataflow.Dataflow;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.store.publish.RangeOutput;
@@ -29,7 +30,8 @@ public final class Exchange {
         /** This is range 0, and one of its branches has computed this. */
         void onOutput(int branch, RangeOutput piece);
 
-        void onBroken(String peer);
+        /** The exchange can't go on, for this reason. */
+        void onFailed(String reason);
     }
 
     private final Env env;
@@ -43,9 +45,10 @@ public final class Exchange {
     private final Gather gather;
     private long waitingSince;
 
-    public Exchange(Env env, Run run, KeyRange self, Listener listener) {
-        Routes routes =
-                new Routes(self, env.config().get(ClusterSetting.WORKER_FAN_OUT).intValue());
+    public Exchange(Env env, Run run, KeyRange self, Dataflow dataflow, Listener listener) {
+        int fanOut = env.config().get(ClusterSetting.WORKER_FAN_OUT).intValue();
+        Routes routes = new Routes(self, fanOut);
+        Routing routing = Routing.of(self.count() == 1 ? List.of() : dataflow.explain(), self.count(), fanOut);
         this.env = env;
         this.run = run;
         this.listener = listener;
@@ -54,7 +57,7 @@ public final class Exchange {
         this.children = routes.children();
         this.waitingSince = env.nanoTime();
         this.gather = new Gather(branches());
-        this.peers = new Peers(env, run, self.index(), routes.peers(), new Incoming());
+        this.peers = new Peers(env, run.id(), run.workerNames(), self.index(), routing, routes.peers(), new Incoming());
         this.shuffle = new Shuffle(routes, peers::send);
     }
 
@@ -146,8 +149,8 @@ public final class Exchange {
         }
 
         @Override
-        public void onBroken(String peer) {
-            listener.onBroken(peer);
+        public void onFailed(String reason) {
+            listener.onFailed(reason);
         }
     }
 }

@@ -7,10 +7,10 @@ import java.util.List;
 
 /** What travels between two ranges of a run. */
 sealed interface Message {
-    Protocol<Message, Message> PROTOCOL = Protocol.of("exchange", 2, Message.class, Message.class);
+    Protocol<Message, Message> PROTOCOL = Protocol.of("exchange", 3, Message.class, Message.class);
 
     /** The first message each way. */
-    record Hello(int range) implements Message {}
+    record Hello(int range, Routing routing) implements Message {}
 
     /** From a parent: the steps that range 0 has released, and whether the run then held its leases. */
     record Steps(List<Moment> moments, boolean leased) implements Message {}

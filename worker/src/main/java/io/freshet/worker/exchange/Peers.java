@@ -1,6 +1,5 @@
 package io.freshet.worker.exchange;
 
-import io.freshet.controller.placement.Run;
 import io.freshet.core.Check;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.net.Link;
@@ -26,7 +25,8 @@ final class Peers {
         /** A link has come up, or has room again. */
         void onProgress();
 
-        void onBroken(String peer);
+        /** The exchange can't go on, for this reason. */
+        void onFailed(String reason);
     }
 
     private static final class Peer {
@@ -40,18 +40,29 @@ final class Peers {
     }
 
     private final Env env;
-    private final Run run;
+    private final long run;
+    private final List<String> workers;
     private final int self;
+    private final Routing routing;
     private final Listener listener;
     private final Map<Integer, Peer> peers = new TreeMap<>();
     private final Network.Service service;
     private int linked;
     private boolean closed;
 
-    Peers(Env env, Run run, int self, Collection<Integer> ranges, Listener listener) {
+    Peers(
+            Env env,
+            long run,
+            List<String> workers,
+            int self,
+            Routing routing,
+            Collection<Integer> ranges,
+            Listener listener) {
         this.env = env;
         this.run = run;
+        this.workers = workers;
         this.self = self;
+        this.routing = routing;
         this.listener = listener;
         ranges.forEach(range -> peers.put(range, new Peer()));
         this.service = env.network().serve(protocol(), link -> new Connection(link));
@@ -98,12 +109,12 @@ final class Peers {
     }
 
     private Protocol<Message, Message> protocol() {
-        return Message.PROTOCOL.instance(Long.toString(run.id()));
+        return Message.PROTOCOL.instance(Long.toString(run));
     }
 
     private void dial(int range) {
         if (!closed) {
-            new Connection(range).link.send(new Message.Hello(self));
+            new Connection(range).link.send(new Message.Hello(self, routing));
         }
     }
 
@@ -118,29 +129,38 @@ final class Peers {
 
         Connection(int dialled) {
             this.range = dialled;
-            this.link = env.network().connect(run.workers().get(dialled).name(), protocol(), this);
+            this.link = env.network().connect(workers.get(dialled), protocol(), this);
         }
 
         @Override
         public void onMessage(Message message) {
             if (closed) {
                 link.close();
-            } else if (message instanceof Message.Hello(int from)) {
-                greet(from);
+            } else if (message instanceof Message.Hello(int from, Routing theirs)) {
+                routing.differenceOf(theirs).ifPresentOrElse(this::refuse, () -> greet(from));
             } else {
                 listener.onMessage(range, message);
             }
+        }
+
+        private void refuse(String difference) {
+            link.close();
+            listener.onFailed(link.peer() + " " + difference);
+        }
+
+        private void broken() {
+            listener.onFailed("its link to " + link.peer() + " broke");
         }
 
         private void greet(int from) {
             Peer peer = peer(from);
             if (peer.link != null) {
                 // The peer saw the first link break before this end did.
-                listener.onBroken(link.peer());
+                broken();
                 return;
             }
             if (range < 0) {
-                link.send(new Message.Hello(self));
+                link.send(new Message.Hello(self, routing));
             }
             range = from;
             greeted = true;
@@ -161,7 +181,7 @@ final class Peers {
         @Override
         public void onClosed() {
             if (greeted && !closed) {
-                listener.onBroken(link.peer());
+                broken();
             } else if (range >= 0) {
                 Peer peer = peer(range);
                 env.schedule(Duration.ofMillis(peer.redialMillis), () -> dial(range));

@@ -1,0 +1,77 @@
+package io.freshet.store.publish;
+
+import io.freshet.store.protocol.Result;
+import io.freshet.store.rows.RowDigest;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongPredicate;
+
+/**
+ * Compares what a run has computed with what the store holds, before the run's first delta goes on top of that. Deltas
+ * fit only the contents that they were computed from, and a holder of another build may have made other contents.
+ */
+final class TakeoverCheck {
+    private record Held(long version, RowDigest digest) {}
+
+    private final Backlog backlog;
+
+    /** What the run has computed, as of the backlog's head. */
+    private final Map<Long, RowDigest> computed = new HashMap<>();
+
+    private final Map<Long, Held> unchecked = new LinkedHashMap<>();
+
+    TakeoverCheck(Backlog backlog) {
+        this.backlog = backlog;
+    }
+
+    /** The step has been added to the backlog. */
+    void add(ComputedStep step) {
+        step.digests().forEach((view, digest) -> computed.merge(view, digest, RowDigest::plus));
+    }
+
+    /** Which rows a failing view has, and which errors, may depend on the plan. Nobody is shown them. */
+    void expect(Result.Granted grant, LongPredicate isComputed) {
+        unchecked.clear();
+        for (int i = 0; i < grant.views().length; i++) {
+            if (isComputed.test(grant.views()[i]) && grant.digests().get(i).errors() == 0) {
+                unchecked.put(
+                        grant.views()[i],
+                        new Held(grant.versions()[i], grant.digests().get(i)));
+            }
+        }
+    }
+
+    void forget(long view) {
+        unchecked.remove(view);
+    }
+
+    /** Checks the views whose versions the run has reached. One that is older than its fill will be replaced whole. */
+    boolean findsDifference() {
+        if (unchecked.isEmpty()) {
+            return false;
+        }
+        List<ComputedStep> steps = backlog.all();
+        boolean differs = unchecked.entrySet().stream().anyMatch(entry -> {
+            Held held = entry.getValue();
+            boolean comparable = held.version() <= backlog.head()
+                    && !backlog.needsFill(held.version())
+                    && !backlog.leapsOver(held.version());
+            return comparable
+                    && !computedAt(entry.getKey(), held.version(), steps).equals(held.digest());
+        });
+        unchecked.values().removeIf(held -> held.version() <= backlog.head());
+        return differs;
+    }
+
+    private RowDigest computedAt(long view, long version, List<ComputedStep> steps) {
+        RowDigest digest = computed.getOrDefault(view, RowDigest.EMPTY);
+        for (ComputedStep step : steps) {
+            if (step.to().seq() > version) {
+                digest = digest.minus(step.digests().getOrDefault(view, RowDigest.EMPTY));
+            }
+        }
+        return digest;
+    }
+}

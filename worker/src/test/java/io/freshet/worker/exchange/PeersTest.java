@@ -1,0 +1,56 @@
+package io.freshet.worker.exchange;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.sim.SimClusters;
+import io.freshet.sim.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class PeersTest {
+    private static final List<String> PLAN = List.of("Scan a.t (k, v)", "Exchange by t.k", "Output");
+    private static final Routing USUAL = Routing.of(PLAN, 2, 8);
+
+    private final Simulation sim = new Simulation(1, SimClusters.of(List.of(), 0, 2, 0));
+    private final List<String> heard = new ArrayList<>();
+
+    static Stream<Arguments> others() {
+        return Stream.of(
+                Arguments.of(Routing.of(PLAN, 2, 8), "rows"),
+                Arguments.of(Routing.of(List.of("Scan a.t (k, v)", "Exchange by t.v", "Output"), 2, 8), "another plan"),
+                Arguments.of(new Routing(USUAL.plan(), USUAL.hashing() + 1, 8), "worker-2 hashes keys differently"),
+                Arguments.of(Routing.of(PLAN, 2, 4), "worker.fan_out"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("others")
+    void rowsPassOnlyBetweenRangesThatRouteAlike(Routing other, String expected) {
+        start(0, USUAL).send(1, new Message.Hop(List.of()));
+        start(1, other);
+        sim.runUntil(() -> !heard.isEmpty());
+        assertThat(heard.getFirst()).contains(expected);
+    }
+
+    private Peers start(int range, Routing routing) {
+        List<String> workers = List.of("worker-1", "worker-2");
+        return new Peers(
+                sim.tool(workers.get(range)), 1, workers, range, routing, List.of(1 - range), new Peers.Listener() {
+                    @Override
+                    public void onMessage(int from, Message message) {
+                        heard.add("rows");
+                    }
+
+                    @Override
+                    public void onProgress() {}
+
+                    @Override
+                    public void onFailed(String reason) {
+                        heard.add(reason);
+                    }
+                });
+    }
+}
