@@ -35,6 +35,14 @@ groups:
           summary: "{{ $value }} views have had no frontier for 10 minutes, so reads of them wait"
           description: "They are filling, or their store doesn't answer. The console says which."
 
+      - alert: FreshetViewFailing
+        expr: max by (job, view) (freshet_view_failing) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The query of {{ $labels.view }} fails, so its readers get an error"
+          description: "Read the view: the error names the row. It recovers when the row is mended."
+
       - alert: FreshetSourceUnreachable
         expr: max by (job, source) (freshet_source_reachable) == 0
         for: 30s

@@ -8,7 +8,12 @@ const login = document.getElementById("login");
 const tell = (id, text) => {
   document.getElementById(id).textContent = text;
 };
-const gateways = () => login.elements.gateways.value.trim().split(/\s+/);
+// Only the origin counts. An address may be pasted with its password, which fetch would refuse, and quote in its error.
+const gateways = () =>
+  login.elements.gateways.value
+    .trim()
+    .split(/\s+/)
+    .map((address) => URL.parse(address)?.origin ?? "null");
 const describe = (frontier, rows) => [frontier, ...rows.map((row) => `${row.queue} ${row.tickets}`).sort()].join(" | ");
 
 /** How many copies there are of each row, at exactly `frontier`. The two change only together. */
@@ -16,6 +21,7 @@ const copies = new Map();
 let frontier = "";
 
 async function get(url, signal) {
+  if (!url.startsWith("http")) throw new Error("A gateway's address starts with http:// or https://");
   const { user, password } = login.elements;
   const credentials = String.fromCharCode(...new TextEncoder().encode(`${user.value}:${password.value}`));
   const response = await fetch(url, { signal, headers: { Authorization: `Basic ${btoa(credentials)}` } });

@@ -85,9 +85,9 @@ final class Admissions {
     private void proceed() {
         while (!logging) {
             Membership current = env.config().membership();
-            if (current.epoch() > state.membership().epoch()) {
-                // An operator has raised the epoch in the cluster file, as when the controller itself had to be moved.
-                record(current, () -> {});
+            if (current.isNewsTo(state.membership())) {
+                // An operator has moved one of the controller's voters. A new epoch takes that to every node.
+                record(current.with(current.shards()), () -> {});
             } else if (waiting.isEmpty()) {
                 return;
             } else {

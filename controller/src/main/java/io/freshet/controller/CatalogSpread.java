@@ -10,7 +10,7 @@ import java.util.Map;
 
 /** Knows which version of the catalog each gateway has, so that DDL can be answered once they all plan with it. */
 final class CatalogSpread {
-    /** A gateway that takes longer is paused or cut off. Its stale plans are still safe, so nobody waits for it. */
+    /** A gateway that takes longer is paused or cut off. Its stale plans are still safe, so nobody waits for it until it is heard again. */
     private static final Duration PATIENCE = Duration.ofMillis(500);
 
     private record Waiter(long version, Runnable then) {}
@@ -31,7 +31,10 @@ final class CatalogSpread {
     void whenEverywhere(long version, Runnable then) {
         Waiter waiter = new Waiter(version, then);
         waiters.add(waiter);
-        env.schedule(PATIENCE, () -> finish(waiter));
+        env.schedule(PATIENCE, () -> {
+            seen.values().removeIf(reached -> reached < version);
+            release();
+        });
         release();
     }
 

@@ -258,10 +258,8 @@ final class Leadership {
                     }
                 })
                 .toList();
-        // A stale plan of an altered table doesn't fail, so nothing else would make another gateway catch up.
-        Runnable done = changes.stream().anyMatch(CatalogChange.AlterTable.class::isInstance)
-                ? () -> watchers.spread().whenEverywhere(version, answer)
-                : answer;
+        // Whatever the client does next, through any gateway, should meet the change: a revoked grant, a new view.
+        Runnable done = changes.isEmpty() ? answer : () -> watchers.spread().whenEverywhere(version, answer);
         if (created.isEmpty()) {
             done.run();
             return;

@@ -10,6 +10,7 @@ import io.freshet.runtime.Env;
 import io.freshet.runtime.ForwardingEnv;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.NodeStatus;
+import io.freshet.runtime.config.ClusterSetting;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +54,7 @@ public final class CaptureNode implements Node {
                 ? chosen
                 : (loop, source, intake) ->
                         new PostgresFeeder(loop, env.config(), source, intake, controller, this::shortage);
-        this.maxRowBytes = env.config().setting("postgres.data_bytes", Long.MAX_VALUE);
+        this.maxRowBytes = env.config().get(ClusterSetting.POSTGRES_DATA_BYTES);
         // The saved catalog will do until the controller is reached.
         onCatalog(controller.catalog());
         env.every(TIDY_DELAY, this::tidy);

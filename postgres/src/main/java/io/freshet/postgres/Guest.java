@@ -6,6 +6,7 @@ import io.freshet.postgres.log.CaptureProtocol;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.ForwardingEnv;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.disk.Disk;
@@ -80,7 +81,9 @@ final class Guest extends ForwardingEnv {
     @Override
     public ClusterConfig config() {
         ClusterConfig config = super.config();
-        return config.setting("history.base", 0) == 0 ? config : config.withSetting("history.base", 0);
+        return config.get(ClusterSetting.HISTORY_BASE) == 0
+                ? config
+                : config.withSetting(ClusterSetting.HISTORY_BASE.name(), 0);
     }
 
     @Override

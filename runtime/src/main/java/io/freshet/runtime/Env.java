@@ -1,6 +1,7 @@
 package io.freshet.runtime;
 
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.CurrentConfig;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.disk.Disk;
@@ -98,7 +99,7 @@ public interface Env extends Executor {
 
     /** How much of the heap this loop's tables and views may take, before they spill to its disk. */
     default long mapMemoryBytes() {
-        return config().setting("storage.memory_bytes", Runtime.getRuntime().maxMemory() / 4);
+        return config().get(ClusterSetting.STORAGE_MEMORY_BYTES);
     }
 
     /** The node's metrics, shared by its loops. */

@@ -10,6 +10,7 @@ import io.freshet.cli.machines.Placer;
 import io.freshet.cli.machines.Steering;
 import io.freshet.cli.status.Admin;
 import io.freshet.cli.status.ClusterStatus;
+import io.freshet.cli.status.Deadline;
 import io.freshet.cli.status.Logins;
 import io.freshet.consensus.member.Member;
 import io.freshet.runtime.admin.AdminClient;
@@ -208,6 +209,6 @@ public final class BenchCluster implements Cluster, AutoCloseable {
     }
 
     private ClusterStatus status() {
-        return ClusterStatus.of(cluster, admin, READING_LIMIT);
+        return ClusterStatus.of(cluster, admin, Deadline.after(READING_LIMIT));
     }
 }

@@ -88,8 +88,8 @@ public record ClusterFolder(Path root) {
     public ClusterConfig saveMembership(Membership membership) throws IOException {
         try (FileChannel _ = lock()) {
             ClusterConfig file = ClusterConfig.load(configFile());
-            if (membership.epoch() > file.epoch()) {
-                file = file.with(membership);
+            if (membership.isNewsTo(file.membership())) {
+                file = file.with(file.membership().merge(membership));
                 file.save(configFile());
             }
             return file;

@@ -38,14 +38,7 @@ final class ReplaceCommand extends ClusterCommand {
             NodeSpec lost = config.node(name);
             Map<String, NodeStatus> answering = admin.statuses();
             requireReplaceable(lost, config, answering);
-            Membership.Change change = Membership.Change.joining(List.of(heirOf(lost, config)));
-            // The controller itself may be waiting for the node that is being replaced. It logs the change once it can.
-            boolean hasLeader = config.names(Role.CONTROLLER).stream()
-                    .map(answering::get)
-                    .anyMatch(status -> status != null && status.leader());
-            Membership next = hasLeader
-                    ? admin.controller().changeMembership(change).join()
-                    : config.membership().apply(change);
+            Membership next = admit(heirOf(lost, config), admin, answering);
             cluster.folder().saveMembership(next);
             admin.client().announce(next);
         }
@@ -57,6 +50,25 @@ final class ReplaceCommand extends ClusterCommand {
             out().println("The agent of that machine starts " + name + ". If it has none, copy "
                     + cluster.folder().configFile() + " there, and run freshet agent or freshet node.");
         }
+    }
+
+    private static Membership admit(NodeSpec heir, Admin admin, Map<String, NodeStatus> answering) {
+        Membership known = admin.config().membership();
+        Membership.Change change = Membership.Change.joining(List.of(heir));
+        boolean hasLeader = admin.config().names(Role.CONTROLLER).stream()
+                .map(answering::get)
+                .anyMatch(status -> status != null && status.leader());
+        if (hasLeader) {
+            return admin.controller().changeMembership(change).join();
+        }
+        if (known.apply(change).equals(known)) {
+            return known;
+        }
+        // The controller may be waiting for this very voter. Any other node can wait for the controller.
+        require(
+                heir.role() == Role.CONTROLLER,
+                "the controller has no leader, and " + heir.name() + " can't move without one: mend that first");
+        return known.movingVoter(heir);
     }
 
     /** By default it keeps its port, unless a node of the new machine has that one. */

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.status.Admin;
 import io.freshet.cli.status.ClusterStatus;
+import io.freshet.cli.status.Deadline;
 import io.freshet.cli.status.StatusText;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -30,7 +31,8 @@ final class StatusCommand extends ClusterCommand {
             ClusterStatus status = ClusterStatus.of(
                     cluster,
                     admin,
-                    DEADLINE.minusMillis(ManagementFactory.getRuntimeMXBean().getUptime()));
+                    Deadline.after(DEADLINE.minusMillis(
+                            ManagementFactory.getRuntimeMXBean().getUptime())));
             out().println(
                             json
                                     ? writer.join().writeValueAsString(status)

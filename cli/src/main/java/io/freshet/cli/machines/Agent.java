@@ -111,7 +111,7 @@ public final class Agent implements AutoCloseable {
         if (closed) {
             return false;
         }
-        if (admin.config().epoch() > config.epoch()) {
+        if (admin.config().membership().isNewsTo(config.membership())) {
             follow(admin.config());
         }
         for (Ward ward : wards.values()) {

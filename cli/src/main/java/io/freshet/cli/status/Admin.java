@@ -91,23 +91,20 @@ public final class Admin implements AutoCloseable {
     }
 
     /** Asking each of a thousand nodes takes too long, so only those whose heartbeat is overdue are asked. */
-    private Map<String, NodeStatus> statusesByRoll(Duration timeLeft) {
-        long deadline = System.nanoTime() + timeLeft.toNanos();
+    private Map<String, NodeStatus> statusesByRoll(Deadline deadline) {
         Map<String, NodeStatus> statuses = new HashMap<>();
         long asked = System.nanoTime();
-        roll(PATIENCE.dividedBy(2)).forEach((node, heard) -> {
+        roll(deadline.cap(PATIENCE.dividedBy(2))).forEach((node, heard) -> {
             if (!heard.isOverdue(asked)) {
                 statuses.put(node, heard.vitals().status());
             }
         });
-        List<String> overdue = latestConfig().join().nodes().stream()
+        List<String> overdue = deadline.await(latestConfig(), config()).nodes().stream()
                 .map(NodeSpec::name)
                 .filter(name -> !statuses.containsKey(name))
                 .limit(MOST_ASKED)
                 .toList();
-        Duration left =
-                Duration.ofNanos(Math.clamp(deadline - System.nanoTime(), PATIENCE.toNanos() / 3, PATIENCE.toNanos()));
-        statuses.putAll(statusesOf(client.status(overdue, left)));
+        statuses.putAll(statusesOf(client.status(overdue, deadline.cap(PATIENCE))));
         return statuses;
     }
 
@@ -127,22 +124,22 @@ public final class Admin implements AutoCloseable {
 
     /** What the nodes that answer say. */
     public Map<String, NodeStatus> statuses() {
-        return isBig() ? statusesByRoll(PATIENCE.multipliedBy(2)) : statusesOf(client.status(PATIENCE));
+        return isBig() ? statusesByRoll(Deadline.after(PATIENCE.multipliedBy(2))) : statusesOf(client.status(PATIENCE));
     }
 
-    /** The same, waiting for silent nodes no longer than this if all the others have answered. */
-    Map<String, NodeStatus> statuses(Duration timeLeft) {
+    /** The same, for a command with a deadline. Every wait for silent nodes ends then, unless answers keep coming. */
+    Map<String, NodeStatus> statuses(Deadline deadline) {
         if (isBig()) {
-            return statusesByRoll(timeLeft);
+            return statusesByRoll(deadline);
         }
         List<NodeSpec> asked = config().nodes();
-        Map<String, NodeStatus> statuses = statusesOf(client.status(PATIENCE, timeLeft));
-        List<String> newcomers = latestConfig().join().nodes().stream()
+        Map<String, NodeStatus> statuses = statusesOf(client.status(PATIENCE, deadline.left()));
+        List<String> newcomers = deadline.await(latestConfig(), config()).nodes().stream()
                 .filter(node -> !asked.contains(node) && !statuses.containsKey(node.name()))
                 .map(NodeSpec::name)
                 .toList();
         statuses.putAll(
-                isBig() ? statusesByRoll(Duration.ZERO) : statusesOf(client.status(newcomers, PATIENCE.dividedBy(2))));
+                isBig() ? statusesByRoll(deadline) : statusesOf(client.status(newcomers, deadline.cap(PATIENCE))));
         return statuses;
     }
 

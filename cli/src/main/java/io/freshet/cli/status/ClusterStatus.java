@@ -63,28 +63,25 @@ public record ClusterStatus(List<Node> nodes, List<Source> sources, List<ViewSta
     /** A replica, with a null position if it didn't answer. */
     public record Replica(String node, @Nullable Long replayed) {}
 
-    public static ClusterStatus of(LocalCluster cluster, Admin admin, Duration timeLeft) {
-        long deadline = System.nanoTime() + timeLeft.toNanos();
+    public static ClusterStatus of(LocalCluster cluster, Admin admin, Deadline deadline) {
         CompletableFuture<Optional<List<ViewStatus>>> asking = admin.latestConfig()
                 .thenComposeAsync(latest -> ViewStatus.ask(
                         Logins.gateways(latest).values().stream()
                                 .limit(GATEWAYS_ASKED)
                                 .toList(),
-                        Duration.ofNanos(deadline - System.nanoTime())
-                                .plus(encrypts(latest) ? TLS_ALLOWANCE : Duration.ZERO)));
-        Map<String, NodeStatus> answers = admin.statuses(timeLeft);
+                        deadline.left().plus(encrypts(latest) ? TLS_ALLOWANCE : Duration.ZERO)));
+        Map<String, NodeStatus> answers = admin.statuses(deadline);
         ClusterConfig config = admin.config();
         List<Node> nodes = config.nodes().stream()
                 .map(node -> node(cluster, node, answers.get(node.name())))
                 .toList();
         List<Source> sources = Stream.concat(
                         config.sources().stream().map(name -> source(config, name, answers)),
-                        followed(config, admin, answers))
+                        followed(config, admin, answers, deadline))
                 .sorted(Comparator.comparing(Source::name))
                 .toList();
         boolean anyGateway = config.names(Role.GATEWAY).stream().anyMatch(answers::containsKey);
-        Optional<List<ViewStatus>> views =
-                anyGateway || !encrypts(config) ? asking.join() : asking.getNow(Optional.empty());
+        Optional<List<ViewStatus>> views = anyGateway ? asking.join() : asking.getNow(Optional.empty());
         return new ClusterStatus(nodes, sources, views.orElse(List.of()), views.isPresent());
     }
 
@@ -127,10 +124,11 @@ public record ClusterStatus(List<Node> nodes, List<Source> sources, List<ViewSta
     }
 
     /** The PostgreSQL sources, as the capture nodes that lead them last reported. Their standbys are their replicas. */
-    private static Stream<Source> followed(ClusterConfig config, Admin admin, Map<String, NodeStatus> answers) {
+    private static Stream<Source> followed(
+            ClusterConfig config, Admin admin, Map<String, NodeStatus> answers, Deadline deadline) {
         List<String> hosts = config.names(Role.CAPTURE);
         boolean any = hosts.stream().map(answers::get).anyMatch(status -> status != null && status.leader());
-        Map<String, Heard> roll = any ? admin.roll(ROLL_PATIENCE) : Map.of();
+        Map<String, Heard> roll = any ? admin.roll(deadline.cap(ROLL_PATIENCE)) : Map.of();
         Map<String, Map<String, Long>> gauges = new TreeMap<>();
         hosts.stream()
                 .map(roll::get)

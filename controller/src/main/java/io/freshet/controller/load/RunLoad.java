@@ -8,7 +8,7 @@ import java.util.Map;
 /**
  * What one run of a group costs. Its views share their operators, so the cost is theirs together.
  *
- * @param leased whether it holds the leases, rather than standing by or being built
+ * @param leased whether it holds the leases, rather than standing by, being built or having fallen silent
  * @param ready whether it has been filled and has caught up; until then its figures are those of the fill
  * @param tableRows the row counts that its dataflow was compiled with, by table id
  */

@@ -153,7 +153,13 @@ public final class Workers {
                     worker == null ? RangeLoad.UNKNOWN : worker.loads.getOrDefault(run.id(), RangeLoad.UNKNOWN)));
         }
         return new RunLoad(
-                run.id(), run.group(), run.views(), health.leased(), health.isReady(), run.tableRows(), ranges);
+                run.id(),
+                run.group(),
+                run.views(),
+                health.isSound() && health.leased(),
+                health.isReady(),
+                run.tableRows(),
+                ranges);
     }
 
     private static @Nullable RangeReport report(@Nullable Worker worker, Run run) {

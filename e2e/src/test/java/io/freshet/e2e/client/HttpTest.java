@@ -64,9 +64,13 @@ class HttpTest {
 
     @Test
     void readsRowsAsToJsonWritesThem() throws Exception {
-        assertThat(send(request("/views/web?cost=1.500")).body().replaceFirst("orders:\\d+", "F"))
-                .isEqualTo("{\"frontier\":\"F\",\"rows\":[{\"id\":1,\"name\":\"a \\\"b\\\"\\n<c>\",\"cost\":1.50,"
-                        + "\"at\":\"2024-01-02T03:04:05\",\"ok\":true}]}\n");
+        assertThat(send(request("/views/web?cost=1.500"))
+                        .body()
+                        .replaceFirst("orders:\\d+", "F")
+                        .replaceFirst("_ms\":\\d+", "_ms\":L"))
+                .isEqualTo(
+                        "{\"frontier\":\"F\",\"lag_ms\":L,\"rows\":[{\"id\":1,\"name\":\"a \\\"b\\\"\\n<c>\",\"cost\":1.50,"
+                                + "\"at\":\"2024-01-02T03:04:05\",\"ok\":true}]}\n");
         assertThat(send(request("/views/web?cost=1.501")).body()).endsWith("\"rows\":[]}\n");
         assertThat(send(request("/views/web%2F%C3%A9")).body()).endsWith("\"rows\":[{\"one\":1},{\"one\":1}]}\n");
     }
@@ -79,6 +83,7 @@ class HttpTest {
         "/views/web?id=one, 400, 22P02",
         "/views/web/changes?freshet.after=yesterday, 400, 22023",
         "/views/web/changes?freshet.after=orders:0, 410, 72000",
+        "/views/web?freshet.min_frontier=ordres:5, 400, 22023",
         "/elsewhere, 404, 42704"
     })
     void refusesWithAStatusAndACode(String path, int status, String code) throws Exception {
@@ -101,6 +106,33 @@ class HttpTest {
     void metricsCoverTheGatewayAndTheViews() throws Exception {
         assertThat(send(request("/metrics")).body())
                 .contains("\nfreshet_gateway_connections ", "\nfreshet_view_lag_seconds{view=\"web\"} ");
+    }
+
+    /** Each is made through the other gateway, at any point between two of this one's samples. */
+    @Test
+    void metricsHaveAViewAsSoonAsItCanBeRead() throws Exception {
+        for (int i = 0; i < 4; i++) {
+            sql.run("CREATE MATERIALIZED VIEW web_" + i + " AS SELECT count(*) + " + i + " FROM orders.web");
+            assertThat(send(request("/metrics")).body()).contains("freshet_view_stalled{view=\"web_" + i + "\"}");
+            sql.run("TABLE web_" + i);
+            assertThat(send(request("/metrics")).body()).contains("freshet_view_lag_seconds{view=\"web_" + i + "\"}");
+            sql.run("DROP MATERIALIZED VIEW web_" + i);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"web_rekeyed, PASSWORD 'new'", "web_locked, NOLOGIN"})
+    void aStreamEndsWhenItsLoginWouldFail(String role, String change) throws Exception {
+        sql.run("CREATE ROLE " + role + " LOGIN PASSWORD 'old'", "GRANT SELECT ON web TO " + role);
+        try (Stream<String> lines = events(request("/views/web/changes", role, "old"))) {
+            sql.run("ALTER ROLE " + role + " " + change);
+            assertThat(lines.limit(300)
+                            .dropWhile(line -> !line.equals("event: error"))
+                            .skip(1)
+                            .findFirst()
+                            .orElseThrow())
+                    .contains("28P01");
+        }
     }
 
     @Test

@@ -137,7 +137,7 @@ final class ClientTargets {
                     case Frontend.Refused refused -> throw refused.error();
                     case Frontend.Startup startup -> {
                         var _ = new Settings(
-                                StartupOptions.parse(startup.parameters().getOrDefault("options", "")));
+                                StartupOptions.parse(startup.parameters().getOrDefault("options", "")), _ -> true);
                     }
                     case Frontend.SaslResponse(byte[] body) -> {
                         if (exchange == null) {

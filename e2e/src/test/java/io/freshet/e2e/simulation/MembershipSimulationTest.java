@@ -2,7 +2,11 @@ package io.freshet.e2e.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.runtime.Env;
+import io.freshet.runtime.config.Membership;
+import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
+import io.freshet.sim.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -38,6 +42,34 @@ class MembershipSimulationTest {
             assertThat(operator.config().nodes()).hasSizeLessThanOrEqualTo(most - 3);
             scenario.check();
         });
+    }
+
+    /** The operator can't know that the controller has logged a change, since it has no leader to ask. */
+    @Test
+    void aVoterThatIsMovedWithoutALeaderDoesNotHideAnotherChange() {
+        Scenario scenario = new Scenario(1, 1);
+        Simulation sim = scenario.sim;
+        Membership known = sim.config().membership();
+        Operator operator = new Operator(scenario);
+        sim.network().cut((from, to) -> to.equals("worker-1"));
+        operator.join(Role.WORKER);
+        sim.runUntil(operator::isDone);
+
+        NodeSpec moved = sim.config().node("controller-3").at("elsewhere", 2);
+        Membership announced = known.movingVoter(moved);
+        List<Env> nodes = sim.config().nodes().stream()
+                .map(node -> scenario.envOf(node.name()))
+                .toList();
+        nodes.forEach(node -> node.current().adopt(announced));
+        sim.network().heal();
+        sim.runFor(Duration.ofSeconds(5));
+
+        assertThat(nodes)
+                .allSatisfy(node -> assertThat(node.config().membership())
+                        .isEqualTo(operator.config().membership()));
+        assertThat(operator.config().nodes())
+                .contains(moved)
+                .hasSize(known.nodes().size() + 1);
     }
 
     @Test

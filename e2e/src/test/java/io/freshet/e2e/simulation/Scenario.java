@@ -84,6 +84,7 @@ final class Scenario {
     boolean mayLoseHistory;
 
     private final Env auditor;
+    private final Map<String, Env> envs = new HashMap<>();
     private final Map<String, Write> writes = new HashMap<>();
     private final Map<Long, ViewKind> kinds = new HashMap<>();
     private Catalog catalog = Catalog.empty(SOURCES);
@@ -129,6 +130,7 @@ final class Scenario {
     }
 
     Node startNode(Env env) {
+        envs.put(env.self().name(), env);
         Grapevine.join(env);
         return switch (env.self().role()) {
             case SOURCE -> SourceVoterNode.start(env);
@@ -255,6 +257,11 @@ final class Scenario {
         return clients().controller().isConnected()
                 && subscribers.stream()
                         .allMatch(subscriber -> clients().controller().isSettled(subscriber.view.id()));
+    }
+
+    /** The main loop of a node's latest process. */
+    Env envOf(String node) {
+        return envs.get(node);
     }
 
     Clients clients() {

@@ -55,11 +55,26 @@ final class SqlClient {
 
     private final Simulation sim;
     private final SqlGateways gateways;
+    private final @Nullable String home;
     private @Nullable Connection connection;
 
     SqlClient(Simulation sim, SqlGateways gateways) {
+        this(sim, gateways, null);
+    }
+
+    private SqlClient(Simulation sim, SqlGateways gateways, @Nullable String home) {
         this.sim = sim;
         this.gateways = gateways;
+        this.home = home;
+    }
+
+    /** For a script: a client that keeps to one gateway, and sets no timeout. */
+    static SqlClient patient(Simulation sim, SqlGateways gateways, String gateway) {
+        return new SqlClient(sim, gateways, gateway);
+    }
+
+    Answer run(String sql) {
+        return sim.await(done -> query(sql, done));
     }
 
     /** Sends a query, after logging in if there is no connection. */
@@ -68,7 +83,7 @@ final class SqlClient {
             connection.request(message('Q', sql + "\0"), callback);
             return;
         }
-        connection = new Connection(gateways.any());
+        connection = new Connection(home == null ? gateways.any() : gateways.named(home));
         connection.request(startup(), login -> {
             if (login.succeeded()) {
                 query(sql, callback);
@@ -87,7 +102,7 @@ final class SqlClient {
     }
 
     private byte[] startup() {
-        int timeout = TIMEOUTS_MILLIS[sim.random().nextInt(TIMEOUTS_MILLIS.length)];
+        int timeout = home != null ? 0 : TIMEOUTS_MILLIS[sim.random().nextInt(TIMEOUTS_MILLIS.length)];
         byte[] fields = ("user\0freshet\0statement_timeout\0" + timeout + "\0\0").getBytes(UTF_8);
         return ByteBuffer.allocate(8 + fields.length)
                 .putInt(8 + fields.length)
@@ -126,7 +141,8 @@ final class SqlClient {
             waiting = callback;
             answer = new Answer(null, "", null);
             socket.send(message);
-            int patienceMillis = sim.random().nextInt(3) == 0 ? sim.random().nextInt(1000) : 20_000;
+            int patienceMillis =
+                    home == null && sim.random().nextInt(3) == 0 ? sim.random().nextInt(1000) : 20_000;
             watch(++requests, sim.elapsed().plusMillis(patienceMillis));
         }
 

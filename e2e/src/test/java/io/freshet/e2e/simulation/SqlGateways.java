@@ -35,6 +35,10 @@ final class SqlGateways {
         return List.copyOf(servers.values()).get(sim.random().nextInt(servers.size()));
     }
 
+    SqlServer named(String gateway) {
+        return servers.get(gateway);
+    }
+
     boolean isRunning(SqlServer server) {
         String name = server.cluster().env().self().name();
         return sim.node(name).isRunning() && server.equals(servers.get(name));
@@ -61,7 +65,7 @@ final class SqlGateways {
         List<SqlClient.Answer> answers = new ArrayList<>();
         while (answers.size() < 50) {
             SqlClient client = new SqlClient(sim, this);
-            answers.add(sim.await(done -> client.query(sql, done)));
+            answers.add(client.run(sql));
             client.hangUp();
             if (answers.getLast().succeeded()) {
                 return answers.getLast().value();

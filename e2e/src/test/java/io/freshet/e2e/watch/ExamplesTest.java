@@ -131,6 +131,19 @@ class ExamplesTest {
         return connection.unwrap(PGConnection.class).getParameterStatus("freshet.last_commit");
     }
 
+    @Test
+    @Order(3)
+    void theBrowserNeverShowsAPasswordThatCameWithAnAddress() {
+        try (Page page = openPage(2, 1)) {
+            page.fill("[name=gateways]", Site.of(cluster.gateway(2)).consoleUrl());
+            page.click("#login button");
+            TestCluster.await(
+                    "the page has a status", () -> !page.textContent("#status").isEmpty());
+            assertThat(page.textContent("#status"))
+                    .isEqualTo("Following " + Site.of(cluster.gateway(2)).origin());
+        }
+    }
+
     private static Page openPage(int first, int second) {
         Page page = browser.open(EXAMPLES.resolve("browser/index.html").toUri().toString());
         page.fill(

@@ -13,10 +13,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 
 /** A gateway's HTTP port, as one user reaches it. */
-record Site(int port, String user, String password) {
+public record Site(int port, String user, String password) {
     private static final HttpClient HTTP = HttpClient.newHttpClient();
 
-    static Site of(Endpoint gateway) {
+    public static Site of(Endpoint gateway) {
         return new Site(gateway.port() + 1, gateway.user(), gateway.password());
     }
 
@@ -46,7 +46,7 @@ record Site(int port, String user, String password) {
                 .join();
     }
 
-    String get(String path) {
+    public String get(String path) {
         return send("GET", path).body();
     }
 

@@ -54,7 +54,16 @@ public final class Job {
 
     /** Runs heavy work on another thread. Whatever it throws fails the future, not the node. */
     public <T> CompletableFuture<T> offload(Supplier<T> work) {
-        CompletableFuture<T> wait = newWait();
+        return offload(work, newWait());
+    }
+
+    /** Like {@link #offload}, but once the work has begun, cancelling the job no longer ends the wait for it. */
+    public <T> CompletableFuture<T> offloadToTheEnd(Supplier<T> work) {
+        checkpoint();
+        return offload(work, new CompletableFuture<>());
+    }
+
+    private <T> CompletableFuture<T> offload(Supplier<T> work, CompletableFuture<T> wait) {
         env.offload(
                 () -> Futures.attempt(() -> CompletableFuture.completedFuture(Allowance.within(work))),
                 result -> Futures.forward(result, wait));

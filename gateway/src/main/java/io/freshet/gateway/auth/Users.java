@@ -2,6 +2,8 @@ package io.freshet.gateway.auth;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.plan.Catalog;
@@ -71,6 +73,13 @@ public final class Users {
         return role != null && role.login() && role.password() != null
                 ? new Account(new User(role.id(), name), role.password())
                 : decoy(name);
+    }
+
+    /** Fails with 28P01 if the account's password has changed, or its role can no longer log in. */
+    public void checkUnchanged(Catalog catalog, Account account) {
+        if (!Arrays.equals(account(catalog, account.user.name()).verifier.storedKey(), account.verifier.storedKey())) {
+            throw new SqlException(SqlState.INVALID_PASSWORD, "the password is no longer valid");
+        }
     }
 
     /** Answers a client's first SCRAM message. */

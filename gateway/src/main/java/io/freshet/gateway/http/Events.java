@@ -31,8 +31,9 @@ final class Events implements UpdateFormat {
         StringBuilder text = new StringBuilder();
         Frontier frontier = update.moment().frontier();
         if (piece == 0) {
-            Json.openRows(
-                    frontier, "changes", text.append("id: ").append(frontier).append("\ndata: "));
+            Json.openArray(
+                    "changes",
+                    Json.open(frontier, text.append("id: ").append(frontier).append("\ndata: ")));
         }
         int start = text.length();
         if (piece < update.changes().size()) {

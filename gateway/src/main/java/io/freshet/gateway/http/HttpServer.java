@@ -75,15 +75,16 @@ public final class HttpServer {
             throw new HttpFailure(
                     HttpResponseStatus.SERVICE_UNAVAILABLE, SqlState.TOO_MANY_CONNECTIONS, "too many clients already");
         }
-        return authenticate(job, exchange).thenCompose(user -> route(job, exchange, path, user));
+        return authenticate(job, exchange).thenCompose(account -> route(job, exchange, path, account));
     }
 
-    private CompletableFuture<Done> route(Job job, Exchange exchange, List<String> path, User user) {
+    private CompletableFuture<Done> route(Job job, Exchange exchange, List<String> path, Users.Account account) {
+        User user = account.user();
         if (path.size() == 2 && path.getFirst().equals("views")) {
             return views.read(job, exchange, path.get(1), user);
         }
         if (path.size() == 3 && path.getFirst().equals("views") && path.get(2).equals("changes")) {
-            return views.follow(job, exchange, path.get(1), user);
+            return views.follow(job, exchange, path.get(1), user, catalog -> users.checkUnchanged(catalog, account));
         }
         if (path.equals(List.of("metrics"))) {
             return monitor.overview(job, user)
@@ -114,7 +115,7 @@ public final class HttpServer {
                 .toList();
     }
 
-    private CompletableFuture<User> authenticate(Job job, Exchange exchange) {
+    private CompletableFuture<Users.Account> authenticate(Job job, Exchange exchange) {
         String header = exchange.request().headers().get(HttpHeaderNames.AUTHORIZATION, "");
         if (!header.regionMatches(true, 0, BASIC, 0, BASIC.length())) {
             throw unauthorized("a user and password are needed");
@@ -128,7 +129,7 @@ public final class HttpServer {
                                 users.logFailure(account, exchange.client());
                                 throw unauthorized("password authentication failed");
                             }
-                            return account.user();
+                            return account;
                         }));
     }
 

@@ -27,10 +27,15 @@ final class Json {
         return JsonNodeFactory.instance.objectNode();
     }
 
-    /** Opens an object that holds a frontier and then an array. */
-    static StringBuilder openRows(Frontier frontier, String array, StringBuilder out) {
+    /** Opens an object that starts with a frontier. */
+    static StringBuilder open(Frontier frontier, StringBuilder out) {
         JsonText.appendString(frontier.toString(), out.append("{\"frontier\":"));
-        return out.append(",\"").append(array).append("\":[");
+        return out;
+    }
+
+    /** Opens an array as that object's next field. */
+    static StringBuilder openArray(String name, StringBuilder out) {
+        return out.append(",\"").append(name).append("\":[");
     }
 
     /** Loaded only when the console is first opened. */

@@ -57,7 +57,10 @@ record ViewRequest(
         String after = exchange.request().headers().get("last-event-id", settings.getOrDefault(AFTER, ""));
         settings.remove(AFTER);
         return Exchange.wellFormed(() -> new ViewRequest(
-                view, Exprs.and(conditions), new Settings(settings), after.isBlank() ? null : Frontier.parse(after)));
+                view,
+                Exprs.and(conditions),
+                new Settings(settings, catalog.sources()::contains),
+                after.isBlank() ? null : Frontier.parse(after)));
     }
 
     /** The value is read without the column's modifier, so that it is compared as it is rather than rounded. */

@@ -1,5 +1,7 @@
 package io.freshet.gateway.http;
 
+import io.freshet.core.Moment;
+import io.freshet.expr.value.JsonText;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.auth.User;
@@ -11,12 +13,15 @@ import io.freshet.gateway.rows.RowSource;
 import io.freshet.gateway.subscribe.Feed;
 import io.freshet.gateway.subscribe.FeedWriter;
 import io.freshet.gateway.subscribe.Feeds;
+import io.freshet.gateway.subscribe.Lag;
 import io.freshet.mirror.SubscriptionRequest;
 import io.freshet.mirror.ViewRows;
+import io.freshet.plan.Catalog;
 import io.freshet.plan.ViewDef;
 import io.netty.buffer.ByteBufUtil;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** {@code /views/NAME} and {@code /views/NAME/changes}. */
 final class ViewRoutes {
@@ -42,12 +47,12 @@ final class ViewRoutes {
                 .thenCompose(contents -> send(job, exchange, contents));
     }
 
-    private static CompletableFuture<Done> send(Job job, Exchange exchange, Contents contents) {
+    private CompletableFuture<Done> send(Job job, Exchange exchange, Contents contents) {
         job.memory().add(contents.rows.ownBytes());
         Output body = exchange.begin(Exchange.JSON);
         JsonRows format = new JsonRows(contents.view.columns());
         // Between rows this holds what goes before the next one: at first the opening, and then a comma.
-        StringBuilder text = Json.openRows(contents.rows.moment().frontier(), "rows", new StringBuilder());
+        StringBuilder text = Json.openArray("rows", describe(contents));
         return new RowCursor(RowSource.of(contents.rows.rows()))
                 .read(
                         job,
@@ -64,7 +69,17 @@ final class ViewRoutes {
                 });
     }
 
-    CompletableFuture<Done> follow(Job job, Exchange exchange, String name, User user) {
+    private StringBuilder describe(Contents contents) {
+        Moment moment = contents.rows.moment();
+        StringBuilder text = Json.open(moment.frontier(), new StringBuilder());
+        text.append(",\"lag_ms\":").append(cluster.controller().lagMillis(moment));
+        Lag.ifStalled(cluster, contents.view, moment)
+                .ifPresent(lag -> JsonText.appendString(lag.waitingFor(), text.append(",\"waiting_for\":")));
+        return text;
+    }
+
+    /** A request has no session to end, so the stream lasts only while {@code login} would still let it in. */
+    CompletableFuture<Done> follow(Job job, Exchange exchange, String name, User user, Consumer<Catalog> login) {
         return cluster.withCurrentCatalog(job, () -> {
                     ViewRequest request = ViewRequest.parse(exchange, cluster.catalog(), name, user);
                     SubscriptionRequest subscription = new SubscriptionRequest(
@@ -73,7 +88,7 @@ final class ViewRoutes {
                             request.after(),
                             cluster.minFrontier(request.settings()),
                             request.settings().progressInterval());
-                    return feeds.open(job, user, subscription, lag -> {
+                    return feeds.open(job, user, login, subscription, lag -> {
                         if (exchange.hasBegun()) {
                             exchange.body().write(Events.lag(lag));
                             exchange.body().flush();

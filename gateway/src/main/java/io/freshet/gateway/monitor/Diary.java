@@ -35,7 +35,9 @@ final class Diary {
                     behind.size(),
                     behind.getFirst().view().name(),
                     withoutCause(behind.getFirst().waitingFor()));
-        } else if (stalled && views.stream().allMatch(view -> view.waitingFor() == null)) {
+        } else if (stalled
+                && behind.isEmpty()
+                && views.stream().allMatch(view -> view.waitingFor() == null || view.failing())) {
             stalled = false;
             LOG.info("All views are fresh again");
         }

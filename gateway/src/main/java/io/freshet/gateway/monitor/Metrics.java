@@ -58,7 +58,8 @@ public final class Metrics {
     private static void describe(ViewState state, Scrape scrape) {
         Tags tags = Tags.of("view", state.view().name());
         scrape.seconds("view.lag", "The age of a view's frontier", tags, state.lagMillis());
-        scrape.flag("view.stalled", "Whether a view is filling or stalled", tags, state.waitingFor() != null);
+        scrape.flag("view.stalled", "Whether a view is filling, stalled or failing", tags, state.waitingFor() != null);
+        scrape.flag("view.failing", "Whether a view's query fails on a row", tags, state.failing());
         scrape.gauge("view.cores", "A view's share of its group's CPU", tags, state.cpuCores());
         scrape.gauge("view.state.bytes", "A view's share of its group's state", tags, state.stateBytes());
     }

@@ -56,13 +56,18 @@ public final class Monitor {
         });
     }
 
-    /** What the user may see now. Just after a change of the catalog, it waits for the next sample. */
+    /** What the user may see now. The last sample's views may be too old for that, if any was new or filling. */
     public CompletableFuture<Overview> overview(Job job, User user) {
         Sample known = latest;
-        CompletableFuture<Sample> sample =
-                known != null && known.catalogVersion() == cluster.catalog().version()
-                        ? CompletableFuture.completedFuture(known)
-                        : job.await(next.copy());
+        CompletableFuture<Sample> sample = (known == null
+                        ? job.await(next.copy())
+                        : CompletableFuture.completedFuture(known))
+                .thenCompose(taken -> taken.catalogVersion()
+                                        == cluster.catalog().version()
+                                && taken.views().stream().allMatch(view -> view.lagMillis() != null)
+                        ? CompletableFuture.completedFuture(taken)
+                        : ViewState.fetch(cluster, job, cluster.catalog().views())
+                                .thenApply(taken::withViews));
         return sample.thenCompose(taken -> job.offload(() -> Overview.of(taken, cluster.catalog(), user)));
     }
 
@@ -106,7 +111,7 @@ public final class Monitor {
                 views,
                 sources,
                 nodes,
-                LeaseState.of(runs, catalog),
+                LeaseState.of(runs, views, catalog),
                 LeaseState.hotKeys(runs),
                 lags.add(now / 1_000_000, views));
     }

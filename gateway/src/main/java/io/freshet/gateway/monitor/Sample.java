@@ -13,4 +13,8 @@ record Sample(
         List<NodeState> nodes,
         List<LeaseState> leases,
         List<HotKey> hotKeys,
-        List<LagHistory.Second> history) {}
+        List<LagHistory.Second> history) {
+    Sample withViews(List<ViewState> later) {
+        return new Sample(catalogVersion, controllerReachable, later, sources, nodes, leases, hotKeys, history);
+    }
+}

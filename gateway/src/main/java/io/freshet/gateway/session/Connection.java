@@ -19,6 +19,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** An authenticated client's connection: takes its messages in order, and recovers from errors as the protocol says. */
@@ -71,10 +72,24 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
             default ->
                 skipping && !(request instanceof Frontend.Sync)
                         ? Futures.again()
-                        : Futures.attempt(() -> handle(request))
-                                .exceptionallyCompose(failure -> recover(request, failure))
-                                .thenCompose(_ -> proceed());
+                        : serve(request).thenCompose(_ -> proceed());
         };
+    }
+
+    private CompletableFuture<Done> serve(Frontend.Request request) {
+        if (isSimple(request) && session.transactions.hasQueuedWrites()) {
+            // They are the extended protocol's. If one fails, the query is among what is skipped up to the Sync.
+            return session.step(session.transactions::settle)
+                    .handle((_, failure) -> failure == null ? serve(request) : recover(failure, false))
+                    .thenCompose(Function.identity());
+        }
+        return Futures.attempt(() -> handle(request))
+                .exceptionallyCompose(
+                        failure -> recover(failure, isSimple(request) || request instanceof Frontend.Sync));
+    }
+
+    private static boolean isSimple(Frontend.Request request) {
+        return request instanceof Frontend.Query || (request instanceof Frontend.Refused refused && refused.simple());
     }
 
     private CompletableFuture<Done> awaitRequest() {
@@ -110,15 +125,13 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
     }
 
     /** Queued writes came before the request that failed, so their replies, or their error, come first. */
-    private CompletableFuture<Done> recover(Frontend.Request request, Throwable failure) {
+    private CompletableFuture<Done> recover(Throwable failure, boolean endsWithReady) {
         life.checkpoint();
         return session.step(session.transactions::settle).handle((_, earlier) -> {
             report(Backend.Severity.ERROR, earlier != null ? earlier : failure);
             session.cluster.meters().errors().increment();
             session.transactions.abort();
-            if (request instanceof Frontend.Query
-                    || request instanceof Frontend.Sync
-                    || (request instanceof Frontend.Refused refused && refused.simple())) {
+            if (endsWithReady) {
                 session.readyForQuery();
             } else {
                 skipping = true;

@@ -38,7 +38,7 @@ final class ExtendedProtocol {
         return (mustSeeEarlierErrors(message) ? session.transactions.settle(job) : session.transactions.makeRoom(job))
                 .thenCompose(_ -> switch (message) {
                     case Frontend.Parse parse -> parse(job, parse);
-                    case Frontend.Bind bind -> bind(bind);
+                    case Frontend.Bind bind -> bind(job, bind);
                     case Frontend.Describe describe -> describe(describe);
                     case Frontend.Execute execute -> execute(job, execute);
                     case Frontend.Close close -> close(close);
@@ -50,7 +50,8 @@ final class ExtendedProtocol {
     private boolean mustSeeEarlierErrors(Frontend.Extended message) {
         return switch (message) {
             case Frontend.Parse parse -> !parse.statement().isEmpty();
-            case Frontend.Close close -> close.target() == Frontend.Target.STATEMENT;
+            case Frontend.Close close ->
+                close.target() == Frontend.Target.STATEMENT || !close.name().isEmpty();
             case Frontend.Flush _ -> !session.inbox.nextIsSync();
             case Frontend.Bind _, Frontend.Describe _, Frontend.Execute _ -> false;
         };
@@ -65,7 +66,7 @@ final class ExtendedProtocol {
 
     private CompletableFuture<Done> parse(Job job, Frontend.Parse message) {
         if (message.statement().isEmpty()) {
-            session.prepared.remove("");
+            session.transactions.ifSkipped(session.prepared.dropUnnamed());
         }
         List<SqlType> declared = Arrays.stream(message.parameterTypes())
                 .mapToObj(oid -> SqlType.ofOid(oid)
@@ -77,7 +78,7 @@ final class ExtendedProtocol {
                 .thenCompose(_ -> signal(Signal.PARSE_COMPLETE));
     }
 
-    private CompletableFuture<Done> bind(Frontend.Bind message) {
+    private CompletableFuture<Done> bind(Job job, Frontend.Bind message) {
         PreparedStatement statement = session.prepared.get(message.statement());
         session.checkRunnable(statement.statement());
         List<SqlType> types = statement.shape().parameters();
@@ -102,9 +103,43 @@ final class ExtendedProtocol {
         }
         // The portal belongs to a transaction, and goes when that ends.
         session.transactions.current();
-        session.portals.add(message.portal(), new Portal(statement, parameters, message.results()));
+        Portal portal = new Portal(statement, parameters, message.results());
+        session.portals.add(message.portal(), portal);
         session.portals.hold(message.portal(), Inbox.weight(message));
-        return signal(Signal.BIND_COMPLETE);
+        boolean readsNow = statement.statement() != null
+                && statement.statement().isPlainQuery()
+                && !session.inbox.nextExecutes(message.portal());
+        return readsNow
+                ? readAhead(job, message.portal(), portal, statement.statement())
+                        .thenCompose(_ -> signal(Signal.BIND_COMPLETE))
+                : signal(Signal.BIND_COMPLETE);
+    }
+
+    /** A query sees what there was at its Bind, so it starts here if anything may happen before its Execute. */
+    private CompletableFuture<Done> readAhead(Job job, String name, Portal portal, CachedStatement query) {
+        return session.transactions
+                .settle(job)
+                .thenCompose(_ -> Futures.attempt(() -> start(job, name, portal, query, false))
+                        .handle((_, failure) -> {
+                            job.checkpoint();
+                            portal.failure = failure;
+                            return Done.DONE;
+                        }));
+    }
+
+    private CompletableFuture<Result> start(
+            Job job, String name, Portal portal, CachedStatement statement, boolean last) {
+        portal.started = true;
+        Shape shape = portal.statement.shape();
+        Invocation invocation =
+                new Invocation(statement, shape.parameters(), portal.parameters, shape.columns(), portal.formats, last);
+        return runner.start(job, invocation).thenApply(result -> {
+            if (result instanceof Result.Rows rows) {
+                portal.rows = rows;
+                session.portals.hold(name, job.memory().release());
+            }
+            return result;
+        });
     }
 
     private static Datum decode(SqlType type, byte @Nullable [] value, boolean binary) {
@@ -154,22 +189,18 @@ final class ExtendedProtocol {
         if (statement == null) {
             return signal(Signal.EMPTY_QUERY);
         }
+        if (portal.failure != null) {
+            session.transactions.checkNotFailed();
+            return CompletableFuture.failedFuture(portal.failure);
+        }
         if (portal.started) {
             throw new SqlException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal \"" + message.portal() + "\" cannot be run");
         }
-        portal.started = true;
-        Shape shape = portal.statement.shape();
-        Invocation invocation =
-                new Invocation(statement, shape.parameters(), portal.parameters, shape.columns(), portal.formats, last);
-        return runner.start(job, invocation).thenCompose(result -> {
-            if (!(result instanceof Result.Rows rows)) {
-                return runner.complete(job, result, last);
-            }
-            portal.rows = rows;
-            session.portals.hold(message.portal(), job.memory().release());
-            return runner.send(job, rows, portal.formats, limit, last);
-        });
+        return start(job, message.portal(), portal, statement, last)
+                .thenCompose(result -> result instanceof Result.Rows rows
+                        ? runner.send(job, rows, portal.formats, limit, last)
+                        : runner.complete(job, result, last));
     }
 
     private CompletableFuture<Done> close(Frontend.Close message) {

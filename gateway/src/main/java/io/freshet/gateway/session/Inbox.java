@@ -62,6 +62,17 @@ final class Inbox {
         return waiting.peek() instanceof Frontend.Sync;
     }
 
+    /** Whether the next message that does anything is known to be this portal's Execute. */
+    boolean nextExecutes(String portal) {
+        for (Frontend.Request request : waiting) {
+            if (!(request instanceof Frontend.Describe)) {
+                return request instanceof Frontend.Execute execute
+                        && execute.portal().equals(portal);
+            }
+        }
+        return false;
+    }
+
     CompletableFuture<Done> await(Job job) {
         return arrived.await(job);
     }

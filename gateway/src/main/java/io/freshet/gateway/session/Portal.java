@@ -31,6 +31,10 @@ final class Portal {
 
     Result.@Nullable Rows rows;
 
+    /** What its query met when it was started ahead, which is for its Execute to report. */
+    @Nullable
+    Throwable failure;
+
     Portal(PreparedStatement statement, List<Datum> parameters, Formats formats) {
         this.statement = statement;
         this.parameters = parameters;

@@ -39,6 +39,13 @@ final class PreparedStatements {
         return statement;
     }
 
+    /** Drops the unnamed statement, and gives what brings it back in place of any later one. */
+    Runnable dropUnnamed() {
+        PreparedStatement dropped = byName.get("");
+        remove("");
+        return dropped == null ? () -> remove("") : () -> add("", dropped);
+    }
+
     void remove(String name) {
         PreparedStatement removed = byName.remove(name);
         if (removed != null) {

@@ -12,6 +12,7 @@ import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
+import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.copy.CopyEncoder;
 import io.freshet.gateway.copy.CopyOptionsParser;
 import io.freshet.gateway.query.Constants;
@@ -26,6 +27,7 @@ import io.freshet.gateway.statement.Shape;
 import io.freshet.gateway.subscribe.Feed;
 import io.freshet.gateway.subscribe.FeedRows;
 import io.freshet.gateway.subscribe.FeedWriter;
+import io.freshet.gateway.subscribe.Lag;
 import io.freshet.gateway.system.SystemCatalog;
 import io.freshet.gateway.transaction.Transaction;
 import io.freshet.gateway.wire.Formats;
@@ -76,9 +78,20 @@ final class Reads {
                         session.settings.record(
                                 Setting.LAG_MS,
                                 Long.toString(session.cluster.controller().lagMillis(moment)));
+                        noticeStall(planned, moment);
                     }
                     return answer.rows();
                 });
+    }
+
+    /** A transaction's own moment grows old without any view being stalled. */
+    private void noticeStall(Planned planned, Moment moment) {
+        if (session.cluster.controller().lagMillis(moment) > Cluster.STALLED_MILLIS
+                && session.transactions.current().snapshot() == null) {
+            planned.query().views().stream()
+                    .flatMap(view -> Lag.ifStalled(session.cluster, view, moment).stream())
+                    .forEach(lag -> session.notice(lag.message()));
+        }
     }
 
     CompletableFuture<Result> explain(Job job, Bound.Explain statement, Planned planned, Bindings bindings) {
@@ -148,7 +161,7 @@ final class Reads {
         return namingRows(
                 job,
                 List.of(statement.view()),
-                session.server.feeds().open(job, session.caller.user(), request, lag -> {
+                session.server.feeds().open(job, session.caller.user(), _ -> {}, request, lag -> {
                     session.notice(lag.message());
                     session.output.flush();
                 }));

@@ -56,7 +56,8 @@ final class SourceChanges {
                                         source.get().resynced())),
                                 List.of()));
             case SourceStatement.SetHold(boolean installed, String owner) ->
-                job.offload(() -> {
+                // It can't be called back, so a cancel must not be answered while it may yet take effect.
+                job.offloadToTheEnd(() -> {
                     servers.setHold(source.get(), owner, installed);
                     return Done.DONE;
                 });

@@ -98,6 +98,7 @@ final class StatementRunner {
     }
 
     private CompletableFuture<Result> planAndRun(Job job, Invocation invocation) {
+        session.transactions.checkQueuedWrites();
         Transaction transaction = session.transactions.current();
         return session.server
                 .statements()

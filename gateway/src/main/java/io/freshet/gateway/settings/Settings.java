@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One session's settings. As in PostgreSQL, a rollback undoes SET, and any end of a transaction undoes SET LOCAL. */
@@ -22,6 +23,7 @@ public final class Settings {
     /** What a client asked for at startup, which RESET goes back to. All these maps are replaced, never changed. */
     private final Map<String, String> startup;
 
+    private final Predicate<String> isSource;
     private Map<String, String> committed;
     private Map<String, String> pending;
     private Map<String, String> current;
@@ -38,7 +40,8 @@ public final class Settings {
     private Frontier minFrontier = Frontier.EMPTY;
 
     /** Starts from a client's startup parameters, which must all be settings. */
-    public Settings(Map<String, String> requested) {
+    public Settings(Map<String, String> requested, Predicate<String> isSource) {
+        this.isSource = isSource;
         Map<String, String> accepted = new HashMap<>();
         requested.forEach((name, value) -> accepted.put(key(name), accept(name, value)));
         startup = Map.copyOf(accepted);
@@ -176,12 +179,27 @@ public final class Settings {
     }
 
     /** A name with a dot is an application's own, unless it could be a misspelling of one of Freshet's. */
-    private static String accept(String name, String value) {
+    private String accept(String name, String value) {
         Optional<Setting> known = Setting.named(name);
         if (known.isEmpty() && (!name.contains(".") || key(name).startsWith("freshet."))) {
             throw unrecognized(name);
         }
-        return known.map(setting -> setting.accept(value)).orElse(value);
+        String accepted = known.map(setting -> setting.accept(value)).orElse(value);
+        if (known.equals(Optional.of(Setting.MIN_FRONTIER))) {
+            requireSources(Frontier.parse(accepted));
+        }
+        return accepted;
+    }
+
+    /** A read would ignore a misspelt source, and so not wait for the write that the client means. */
+    private void requireSources(Frontier frontier) {
+        for (String source : frontier.withoutTime().sources()) {
+            if (!isSource.test(source)) {
+                throw new SqlException(
+                        SqlState.INVALID_PARAMETER_VALUE,
+                        "freshet.min_frontier names source \"" + source + "\", which does not exist");
+            }
+        }
     }
 
     private static Map<String, String> with(Map<String, String> values, String key, String value) {

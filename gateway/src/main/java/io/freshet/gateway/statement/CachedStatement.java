@@ -5,10 +5,13 @@ import io.freshet.sql.ast.Command;
 import io.freshet.sql.ast.Parsed;
 import io.freshet.sql.ast.Statement;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A parsed statement, and its latest plan. */
 public final class CachedStatement {
+    private static final Set<String> ACTING = Set.of("set_config", "pg_sleep");
+
     final Parsed parsed;
     final List<SqlType> declared;
 
@@ -31,6 +34,14 @@ public final class CachedStatement {
 
     public int length() {
         return parsed.text().length();
+    }
+
+    /** Whether it is a SELECT that, as last planned, calls no function that acts on the session or waits. */
+    public boolean isPlainQuery() {
+        Planned latest = planned;
+        return syntax() instanceof Statement.Select
+                && (latest == null
+                        || latest.prepared().sessionCalls().stream().noneMatch(call -> ACTING.contains(call.name())));
     }
 
     /** Whether it may run in a block that has failed. */

@@ -6,17 +6,16 @@ import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.async.Signal;
-import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.mirror.Subscription;
 import io.freshet.mirror.SubscriptionRequest;
 import io.freshet.mirror.Update;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.ViewDef;
-import io.freshet.plan.access.Privilege;
 import io.freshet.runtime.Stage;
 import io.freshet.runtime.Timer;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -32,7 +31,7 @@ public final class Feed implements AutoCloseable {
 
     private final Cluster cluster;
     private final LongConsumer deliveries;
-    private final User user;
+    private final Consumer<Catalog> permission;
     private final ViewDef view;
     private final Consumer<Lag> onLag;
     private final Consumer<Feed> onReady;
@@ -46,19 +45,20 @@ public final class Feed implements AutoCloseable {
     private boolean drained;
     private @Nullable Runnable reader;
     private @Nullable Update first;
+    private @Nullable Moment delivered;
     private @Nullable HeldUpdate held;
     private @Nullable SqlException failure;
 
     Feed(
             Cluster cluster,
-            User user,
+            Consumer<Catalog> permission,
             SubscriptionRequest request,
             Consumer<Lag> onLag,
             Consumer<Feed> onReady,
             Consumer<Feed> onClose) {
         this.cluster = cluster;
         this.deliveries = Stage.DELIVERY.recorder(cluster.env());
-        this.user = user;
+        this.permission = permission;
         this.view = request.view();
         this.onLag = onLag;
         this.onReady = onReady;
@@ -136,6 +136,7 @@ public final class Feed implements AutoCloseable {
             checkPrivilege();
             letGo();
             Update update = failure == null ? subscription.poll() : null;
+            delivered = update == null ? delivered : update.moment();
             if (update != null
                     && update.arrivedNanos() == Update.UNTIMED
                     && !update.changes().isEmpty()) {
@@ -161,7 +162,7 @@ public final class Feed implements AutoCloseable {
     private void checkPrivilege() {
         Catalog catalog = cluster.catalog();
         if (catalog.version() != allowedAtVersion) {
-            user.check(catalog, Privilege.SELECT, view.relation());
+            permission.accept(catalog);
             allowedAtVersion = catalog.version();
         }
     }
@@ -183,16 +184,15 @@ public final class Feed implements AutoCloseable {
         if (now - noticedAt < NOTICE_GAP_NANOS || !clientIsWaiting) {
             return;
         }
-        Moment latest = subscription.latest();
-        long lag = latest == null
-                ? TimeUnit.NANOSECONDS.toMillis(now - openedAt)
-                : cluster.controller().lagMillis(latest);
-        String reason = lag > Cluster.STALLED_MILLIS
-                ? cluster.waitingFor(cluster.catalog().successor(view).orElse(view), latest)
-                : null;
-        if (reason != null) {
+        long waited = TimeUnit.NANOSECONDS.toMillis(now - openedAt);
+        // A subscription stands nowhere while it moves to its view's next definition or shard.
+        Moment latest = Optional.ofNullable(subscription.latest()).orElse(delivered);
+        Optional<Lag> lag = latest != null
+                ? Lag.ifStalled(cluster, view, latest)
+                : Lag.of(cluster, view, null, waited).filter(_ -> waited > Cluster.STALLED_MILLIS);
+        if (lag.isPresent()) {
             noticedAt = now;
-            onLag.accept(new Lag(view.name(), lag, reason));
+            onLag.accept(lag.get());
         }
     }
 

@@ -6,6 +6,8 @@ import io.freshet.gateway.async.Job;
 import io.freshet.gateway.auth.User;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.mirror.SubscriptionRequest;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.access.Privilege;
 import io.freshet.runtime.Env;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -50,11 +52,16 @@ public final class Feeds {
     /**
      * Subscribes. A view that is gone, or a frontier that can't be resumed, nearly always fails the future, which lets
      * the caller refresh a stale catalog or choose an HTTP status. Otherwise the feed itself reports it.
-     *
+     * @param login throws if the catalog no longer lets the client in
      * @param onLag told once a second while the view is stalled and the client is waiting for it
      */
-    public CompletableFuture<Feed> open(Job job, User user, SubscriptionRequest request, Consumer<Lag> onLag) {
-        Feed feed = new Feed(cluster, user, request, onLag, this::wake, this::forget);
+    public CompletableFuture<Feed> open(
+            Job job, User user, Consumer<Catalog> login, SubscriptionRequest request, Consumer<Lag> onLag) {
+        Consumer<Catalog> permission = catalog -> {
+            user.check(catalog, Privilege.SELECT, request.view().relation());
+            login.accept(catalog);
+        };
+        Feed feed = new Feed(cluster, permission, request, onLag, this::wake, this::forget);
         open.add(feed);
         cluster.meters().subscriptions().incrementAndGet();
         CompletableFuture<Feed> opened = Futures.attempt(() -> feed.awaitFirst(job, FIRST_UPDATE_GRACE))

@@ -32,6 +32,7 @@ final class FreshetSchema {
                         .column("replacement", TEXT, ViewState::replacement)
                         .column("sources", TEXT.array(), state -> state.view().sources())
                         .column("definition", TEXT, state -> state.view().sql())
+                        .column("failing", BOOLEAN, ViewState::failing)
                         .build(),
                 SourceRow.RELATION,
                 ChangeLog.RELATION);

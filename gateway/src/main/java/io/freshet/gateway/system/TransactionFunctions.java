@@ -14,7 +14,7 @@ final class TransactionFunctions {
     private TransactionFunctions() {}
 
     static void defineAll() {
-        define("pg_current_xact_id", "pg_xact_status", SqlType.INT8);
+        define("pg_current_xact_id", "pg_xact_status", SqlType.XID8);
         define("txid_current", "txid_status", SqlType.INT8);
     }
 

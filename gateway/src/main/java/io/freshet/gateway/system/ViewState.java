@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  * Where a view stands.
  *
  * @param frontier null while it is filling, or if its store doesn't answer; and then so is the lag
- * @param waitingFor why it is stalled; null if it is not
+ * @param waitingFor why it is stalled or failing; null if it is neither
+ * @param failing whether its query fails on a row, so that reads of it get that error
+ * @param holder the run that its store has leased it to
  * @param settled whether it and its standby are built, and are not being moved
  * @param cpuCores its share of its group's processor time; null until it has workers, and then so is its share of the state
  * @param fillPercent how far the first fill of the view, or of its replacement, has come; null if there is none
@@ -28,12 +30,16 @@ public record ViewState(
         @Nullable String frontier,
         @Nullable Long lagMillis,
         @Nullable String waitingFor,
+        boolean failing,
+        @Nullable Long holder,
         List<String> workers,
         boolean settled,
         @Nullable Double cpuCores,
         @Nullable Long stateBytes,
         @Nullable Integer fillPercent,
         @Nullable String replacement) {
+
+    private static final String FAILING = "a row to be mended: its query fails, and reads get the error";
 
     /** Asks the view stores, which takes a second at most. */
     public static CompletableFuture<List<ViewState>> fetch(Cluster cluster, Job job, Collection<ViewDef> views) {
@@ -50,11 +56,15 @@ public record ViewState(
         }
         ViewLoad load = cluster.controller().lastLoad(view.id());
         Optional<ViewDef> draft = cluster.catalog().replacements().draftOf(view);
+        String stall = cluster.waitingFor(view, published);
+        boolean failing = published != null && status != null && status.failing();
         return new ViewState(
                 view,
                 published == null ? null : published.frontier().toString(),
                 published == null ? null : cluster.controller().lagMillis(published),
-                cluster.waitingFor(view, published),
+                stall == null && failing ? FAILING : stall,
+                failing,
+                status == null ? null : status.holder(),
                 cluster.controller().workers(view.id()),
                 published != null && cluster.controller().isSettled(view.id()),
                 load == null ? null : load.cores(),

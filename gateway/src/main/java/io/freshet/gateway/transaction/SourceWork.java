@@ -47,8 +47,12 @@ public final class SourceWork {
     private @Nullable SqlError statementFailure;
     private boolean hidesRows;
 
-    /** The answer to one statement's operations, which belongs at {@code offset} in the output. */
-    private record Reply(int offset, int operations, Consumer<List<Effect>> writer) {}
+    /**
+     * The answer to one statement's operations, which belongs at {@code offset} in the output.
+     *
+     * @param undoLater undoes what the session has done since, as far as the next statement
+     */
+    private record Reply(int offset, int operations, Consumer<List<Effect>> writer, List<Runnable> undoLater) {}
 
     SourceWork(Cluster cluster, Output output) {
         this.cluster = cluster;
@@ -87,11 +91,18 @@ public final class SourceWork {
      */
     public void queue(List<Operation> operations, Consumer<List<Effect>> reply) {
         queued.addAll(operations);
-        replies.add(new Reply(output.size(), operations.size(), reply));
+        replies.add(new Reply(output.size(), operations.size(), reply, new ArrayList<>(0)));
         for (Operation operation : operations) {
             queuedBytes += operation instanceof Operation.Change change ? change.parameters().length : 0;
             queuedBytes +=
                     operation instanceof Operation.Load load ? load.rows().byteSize() : 0;
+        }
+    }
+
+    /** Keeps what to run if a statement that is queued now fails, so that what follows it should have been skipped. */
+    void ifSkipped(Runnable undo) {
+        if (hasQueued()) {
+            replies.getLast().undoLater.add(undo);
         }
     }
 
@@ -276,23 +287,28 @@ public final class SourceWork {
                         ? error
                         : null;
                 int shown = Math.min(effects.size(), Math.max(0, operations - (lastReplyMeansCommitted ? 1 : 0)));
-                splice(due, effects.subList(0, shown));
+                int answered = splice(due, effects.subList(0, shown));
+                due.subList(answered, due.size())
+                        .reversed()
+                        .forEach(reply -> reply.undoLater.reversed().forEach(Runnable::run));
                 throw error.toException();
             }
         }
     }
 
-    /** Puts each reply before the output that followed its statement, as far as there are effects for them. */
-    private void splice(List<Reply> due, List<Effect> effects) {
+    /** Puts each reply before the output that followed its statement, as far as there are effects for them, and says how far that was. */
+    private int splice(List<Reply> due, List<Effect> effects) {
         byte[][] following = new byte[due.size()][];
         for (int i = due.size() - 1; i >= 0; i--) {
             following[i] = output.cut(due.get(i).offset);
         }
-        for (int i = 0, from = 0; i < due.size() && from + due.get(i).operations <= effects.size(); i++) {
+        int i = 0;
+        for (int from = 0; i < due.size() && from + due.get(i).operations <= effects.size(); i++) {
             int to = from + due.get(i).operations;
             due.get(i).writer.accept(effects.subList(from, to));
             output.write(following[i]);
             from = to;
         }
+        return i;
     }
 }

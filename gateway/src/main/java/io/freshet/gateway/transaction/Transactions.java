@@ -81,6 +81,13 @@ public final class Transactions {
         return current != null && current.sources().hasQueued();
     }
 
+    /** Keeps what undoes a message's effect, should a write that is queued before it fail. */
+    public void ifSkipped(Runnable undo) {
+        if (current != null) {
+            current.sources().ifSkipped(undo);
+        }
+    }
+
     /** Throws again if a queued write has failed, so that running a later statement once more can't hide that. */
     public void checkQueuedWrites() {
         if (current != null) {

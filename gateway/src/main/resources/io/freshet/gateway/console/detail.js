@@ -2,7 +2,7 @@
 
 import { getJson, Refusal } from "./api.js";
 import { byId, el, show } from "./dom.js";
-import { bytes, counted, cpu, duration, lagPill, viewLink } from "./format.js";
+import { bytes, counted, cpu, duration, viewLink, viewPill } from "./format.js";
 import { drawGraph } from "./graph.js";
 import { showRowsOf } from "./rows.js";
 
@@ -57,7 +57,7 @@ function showNothing(why) {
 function showFacts({ view, frontier, workers, readers, graph, sql }) {
   show(
     byId("detail-facts"),
-    el("header", {}, el("h2", {}, view.name), lagPill(view.lag_ms)),
+    el("header", {}, el("h2", {}, view.name), viewPill(view)),
     standing(view),
     el(
       "dl",
@@ -81,7 +81,8 @@ function showFacts({ view, frontier, workers, readers, graph, sql }) {
 
 const fact = (term, content) => [el("dt", {}, term), el("dd", {}, content)];
 
-function standing({ waiting_for, lag_ms }) {
+function standing({ waiting_for, lag_ms, failing }) {
+  if (failing) return el("p", { class: "notice bad" }, "Its query fails. It recovers when the row is mended.");
   if (!waiting_for) return el("p", { class: "notice good" }, "It is keeping up, and waits for nothing.");
   const filling = lag_ms === undefined;
   return el(

@@ -37,6 +37,9 @@ export function lagTone(ms) {
 
 export const lagPill = (ms) => el("span", { class: `pill ${lagTone(ms)}` }, duration(ms));
 
+/** A view's lag, unless its query fails: then nobody can read it, however recent its frontier. */
+export const viewPill = (view) => (view.failing ? el("span", { class: "pill bad" }, "fails") : lagPill(view.lag_ms));
+
 export const viewHash = (name) => `#${new URLSearchParams({ view: name })}`;
 
 export const viewLink = (name, text = name) => el("a", { href: viewHash(name), title: name }, text);

@@ -33,6 +33,10 @@ export function showLostContact(failure) {
 
 function verdict(state, waiting, silent) {
   if (!state.controller_reachable) return ["bad", "This gateway can't reach the controller"];
+  const failing = waiting.filter((view) => view.failing);
+  if (failing.length > 0 && failing.length === waiting.length) {
+    return ["bad", `${counted(failing.length, "view")} failing`];
+  }
   if (waiting.length > 0) {
     const stalled = waiting.some((view) => view.lag_ms !== undefined);
     return [stalled ? "bad" : "late", `${counted(waiting.length, "view")} waiting`];

@@ -2,7 +2,7 @@
 
 import { pickedView } from "./detail.js";
 import { byId, el, show } from "./dom.js";
-import { bytes, count, cpu, lagPill, viewLink } from "./format.js";
+import { bytes, count, cpu, viewLink, viewPill } from "./format.js";
 import { search, Table } from "./table.js";
 
 const table = new Table(
@@ -49,10 +49,11 @@ function lagToSortBy(view) {
   return view.lag_ms ?? Number.POSITIVE_INFINITY;
 }
 
-function lagOrProgress({ lag_ms, fill_percent }) {
+function lagOrProgress(view) {
+  const { lag_ms, fill_percent } = view;
   return lag_ms === undefined && fill_percent !== undefined
     ? el("span", { class: "pill late", title: "Filled" }, `${fill_percent}%`)
-    : lagPill(lag_ms);
+    : viewPill(view);
 }
 
 function standing(view) {

@@ -12,7 +12,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class SettingsTest {
-    private final Settings settings = new Settings(Map.of("statement_timeout", "2s", "TimeZone", "Asia/Tokyo"));
+    private final Settings settings =
+            new Settings(Map.of("statement_timeout", "2s", "TimeZone", "Asia/Tokyo"), _ -> true);
 
     private Map<String, String> reported() {
         Map<String, String> values = new HashMap<>();

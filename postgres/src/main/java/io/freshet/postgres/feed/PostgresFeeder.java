@@ -16,13 +16,13 @@ import io.freshet.postgres.server.Slot;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.ClusterSetting;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,8 +43,6 @@ public final class PostgresFeeder implements Feeder {
     private static final Duration LONGEST_RETRY = Duration.ofSeconds(2);
     /** A snapshot is heavy on the server, so one that fails is not repeated at once. */
     private static final Duration LONGEST_SNAPSHOT_RETRY = Duration.ofMinutes(1);
-
-    private static final long DEFAULT_SLOT_PATIENCE_SECONDS = 60;
 
     private interface Task {
         void run() throws InterruptedException;
@@ -186,8 +184,7 @@ public final class PostgresFeeder implements Feeder {
     private String follow(boolean hasStalled) throws SQLException, Stall, InterruptedException {
         bench.log().append(new Command.Discard());
         Standing log = bench.log().flush();
-        long patience = TimeUnit.SECONDS.toNanos(
-                env.config().setting("postgres.slot_patience_seconds", DEFAULT_SLOT_PATIENCE_SECONDS));
+        long patience = env.config().get(ClusterSetting.POSTGRES_SLOT_PATIENCE).toNanos();
         Survey.Choice choice = bench.servers()
                 .ask(hasStalled ? LONG_SURVEY_PATIENCE : SURVEY_PATIENCE)
                 .choose(log, System.nanoTime() - followedAtNanos < patience);

@@ -29,7 +29,7 @@ public final class Grapevine {
     private static final int SILENT_TICKS = 3;
     private static final int FAN_OUT = 8;
 
-    record Ping(long epoch) {}
+    record Ping(long version) {}
 
     /** The membership, or null if the listener has it. */
     record News(@Nullable Membership membership) {
@@ -41,7 +41,7 @@ public final class Grapevine {
     }
 
     private final Env env;
-    private final Map<Link<News>, Long> listenersEpochs = new LinkedHashMap<>();
+    private final Map<Link<News>, Long> listenersVersions = new LinkedHashMap<>();
     private @Nullable Link<Ping> informant;
     private int quietTicks;
     private int failures;
@@ -54,7 +54,7 @@ public final class Grapevine {
     public static void join(Env env) {
         Grapevine vine = new Grapevine(env);
         env.network().serve(PROTOCOL, vine::accept);
-        env.onMembership(() -> List.copyOf(vine.listenersEpochs.keySet()).forEach(vine::tell));
+        env.onMembership(() -> List.copyOf(vine.listenersVersions.keySet()).forEach(vine::tell));
         if (env.self().role() != Role.CONTROLLER) {
             env.every(TICK, vine::tick);
             vine.tick();
@@ -84,7 +84,7 @@ public final class Grapevine {
             };
             env.network()
                     .connect(node, PROTOCOL, listener)
-                    .send(new Ping(env.config().epoch()));
+                    .send(new Ping(env.config().membership().version()));
         }
     }
 
@@ -92,13 +92,13 @@ public final class Grapevine {
         return new Link.Listener<>() {
             @Override
             public void onMessage(Ping ping) {
-                listenersEpochs.merge(link, ping.epoch(), Math::max);
+                listenersVersions.merge(link, ping.version(), Math::max);
                 tell(link);
             }
 
             @Override
             public void onClosed() {
-                listenersEpochs.remove(link);
+                listenersVersions.remove(link);
             }
         };
     }
@@ -108,8 +108,8 @@ public final class Grapevine {
         if (!link.isWritable()) {
             return;
         }
-        if (listenersEpochs.getOrDefault(link, 0L) < membership.epoch()) {
-            listenersEpochs.put(link, membership.epoch());
+        if (listenersVersions.getOrDefault(link, 0L) < membership.version()) {
+            listenersVersions.put(link, membership.version());
             link.send(new News(membership));
         } else if (failures == 0) {
             link.send(new News(null));
@@ -132,7 +132,7 @@ public final class Grapevine {
             informant = env.network()
                     .connect(candidates.get(env.random().nextInt(candidates.size())), PROTOCOL, this::heard);
         }
-        informant.send(new Ping(env.config().epoch()));
+        informant.send(new Ping(env.config().membership().version()));
     }
 
     private void heard(News news) {

@@ -41,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  * @param layout null if the nodes were listed by {@code freshet up} or by hand
  * @param epoch how many times the nodes have changed since the cluster began
  * @param shards null until the first change; see {@link #shardMap}
+ * @param moves see {@link Membership}
  */
 public record ClusterConfig(
         int version,
@@ -50,7 +51,8 @@ public record ClusterConfig(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Blueprint layout,
         long epoch,
         List<NodeSpec> nodes,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ShardMap shards) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ShardMap shards,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long moves) {
     /** The format that this build reads and writes. */
     public static final int VERSION = 1;
 
@@ -76,7 +78,7 @@ public record ClusterConfig(
     /** A new cluster's file. */
     public ClusterConfig(
             int version, String secret, boolean allowFaults, Map<String, String> settings, List<NodeSpec> nodes) {
-        this(version, secret, allowFaults, settings, null, 0, nodes, null);
+        this(version, secret, allowFaults, settings, null, 0, nodes, null, null);
     }
 
     /** A cluster of these nodes with a new secret, no settings, and faults forbidden. */
@@ -129,12 +131,12 @@ public record ClusterConfig(
 
     /** This cluster with faults allowed or forbidden. */
     public ClusterConfig withAllowFaults(boolean allowed) {
-        return new ClusterConfig(version, secret, allowed, settings, layout, epoch, nodes, shards);
+        return new ClusterConfig(version, secret, allowed, settings, layout, epoch, nodes, shards, moves);
     }
 
     /** This cluster with other nodes. */
     public ClusterConfig withNodes(List<NodeSpec> newNodes) {
-        return new ClusterConfig(version, secret, allowFaults, settings, layout, epoch, newNodes, shards);
+        return new ClusterConfig(version, secret, allowFaults, settings, layout, epoch, newNodes, shards, moves);
     }
 
     /** This cluster with the nodes of another epoch. */
@@ -147,17 +149,18 @@ public record ClusterConfig(
                 layout,
                 membership.epoch(),
                 membership.nodes(),
-                membership.shards());
+                membership.shards(),
+                membership.moves());
     }
 
     /** The nodes and their epoch. */
     public Membership membership() {
-        return new Membership(epoch, nodes, shardMap());
+        return new Membership(epoch, nodes, shardMap(), moves);
     }
 
     /** This cluster with another wish for its machines and nodes. */
     public ClusterConfig withLayout(Blueprint wanted) {
-        return new ClusterConfig(version, secret, allowFaults, settings, wanted, epoch, nodes, shards);
+        return new ClusterConfig(version, secret, allowFaults, settings, wanted, epoch, nodes, shards, moves);
     }
 
     /** Whether {@code freshet up} runs every node on this machine, and no agent does. */
@@ -169,7 +172,7 @@ public record ClusterConfig(
     public ClusterConfig withSetting(String name, Object value) {
         Map<String, String> changed = new TreeMap<>(settings);
         changed.put(name, value.toString());
-        return new ClusterConfig(version, secret, allowFaults, changed, layout, epoch, nodes, shards);
+        return new ClusterConfig(version, secret, allowFaults, changed, layout, epoch, nodes, shards, moves);
     }
 
     /** A setting's value, or its default. */
@@ -184,21 +187,6 @@ public record ClusterConfig(
     public ClusterConfig checked() {
         settings.forEach((name, value) -> ClusterSetting.check(name, value, this));
         return this;
-    }
-
-    /** A setting that is a whole number. */
-    public long setting(String name, long fallback) {
-        String value = settings.get(name);
-        try {
-            return value == null ? fallback : Long.parseLong(value);
-        } catch (NumberFormatException e) {
-            throw new IllegalArgumentException("setting " + name + " must be a whole number, not " + value, e);
-        }
-    }
-
-    /** A setting that is text. */
-    public String setting(String name, String fallback) {
-        return settings.getOrDefault(name, fallback);
     }
 
     /** The node of this name, if there is one. */

@@ -35,6 +35,7 @@ public final class ClusterSetting<T> {
     public static final ClusterSetting<String> PASSWORD = text("password");
     public static final ClusterSetting<String> JAVA_OPTIONS = text("java_options");
     public static final ClusterSetting<Long> MEMORY_MB = count("memory_mb", 0, 0, Integer.MAX_VALUE);
+    public static final ClusterSetting<Long> STORAGE_MEMORY_BYTES = bytes("storage.memory_bytes", HEAP / 4);
     public static final ClusterSetting<Long> HISTORY_BASE = count("history.base", 0, 0, ANY);
 
     public static final ClusterSetting<Encryption> LINK_TLS = choice("link_tls", Encryption.AUTO);
@@ -64,8 +65,8 @@ public final class ClusterSetting<T> {
             count("placement.min_ranges", 1, 1, Integer.MAX_VALUE);
 
     public static final ClusterSetting<Duration> SOURCE_BATCH = time("source.batch_micros", "us", 2000, 0);
-    public static final ClusterSetting<Long> SOURCE_DATA_BYTES = bytes("source.data_bytes", HEAP / 2);
-    public static final ClusterSetting<Long> SOURCE_TRANSACTION_BYTES = bytes("source.transaction_bytes", HEAP / 5);
+    public static final ClusterSetting<Long> SOURCE_DATA_BYTES = bytes("source.data_bytes", ANY);
+    public static final ClusterSetting<Long> SOURCE_TRANSACTION_BYTES = bytes("source.transaction_bytes", ANY);
     public static final ClusterSetting<Long> SOURCE_WINDOW_BYTES =
             bytes("source.window_bytes", Math.min(HEAP / 8, 256 * MB));
     public static final ClusterSetting<Long> SOURCE_DIRECT_REPLICAS =
@@ -75,15 +76,16 @@ public final class ClusterSetting<T> {
     public static final ClusterSetting<Duration> SOURCE_RETENTION = time("source.retention_seconds", "s", 900, 0);
     public static final ClusterSetting<Long> SOURCE_RETENTION_BYTES = bytes("source.retention_bytes", 8192 * MB);
 
-    public static final ClusterSetting<Long> POSTGRES_DATA_BYTES = bytes("postgres.data_bytes", HEAP / 5);
+    public static final ClusterSetting<Long> POSTGRES_DATA_BYTES = bytes("postgres.data_bytes", ANY);
     public static final ClusterSetting<Long> POSTGRES_SNAPSHOT_SESSIONS =
             count("postgres.snapshot_sessions", 4, 1, 1000);
     public static final ClusterSetting<Duration> POSTGRES_SLOT_PATIENCE =
             time("postgres.slot_patience_seconds", "s", 60, 0);
 
-    public static final ClusterSetting<Long> STORE_DATA_BYTES = bytes("store.data_bytes", HEAP / 2);
+    public static final ClusterSetting<Long> STORE_DATA_BYTES = bytes("store.data_bytes", ANY);
+    public static final ClusterSetting<Long> STORE_STEP_BYTES = bytes("store.step_bytes", HEAP / 16);
     public static final ClusterSetting<Long> STORE_HISTORY_BYTES =
-            bytes("store.history_bytes", Math.min(HEAP / 4, 512 * MB));
+            bytes("store.history_bytes", Math.min(HEAP / 8, 512 * MB));
     public static final ClusterSetting<Duration> STORE_HISTORY = time("store.history_seconds", "s", 900, 0);
     public static final ClusterSetting<Duration> STORE_LEAST_HISTORY = time("store.history_min_seconds", "s", 5, 0);
     public static final ClusterSetting<Duration> STORE_MOVE_OVERLAP = time("store.move_overlap_ms", "ms", 10_000, 0);

@@ -17,10 +17,10 @@ public final class CurrentConfig {
         return config;
     }
 
-    /** Takes the membership if it is later than the one in hand, and tells the listeners. */
+    /** Takes whatever is later in the membership than in the one in hand, and tells the listeners. */
     public synchronized void adopt(Membership membership) {
-        if (membership.epoch() > config.epoch()) {
-            config = config.with(membership);
+        if (membership.isNewsTo(config.membership())) {
+            config = config.with(config.membership().merge(membership));
             List.copyOf(listeners).forEach(Runnable::run);
         }
     }

@@ -8,14 +8,21 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The nodes of a cluster at one point in its life. The controller's log orders memberships, and of two the one with the
- * higher epoch is the later.
+ * higher epoch is the later. Only the controller raises the epoch.
+ *
+ * @param moves how often one of the controller's own voters has been given an address without it; null for never
  */
-public record Membership(long epoch, List<NodeSpec> nodes, ShardMap shards) {
+public record Membership(
+        long epoch,
+        List<NodeSpec> nodes,
+        ShardMap shards,
+        @Nullable Long moves) {
     /** Earlier than every change. */
-    public static final Membership NONE = new Membership(0, List.of(), ShardMap.founding(List.of()));
+    public static final Membership NONE = new Membership(0, List.of(), ShardMap.founding(List.of()), null);
 
     /**
      * A change that is safe to make twice.
@@ -68,12 +75,50 @@ public record Membership(long epoch, List<NodeSpec> nodes, ShardMap shards) {
         require(
                 ShardMap.shardsOf(after).containsAll(shards.shards()),
                 "a shard that has views must be drained, not removed");
-        return new Membership(epoch + 1, after, shards);
+        return new Membership(epoch + 1, after, shards, moves);
     }
 
     /** The next membership, with the same nodes. */
     public Membership with(ShardMap next) {
-        return new Membership(epoch + 1, nodes, next);
+        return new Membership(epoch + 1, nodes, next, moves);
+    }
+
+    /**
+     * This epoch, with a voter of the controller at another address. That may be what the controller needs to have a
+     * leader, so it can't wait for the log, which may hold later epochs that nobody has heard of.
+     */
+    public Membership movingVoter(NodeSpec voter) {
+        require(voter.role() == Role.CONTROLLER, "only the controller can move " + voter.name());
+        return new Membership(epoch, apply(Change.joining(List.of(voter))).nodes, shards, moveCount() + 1);
+    }
+
+    /** Rises with every epoch and every move. */
+    public long version() {
+        return epoch + moveCount();
+    }
+
+    public boolean isNewsTo(Membership known) {
+        return epoch > known.epoch || moveCount() > known.moveCount();
+    }
+
+    /** The later epoch of the two, with the controller's voters where the later move has left them. */
+    public Membership merge(Membership other) {
+        Membership later = other.epoch > epoch ? other : this;
+        Membership moved = other.moveCount() > moveCount() ? other : this;
+        if (moved.moveCount() == later.moveCount()) {
+            return later;
+        }
+        Map<String, NodeSpec> voters = moved.nodes.stream()
+                .filter(node -> node.role() == Role.CONTROLLER)
+                .collect(Collectors.toMap(NodeSpec::name, node -> node));
+        List<NodeSpec> merged = later.nodes.stream()
+                .map(node -> voters.getOrDefault(node.name(), node))
+                .toList();
+        return new Membership(later.epoch, merged, later.shards, moved.moves);
+    }
+
+    private long moveCount() {
+        return moves == null ? 0 : moves;
     }
 
     private static void requireOwnAddresses(List<NodeSpec> after) {

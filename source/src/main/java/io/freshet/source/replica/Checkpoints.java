@@ -4,6 +4,7 @@ import io.freshet.consensus.storage.CheckpointLog;
 import io.freshet.consensus.storage.LogPosition;
 import io.freshet.core.codec.Codec;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.source.state.Database;
 import io.freshet.source.state.DatabaseImage;
 import io.freshet.source.state.DatabaseLoader;
@@ -42,7 +43,7 @@ final class Checkpoints {
         this.log = log;
         this.files = new CheckpointLog(env, "checkpoints", SEGMENT_BYTES);
         this.retention = new Retention(env, log);
-        this.leastLogBytes = env.config().setting("source.replica_checkpoint_bytes", 64 << 20);
+        this.leastLogBytes = env.config().get(ClusterSetting.SOURCE_REPLICA_CHECKPOINT_BYTES);
     }
 
     /** Gives the latest checkpoint's database and the log's marks up to it, or an empty database if there is none. */

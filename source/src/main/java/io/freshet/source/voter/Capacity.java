@@ -3,6 +3,7 @@ package io.freshet.source.voter;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.source.execute.Workspace;
 import io.freshet.source.state.Database;
 import io.freshet.storage.Storage;
@@ -32,7 +33,7 @@ final class Capacity {
         this.database = database;
         this.kept = kept;
         this.proposer = proposer;
-        this.maxBytes = env.config().setting("source.data_bytes", Long.MAX_VALUE);
+        this.maxBytes = env.config().get(ClusterSetting.SOURCE_DATA_BYTES);
         this.measuredNanos = env.nanoTime() - MEASURE_NANOS;
     }
 

@@ -7,6 +7,7 @@ import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.source.execute.ExecutionContext;
 import io.freshet.source.execute.IndexAdvisor;
 import io.freshet.source.execute.Job;
@@ -76,7 +77,7 @@ final class Scheduler {
             recentWrites.recordEverything(proposer.head());
             proposer.propose(index);
         });
-        long maxTransactionBytes = env.config().setting("source.transaction_bytes", Long.MAX_VALUE);
+        long maxTransactionBytes = env.config().get(ClusterSetting.SOURCE_TRANSACTION_BYTES);
         this.context = new ExecutionContext(database, recentWrites, advisor, maxTransactionBytes);
         this.env = env;
         this.proposer = proposer;

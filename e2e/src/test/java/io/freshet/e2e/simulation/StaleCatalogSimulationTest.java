@@ -1,0 +1,32 @@
+package io.freshet.e2e.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.sim.Simulation;
+import java.time.Duration;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StaleCatalogSimulationTest {
+    /** The error looks like one of a stale plan, which makes the statement that is running at the time be tried again. */
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT 1", "INSERT INTO a.t VALUES (-1, 0, 0) RETURNING id", "SELECT count(*) FROM b.t"})
+    void aQueuedWritesErrorIsNotLostWhenALaterStatementIsRetried(String later) {
+        Scenario scenario = new Scenario(1);
+        scenario.loaded = false;
+        Simulation sim = scenario.sim;
+        SqlGateways gateways = new SqlGateways(scenario);
+        gateways.run("CREATE TABLE a.doomed (id int PRIMARY KEY)");
+        SqlClient stale = SqlClient.patient(sim, gateways, "gateway-1");
+        SqlClient other = SqlClient.patient(sim, gateways, "gateway-2");
+        assertThat(stale.run("BEGIN").state()).isNull();
+
+        sim.network().cut((from, to) -> from.startsWith("controller-") && to.equals("gateway-1"));
+        assertThat(other.run("DROP TABLE a.doomed").state()).isNull();
+        sim.after(Duration.ofMillis(100), sim.network()::heal);
+
+        assertThat(stale.run("INSERT INTO a.doomed VALUES (1); " + later).state())
+                .isEqualTo("42P01");
+        assertThat(stale.run("SELECT 1").state()).isEqualTo("25P02");
+    }
+}
