@@ -18,7 +18,9 @@ import java.util.zip.ZipException;
 
 /** Writes a gzip file of a format version and then records, each after its length. Gzip's checksum covers it all. */
 final class RecordFile<T> implements Closeable {
-    private static final int VERSION = 1;
+    /** Version 1 has the records of format 2, which the codec still reads. */
+    private static final int VERSION = 2;
+
     private static final int END = -1;
     private static final int BUFFER_BYTES = 1 << 16;
 
@@ -41,8 +43,9 @@ final class RecordFile<T> implements Closeable {
         try (DataInputStream in = new DataInputStream(
                 new BufferedInputStream(new GZIPInputStream(Files.newInputStream(file), BUFFER_BYTES)))) {
             int version = in.readInt();
-            if (version != VERSION) {
-                throw new IOException(file + " has format " + version + ", and this build reads format " + VERSION);
+            if (version < 1 || version > VERSION) {
+                throw new IOException(
+                        file + " has format " + version + ", and this build reads formats up to " + VERSION);
             }
             for (int length = in.readInt(); length >= 0; length = in.readInt()) {
                 consumer.accept(codec.decode(in.readNBytes(length)));

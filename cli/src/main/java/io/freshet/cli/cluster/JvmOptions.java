@@ -1,5 +1,6 @@
 package io.freshet.cli.cluster;
 
+import io.freshet.core.Heap;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.NodeSpec;
@@ -11,6 +12,15 @@ import java.util.List;
 /** The JVM options of nodes that share one machine. {@code journal/launcher.md} has the measurements behind them. */
 final class JvmOptions {
     private static final long MIN_HEAP_MB = 128;
+    /** A row of the largest size is copied about 25 times on its way through a node. This is idle otherwise. */
+    private static final long REQUEST_ROOM_MB = 512;
+
+    /** What a JVM takes outside its heap, for code, threads and buffers. */
+    private static final long JVM_MB = 64;
+
+    /** The cache of what is on disk is outside the heap too, and an eighth of it. */
+    private static final double HEAP_WITH_CACHE = 1.125;
+
     /** Above this, references take twice the room. */
     private static final long MAX_HEAP_MB = 31_000;
 
@@ -40,7 +50,7 @@ final class JvmOptions {
                 ? whole
                 : whole.asRoomyAsFor(neighbours(node, config).size());
         List<String> options = new ArrayList<>(List.of(
-                "-Xmx" + heapMb + "m",
+                "-Xmx" + (heapMb + REQUEST_ROOM_MB) + "m",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:+UnlockDiagnosticVMOptions",
                 "-XX:-ReduceAllocationMerges", // It miscompiles: see journal/gateway.md.
@@ -65,15 +75,21 @@ final class JvmOptions {
                     .filter(option -> !option.isEmpty())
                     .forEach(options::add);
         }
+        // A heap that the operator has sized is planned for whole.
+        if (options.stream().filter(option -> option.startsWith("-Xmx")).count() == 1) {
+            options.addFirst("-D" + Heap.PROPERTY + "=" + heapMb);
+        }
         return options;
     }
 
-    /** The heaps' limits add up to the machine's memory. Each heap grows only as far as its node needs. */
+    /** The planned heaps add up to the machine's memory, less what the nodes take beside them. Each heap grows only as far as its node needs. */
     static long heapMb(NodeSpec node, ClusterConfig config, Machine machine) {
         List<NodeSpec> neighbours = neighbours(node, config);
         // Where a machine has only some of the nodes, its few workers can't be given half of it.
         int workers = config.runsInOneFolder() ? config.names(Role.WORKER).size() : WORKERS_FOR_A_FAIR_SHARE;
-        double memoryMb = machine.memoryMb() * (config.runsInOneFolder() ? 1 : HEAPS_PART_OF_MEMORY);
+        double memoryMb = config.runsInOneFolder()
+                ? (machine.memoryMb() - JVM_MB * neighbours.size()) / HEAP_WITH_CACHE
+                : machine.memoryMb() * HEAPS_PART_OF_MEMORY;
         double all = neighbours.stream()
                 .mapToDouble(each -> share(each.role(), workers, config))
                 .sum();

@@ -11,6 +11,7 @@ import io.freshet.consensus.storage.CheckpointLog;
 import io.freshet.consensus.storage.Ledger;
 import io.freshet.consensus.storage.LogEntry;
 import io.freshet.core.Check;
+import io.freshet.core.Heap;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.net.Calls;
@@ -36,7 +37,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Member<R> implements ReplicatedGroup<R> {
     private static final Logger LOG = LoggerFactory.getLogger(Member.class);
-    private static final long MOST_UNAPPLIED_BYTES = 32 << 20;
+    private static final long MOST_UNAPPLIED_BYTES = Heap.share(16, 32 << 20);
     private static final long MOST_UNWRITTEN_BYTES = 2L * MAX_COMMAND_BYTES;
 
     private enum Phase {

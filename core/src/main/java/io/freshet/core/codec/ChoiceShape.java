@@ -4,15 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import io.freshet.core.Check;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.Field;
 import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An enum, or a sealed interface over records and enums: a tag, and then the record if it is one. The tag is a hash of
- * the case's name, so cases can be added and reordered, but not renamed, without changing what stored bytes mean.
+ * An enum, or a sealed interface over records and enums: a tag, and then the record if it is one. The tag is the
+ * case's {@link Tag}. Reading also takes the hash of its name, which format 2 wrote.
  */
 final class ChoiceShape implements Shape {
-    private static final int TAG_MASK = (1 << 28) - 1;
+    private static final int HASH_MASK = (1 << 28) - 1;
 
     private record Case(long tag, Object key, @Nullable Shape body) {}
 
@@ -30,10 +32,11 @@ final class ChoiceShape implements Shape {
     private void addCases(Class<?> choice) {
         if (choice.isEnum()) {
             for (Object constant : choice.getEnumConstants()) {
-                add(choice.getSimpleName() + "." + ((Enum<?>) constant).name(), constant, null);
+                String name = ((Enum<?>) constant).name();
+                add(choice.getSimpleName() + "." + name, fieldOf(choice, name), constant, null);
             }
         } else if (choice.isRecord()) {
-            add(choice.getSimpleName(), choice, Shapes.of(choice));
+            add(choice.getSimpleName(), choice, choice, Shapes.of(choice));
         } else if (choice.isSealed()) {
             for (Class<?> subtype : choice.getPermittedSubclasses()) {
                 addCases(subtype);
@@ -43,10 +46,25 @@ final class ChoiceShape implements Shape {
         }
     }
 
-    private void add(String name, Object key, @Nullable Shape body) {
-        Case added = new Case(name.hashCode() & TAG_MASK, key, body);
+    private void add(String name, AnnotatedElement declared, Object key, @Nullable Shape body) {
+        Tag tag = declared.getAnnotation(Tag.class);
+        long hashed = (tag == null || tag.formerly().isEmpty() ? name : tag.formerly()).hashCode() & HASH_MASK;
+        Case added = new Case(tag == null ? hashed : tag.value(), key, body);
         if (byKey.put(key, added) == null) {
             Check.that(byTag.put(added.tag, added) == null, "two cases of %s share the tag of %s", type, name);
+            Check.that(
+                    tag == null || byTag.put(hashed, added) == null,
+                    "two cases of %s share the hash of %s",
+                    type,
+                    name);
+        }
+    }
+
+    private static Field fieldOf(Class<?> enumeration, String constant) {
+        try {
+            return enumeration.getField(constant);
+        } catch (NoSuchFieldException e) {
+            throw new IllegalStateException(e);
         }
     }
 

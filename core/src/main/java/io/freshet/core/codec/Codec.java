@@ -7,8 +7,9 @@ import java.nio.ByteBuffer;
  * {@code Set}, {@code Map} and their sorted forms, primitives, {@code String}, {@code byte[]}, {@code int[]} and
  * {@code long[]}, in any nesting. Only what is marked {@code @Nullable} may be null.
  *
- * <p>Old bytes stay readable when a case is added to an enum or a sealed interface, or a {@code @Nullable} field to the
- * end of a record. Any other change, a case's name included, needs a new version of the file or protocol.
+ * <p>Each case of an enum or a sealed interface has a {@link Tag}. Old bytes stay readable when a case is added, or a
+ * {@code @Nullable} field to the end of a record, and old readers skip such a field. Any other change needs a new version
+ * of the file or protocol.
  */
 public final class Codec<T> {
     private final Class<T> type;

@@ -46,6 +46,13 @@ final class Input {
         return result;
     }
 
+    void skip(long length) {
+        if (length < 0 || length > bytes.remaining()) {
+            throw new CodecException("a length of " + length + " runs past the end");
+        }
+        bytes.position(bytes.position() + (int) length);
+    }
+
     void enter() {
         if (++depth > MAX_DEPTH) {
             throw new CodecException("records are nested over " + MAX_DEPTH + " deep");

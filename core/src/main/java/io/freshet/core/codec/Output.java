@@ -47,6 +47,23 @@ final class Output {
         data[length++] = (byte) rest;
     }
 
+    int position() {
+        return length;
+    }
+
+    /** Puts a number in place of one byte that was written earlier. */
+    void replaceByte(int at, long value) {
+        int end = length;
+        int more = (Long.SIZE - 1 - Long.numberOfLeadingZeros(value | 1)) / 7;
+        data = ByteArrays.grow(data, end + MAX_VARINT_BYTES, end);
+        if (more > 0) {
+            System.arraycopy(data, at + 1, data, at + 1 + more, end - at - 1);
+        }
+        length = at;
+        writeUnsigned(value);
+        length = end + more;
+    }
+
     void writeSigned(long value) {
         writeUnsigned(value << 1 ^ value >> 63);
     }

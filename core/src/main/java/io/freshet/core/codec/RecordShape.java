@@ -7,7 +7,9 @@ import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** A record: the number of its fields, and then each in order. Missing trailing fields read as null if they may be. */
+/** A record: the number of its fields, and then each in order. The number is its version: a later one has more
+ * fields, which may all be null. So missing fields read as null, and those that the reader doesn't know are skipped.
+ */
 final class RecordShape implements Shape {
     private final Class<?> type;
     private final MethodHandle constructor;
@@ -68,9 +70,6 @@ final class RecordShape implements Shape {
     public Object read(Input in) {
         Shape[] shapes = fields();
         int written = in.readCount();
-        if (written > shapes.length) {
-            throw new CodecException(type.getSimpleName() + " has more fields than this version knows");
-        }
         in.enter();
         @Nullable Object[] values = new Object[shapes.length];
         for (int i = 0; i < shapes.length; i++) {
@@ -79,6 +78,9 @@ final class RecordShape implements Shape {
             } else if (!(shapes[i] instanceof Shapes.OrNull)) {
                 throw new CodecException(type.getSimpleName() + " lacks a field");
             }
+        }
+        for (int unknown = shapes.length; unknown < written; unknown++) {
+            Shapes.OrNull.skip(in);
         }
         in.leave();
         return construct(values);

@@ -172,19 +172,36 @@ final class Shapes {
         };
     }
 
-    /** A presence flag, and then the value if there is one. */
+    /**
+     * 0 for null, or else two more than the value's length and then the value, so that a reader that doesn't know the field
+     * can skip it. Format 2 wrote 1 and no length.
+     */
     record OrNull(Shape present) implements Shape {
+        private static final int NULL = 0;
+        private static final int UNMEASURED = 1;
+        private static final int MEASURED = 2;
+
+        static void skip(Input in) {
+            long mark = in.readUnsigned();
+            if (mark == UNMEASURED) {
+                throw new CodecException("a field that this version doesn't know has no length");
+            }
+            in.skip(mark == NULL ? 0 : mark - MEASURED);
+        }
+
         @Override
         public void write(@Nullable Object value, Output out) {
-            out.writeUnsigned(value == null ? 0 : 1);
+            int mark = out.position();
+            out.writeUnsigned(NULL);
             if (value != null) {
                 present.write(value, out);
+                out.replaceByte(mark, out.position() - mark - 1L + MEASURED);
             }
         }
 
         @Override
         public @Nullable Object read(Input in) {
-            return in.readUnsigned() == 0 ? null : present.read(in);
+            return in.readUnsigned() == NULL ? null : present.read(in);
         }
     }
 }

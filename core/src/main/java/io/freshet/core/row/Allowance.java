@@ -1,5 +1,6 @@
 package io.freshet.core.row;
 
+import io.freshet.core.Heap;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
@@ -19,7 +20,7 @@ public final class Allowance {
     static final int BIG_BYTES = 16 << 10;
 
     /** The least is enough for a few copies of the biggest row. */
-    private static final long SHARED_BYTES = Math.max(Runtime.getRuntime().maxMemory() / 4, 64L << 20);
+    private static final long SHARED_BYTES = Math.max(Heap.BYTES / 4, 64L << 20);
 
     /** Keeps every buffer within what an array can hold. */
     private static final long OWN_BYTES = Math.min(SHARED_BYTES, 1L << 30);

@@ -12,22 +12,30 @@ import java.util.Map;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
 import org.jspecify.annotations.Nullable;
 
 class CodecTest {
     sealed interface Tree {}
 
     enum Color implements Tree {
+        @Tag(1)
         RED
     }
 
+    @Tag(2)
     record Leaf(long number, @Nullable String label, Frontier frontier) implements Tree {}
 
+    @Tag(value = 3, formerly = "Fork")
     record Branch(List<Tree> children, Map<String, @Nullable Integer> weights) implements Tree {}
 
     record Before(int number) {}
 
     record After(int number, @Nullable String added) {}
+
+    record Befores(List<Before> all) {}
+
+    record Afters(List<After> all) {}
 
     private static final Codec<Tree> CODEC = Codec.of(Tree.class);
 
@@ -45,7 +53,25 @@ class CodecTest {
     @Example
     void keepsItsFormat() {
         assertThat(HexFormat.of().formatHex(Codec.of(After.class).encode(new After(-65, "a"))))
-                .isEqualTo("028101010161");
+                .isEqualTo("028101040161");
+        assertThat(HexFormat.of().formatHex(CODEC.encode(new Branch(List.of(Color.RED), Map.of()))))
+                .isEqualTo("0302010100");
+    }
+
+    @Example
+    void readsFormat2() {
+        assertThat(Codec.of(After.class).decode(HexFormat.of().parseHex("028101010161")))
+                .isEqualTo(new After(-65, "a"));
+        assertThat(CODEC.decode(HexFormat.of().parseHex("e2818601" + "0201" + "c696cc6b" + "00")))
+                .isEqualTo(new Branch(List.of(Color.RED), Map.of()));
+    }
+
+    @Property
+    void skipsAFieldThatItDoesNotKnow(@ForAll @IntRange(min = -1, max = 40_000) int length) {
+        After newer = new After(3, length < 0 ? null : "x".repeat(length));
+        byte[] bytes = Codec.of(Afters.class).encode(new Afters(List.of(newer, new After(4, "y"))));
+        assertThat(Codec.of(Befores.class).decode(bytes).all()).containsExactly(new Before(3), new Before(4));
+        assertThat(Codec.of(Afters.class).decode(bytes).all()).startsWith(newer);
     }
 
     @Example

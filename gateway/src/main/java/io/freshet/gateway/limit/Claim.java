@@ -1,5 +1,6 @@
 package io.freshet.gateway.limit;
 
+import io.freshet.core.Heap;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -11,7 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public final class Claim implements AutoCloseable {
     /** The most that all claims together may hold. */
-    public static final long SHARED_BYTES = Runtime.getRuntime().maxMemory() / 3;
+    public static final long SHARED_BYTES = Heap.BYTES / 3;
 
     private static final long FREE_BYTES = 256 << 10;
     private static final AtomicLong TAKEN = new AtomicLong();

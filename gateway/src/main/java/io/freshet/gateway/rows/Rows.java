@@ -1,5 +1,6 @@
 package io.freshet.gateway.rows;
 
+import io.freshet.core.Heap;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBatch;
@@ -17,8 +18,7 @@ import java.util.function.UnaryOperator;
 /** Filters, projects, cuts and gathers streams of rows. */
 public final class Rows {
     /** The most that one query may hold in memory to sort, group or join. */
-    public static final long MAX_QUERY_BYTES =
-            Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 8);
+    public static final long MAX_QUERY_BYTES = Heap.share(8, 1L << 30);
 
     private Rows() {}
 

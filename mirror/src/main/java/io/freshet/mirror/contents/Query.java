@@ -1,5 +1,6 @@
 package io.freshet.mirror.contents;
 
+import io.freshet.core.Heap;
 import io.freshet.core.SqlException;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
@@ -18,10 +19,10 @@ public record Query(Filter filter, Changes added, Changes removed) {
     private static final long MAX_INLINE_BYTES = 256 << 10;
 
     /** Big queries take turns with an eighth of the heap. Each copies its rows by key, as a sum, and as what passes. */
-    private static final int WORKING_KIB = (int) (Runtime.getRuntime().maxMemory() / 8 / 1024);
+    private static final int WORKING_KIB = (int) (Heap.BYTES / 8 / 1024);
 
     /** An answer from bags is streamed if it would take more of the heap than this. */
-    private static final long MAX_COLLECTED_BYTES = Runtime.getRuntime().maxMemory() / 64;
+    private static final long MAX_COLLECTED_BYTES = Heap.BYTES / 64;
 
     private static final int COPIES = 3;
     private static final Semaphore WORKING_MEMORY = new Semaphore(WORKING_KIB);

@@ -79,7 +79,7 @@ final class CapturedTables {
     }
 
     Checkpoint checkpoint() {
-        DatabaseImage image = new DatabaseImage(database, DatabaseImage.Purpose.CHECKPOINT);
+        DatabaseImage image = new DatabaseImage(database, DatabaseImage.Purpose.CHECKPOINT).after(window.tail());
         Deque<byte[]> preface = new ArrayDeque<>(List.of(Preface.CODEC.encode(new Preface.V1(standing()))));
         return new Checkpoint() {
             @Override
@@ -128,6 +128,7 @@ final class CapturedTables {
             @Override
             public void finish() {
                 install(loader.finish(), Check.notNull(standing, "the checkpoint's preface"));
+                window.restore(loader.tail());
             }
         };
     }

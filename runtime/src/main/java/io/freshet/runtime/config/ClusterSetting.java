@@ -1,5 +1,6 @@
 package io.freshet.runtime.config;
 
+import io.freshet.core.Heap;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -29,7 +30,7 @@ public final class ClusterSetting<T> {
     private static final Map<String, ClusterSetting<?>> BY_NAME = new TreeMap<>();
     private static final long MB = 1 << 20;
     private static final long ANY = Long.MAX_VALUE;
-    private static final long HEAP = Runtime.getRuntime().maxMemory();
+    private static final long HEAP = Heap.BYTES;
     private static final int CORES = Runtime.getRuntime().availableProcessors();
 
     public static final ClusterSetting<String> PASSWORD = text("password");
@@ -50,7 +51,8 @@ public final class ClusterSetting<T> {
     public static final ClusterSetting<Duration> CONSENSUS_FAILURE_TIMEOUT =
             time("consensus.failure_timeout_ms", "ms", 350, 100);
     public static final ClusterSetting<Long> CONSENSUS_CHECKPOINT_BYTES = bytes("consensus.checkpoint_bytes", 64 * MB);
-    public static final ClusterSetting<Long> CONSENSUS_MEMORY_BYTES = bytes("consensus.memory_bytes", 24 * MB);
+    public static final ClusterSetting<Long> CONSENSUS_MEMORY_BYTES =
+            bytes("consensus.memory_bytes", Heap.share(8, 24 * MB));
     public static final ClusterSetting<Long> CONSENSUS_DISK_RESERVE_BYTES =
             bytes("consensus.disk_reserve_bytes", 256 * MB);
 

@@ -19,7 +19,7 @@ import javax.crypto.spec.SecretKeySpec;
  * secret never travels and a recorded proof is of no use.
  */
 final class Handshake {
-    static final int VERSION = 1;
+    static final int VERSION = 2;
     static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     private static final String ALGORITHM = "HmacSHA256";

@@ -1,6 +1,7 @@
 package io.freshet.runtime.real;
 
 import io.freshet.core.Hashing;
+import io.freshet.core.Heap;
 import io.freshet.core.storage.DiskMap.SavedFile;
 import io.freshet.runtime.disk.DiskException;
 import java.io.IOException;
@@ -169,7 +170,7 @@ final class RocksMaps {
 
     /** Changes arrive as whole sorted files, so there is no write buffer and no log to tune. */
     private static Options newOptions() {
-        long cacheBytes = Math.max(MIN_CACHE_BYTES, Runtime.getRuntime().maxMemory() / HEAP_PER_CACHE_BYTE);
+        long cacheBytes = Math.max(MIN_CACHE_BYTES, Heap.BYTES / HEAP_PER_CACHE_BYTE);
         BlockBasedTableConfig tables = new BlockBasedTableConfig()
                 .setBlockCache(new LRUCache(cacheBytes, 2))
                 .setFilterPolicy(new BloomFilter(BLOOM_BITS_PER_KEY))

@@ -1,5 +1,6 @@
 package io.freshet.source.execute;
 
+import io.freshet.core.Heap;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.source.state.Database;
@@ -14,7 +15,7 @@ public record ExecutionContext(
         Database database, RecentWrites recentWrites, IndexAdvisor advisor, long maxTransactionBytes) {
 
     /** A transaction's writes spill to disk, but the rows that a statement returns wait on the heap. */
-    private static final long MAX_RETURNED_BYTES = Runtime.getRuntime().maxMemory() / 5;
+    private static final long MAX_RETURNED_BYTES = Heap.BYTES / 5;
 
     void checkWritten(long bytes) {
         check(bytes, maxTransactionBytes, "the transaction writes");

@@ -6,6 +6,7 @@ import io.freshet.runtime.config.ClusterSetting;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The latest entries of the log, in memory. It belongs to one loop. */
@@ -46,6 +47,29 @@ public final class EntryWindow {
         bytes = 0;
         base = point;
         last = point;
+    }
+
+    /** The latest entries, as a checkpoint keeps them. */
+    public record Tail(LogPoint base, List<CommittedEntry> entries) {}
+
+    /** The entries of the last few seconds, which replicas may not have synced yet. */
+    public Tail tail() {
+        int start = entries.size();
+        long now = env.nanoTime();
+        for (long size = 0;
+                start > first && size < maxBytes / 2 && now - held(start - 1).addedNanos() < MAX_AGE_NANOS; ) {
+            size += held(--start).entry().byteSize();
+        }
+        return new Tail(
+                start == first ? base : held(start - 1).entry().point(),
+                IntStream.range(start, entries.size())
+                        .mapToObj(index -> held(index).entry())
+                        .toList());
+    }
+
+    public void restore(Tail tail) {
+        reset(tail.base());
+        tail.entries().forEach(this::add);
     }
 
     /** The point after the latest entry. */

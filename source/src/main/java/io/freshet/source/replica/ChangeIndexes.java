@@ -1,5 +1,6 @@
 package io.freshet.source.replica;
 
+import io.freshet.core.Heap;
 import io.freshet.core.KeyRange;
 import io.freshet.source.log.Changes;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -12,8 +13,7 @@ import java.util.Arrays;
  */
 final class ChangeIndexes {
     /** How much of the log stays indexed. The ranges of a run that is catching up may be many seconds apart. */
-    private static final long KEPT_BYTES =
-            Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 16);
+    private static final long KEPT_BYTES = Heap.share(16, 128 << 20);
     /** What an entry takes here beside its changes. */
     private static final int OVERHEAD_BYTES = 100;
 

@@ -35,6 +35,7 @@ final class Checkpoints {
     private long savedSequence;
 
     private long logBytesAtLast;
+    private long logBytesAtSync;
     private @Nullable Writer writer;
 
     Checkpoints(Env env, Storage storage, ReplicaLog log) {
@@ -68,6 +69,11 @@ final class Checkpoints {
 
     /** Trims the log, and starts a checkpoint if that needs one or the log has grown by the size of the last. */
     void keepUp(Database database) {
+        // After a loss of power the primary has only its last few seconds to make up for what was not synced.
+        if (log.bytesAdded() > logBytesAtSync) {
+            logBytesAtSync = log.bytesAdded();
+            log.sync(() -> {});
+        }
         ReplicaLog.Mark start = retention.firstWanted(database.point().sequence());
         boolean inTheWay = start.sequence() > savedSequence;
         if (savedSequence != NO_CHECKPOINT) {

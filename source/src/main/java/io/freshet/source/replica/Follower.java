@@ -2,6 +2,7 @@ package io.freshet.source.replica;
 
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.core.Check;
+import io.freshet.core.Heap;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import io.freshet.runtime.net.Link;
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Follower {
     private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
-    private static final long MAX_DISK_BACKLOG_BYTES = 32 << 20;
+    private static final long MAX_DISK_BACKLOG_BYTES = Heap.share(16, 32 << 20);
     private static final Duration RELAY_RETRY = Duration.ofSeconds(5);
     private static final Duration PEER_SILENCE = Duration.ofSeconds(1);
 

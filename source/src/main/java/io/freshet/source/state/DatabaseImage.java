@@ -2,6 +2,8 @@ package io.freshet.source.state;
 
 import io.freshet.consensus.Checkpoint;
 import io.freshet.core.storage.DiskMap;
+import io.freshet.source.log.CommittedEntry;
+import io.freshet.source.log.EntryWindow;
 import io.freshet.source.log.LogEntry;
 import io.freshet.source.log.LogPoint;
 import io.freshet.storage.MapPiece;
@@ -21,7 +23,7 @@ public final class DatabaseImage implements Checkpoint {
     private final Purpose purpose;
     private final List<DiskMap> maps = new ArrayList<>();
     private final Deque<Part> parts = new ArrayDeque<>();
-    private ImagePiece.@Nullable Header header;
+    private final Deque<ImagePiece> first = new ArrayDeque<>();
 
     /** Who will read an image. */
     public enum Purpose {
@@ -48,14 +50,30 @@ public final class DatabaseImage implements Checkpoint {
             staged.add(new ImagePiece.StagedHeader(tableId, overlay.hidesTable(), overlay.addedRows()));
             add(new ImagePiece.Staged(tableId), overlay.entries);
         });
-        header = new ImagePiece.Header(
+        first.add(new ImagePiece.Header(
                 ImagePiece.VERSION,
                 point,
                 tables,
                 database.firstPiece(),
                 staged,
                 database.receipts().all(),
-                database.receipts().fates().image());
+                database.receipts().fates().image()));
+    }
+
+    /** Adds the entries that led up to it, so that a voter which starts from it can still feed a replica that lacks them. */
+    public DatabaseImage after(EntryWindow.Tail tail) {
+        List<CommittedEntry> part = new ArrayList<>();
+        long bytes = 0;
+        for (CommittedEntry entry : tail.entries()) {
+            part.add(entry);
+            bytes += entry.byteSize();
+            if (bytes >= MapPieces.PIECE_BYTES || entry.point().equals(point)) {
+                first.add(new ImagePiece.Recent(new EntryWindow.Tail(tail.base(), List.copyOf(part))));
+                part.clear();
+                bytes = 0;
+            }
+        }
+        return this;
     }
 
     public LogPoint point() {
@@ -69,8 +87,7 @@ public final class DatabaseImage implements Checkpoint {
 
     @Override
     public byte @Nullable [] nextPiece() {
-        ImagePiece next = header;
-        header = null;
+        ImagePiece next = first.poll();
         while (next == null && !parts.isEmpty()) {
             MapPiece piece = parts.getFirst().pieces().next();
             if (piece == null) {

@@ -4,14 +4,19 @@ import io.freshet.consensus.Restore;
 import io.freshet.core.Check;
 import io.freshet.core.storage.DiskMap;
 import io.freshet.core.storage.RowMapView;
+import io.freshet.source.log.CommittedEntry;
+import io.freshet.source.log.EntryWindow;
 import io.freshet.source.log.LogEntry;
+import io.freshet.source.log.LogPoint;
 import io.freshet.storage.MapOwner;
 import io.freshet.storage.MapPiece;
 import io.freshet.storage.SpillingMap;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 public final class DatabaseLoader implements MapOwner {
     private final Database.Use use;
     private final Map<ImagePiece.MapName, SpillingMap> maps = new LinkedHashMap<>();
+    private final List<CommittedEntry> recent = new ArrayList<>();
+    private @Nullable LogPoint recentBase;
     private List<DiskMap> onDisk = List.of();
     private ImagePiece.@Nullable Header header;
 
@@ -41,6 +48,10 @@ public final class DatabaseLoader implements MapOwner {
                         first.version());
                 header = first;
             }
+            case ImagePiece.Recent(EntryWindow.Tail part) -> {
+                recentBase = part.base();
+                recent.addAll(part.entries());
+            }
             case ImagePiece.OfMap(ImagePiece.MapName name, MapPiece part) ->
                 map(name).load(part, onDisk);
             case ImagePiece.Rows(long tableId, boolean staged, byte[] entries) ->
@@ -55,7 +66,7 @@ public final class DatabaseLoader implements MapOwner {
     }
 
     /** This loader as the end of a checkpoint, which hands on the database when it has finished. */
-    public Restore then(Consumer<Database> install) {
+    public Restore then(BiConsumer<Database, EntryWindow.Tail> install) {
         DatabaseLoader loader = this;
         return new Restore() {
             @Override
@@ -75,9 +86,17 @@ public final class DatabaseLoader implements MapOwner {
 
             @Override
             public void finish() {
-                install.accept(loader.finish());
+                install.accept(loader.finish(), loader.tail());
             }
         };
+    }
+
+    /** The entries that led up to the database, if the image has any. */
+    public EntryWindow.Tail tail() {
+        return new EntryWindow.Tail(
+                Objects.requireNonNullElse(
+                        recentBase, Check.notNull(header, "the image's header").point()),
+                recent);
     }
 
     /** The database, once every piece has been given. Some of its indexes may be yet to be built. */

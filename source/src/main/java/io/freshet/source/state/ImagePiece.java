@@ -3,6 +3,7 @@ package io.freshet.source.state;
 import io.freshet.consensus.write.Fates;
 import io.freshet.core.codec.Codec;
 import io.freshet.plan.TableDef;
+import io.freshet.source.log.EntryWindow;
 import io.freshet.source.log.LogEntry;
 import io.freshet.source.log.LogPoint;
 import io.freshet.storage.MapPiece;
@@ -27,6 +28,9 @@ sealed interface ImagePiece {
             List<Receipts.Issued> receipts,
             Fates.@Nullable Image fates)
             implements ImagePiece {}
+
+    /** Some of the entries that led up to the image, and the point before the first of them all. */
+    record Recent(EntryWindow.Tail part) implements ImagePiece {}
 
     record OfMap(MapName map, MapPiece piece) implements ImagePiece {}
 

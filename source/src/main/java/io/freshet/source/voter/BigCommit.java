@@ -112,9 +112,11 @@ final class BigCommit {
 
     private void proposePiece() {
         long[] emptied = proposed++ == 0 ? job.workspace().emptiedTables() : new long[0];
-        inFlight++;
+        // A piece with a long row counts for several.
+        int weight = Math.max(1, piece.length() / PIECE_BYTES);
+        inFlight += weight;
         proposer.propose(new LogEntry.Piece(emptied, piece.toBytes()), () -> {
-            inFlight--;
+            inFlight -= weight;
             onWorkToDo.run();
         });
         piece.clear();

@@ -1,6 +1,7 @@
 package io.freshet.source.voter;
 
 import io.freshet.consensus.ReplicatedGroup;
+import io.freshet.core.Heap;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterSetting;
@@ -24,7 +25,7 @@ import java.util.function.LongConsumer;
  */
 final class Proposer {
     private static final int MAX_BATCH_BYTES = 1 << 20;
-    private static final long MAX_BACKLOG_BYTES = 16 << 20;
+    private static final long MAX_BACKLOG_BYTES = Heap.share(32, 16 << 20);
 
     private final Env env;
     private final ReplicatedGroup<LogPoint> group;

@@ -3,6 +3,7 @@ package io.freshet.source.voter;
 import io.freshet.consensus.write.Fate;
 import io.freshet.consensus.write.Stamp;
 import io.freshet.consensus.write.TransactionId;
+import io.freshet.core.Heap;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.plan.TableDef;
@@ -42,7 +43,7 @@ final class Scheduler {
             SqlState.STATEMENT_COMPLETION_UNKNOWN,
             "the source's primary changed, and it is unknown whether the transaction was committed");
 
-    private static final long MAX_WAITING_BYTES = Runtime.getRuntime().maxMemory() / 32;
+    private static final long MAX_WAITING_BYTES = Heap.BYTES / 32;
     private static final Duration ROOM_POLL = Duration.ofMillis(2);
 
     private final Env env;

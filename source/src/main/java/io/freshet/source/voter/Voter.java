@@ -75,7 +75,8 @@ public final class Voter implements StateMachine<LogPoint> {
     @Override
     public Checkpoint checkpoint() {
         DatabaseImage.Purpose purpose = DatabaseImage.Purpose.CHECKPOINT;
-        return primary == null ? new DatabaseImage(database, purpose) : primary.committedImage(purpose);
+        return (primary == null ? new DatabaseImage(database, purpose) : primary.committedImage(purpose))
+                .after(window.tail());
     }
 
     @Override
@@ -89,7 +90,8 @@ public final class Voter implements StateMachine<LogPoint> {
     @Override
     public Restore restore() {
         // The old tables go first, so that the heap need not hold both.
-        install(emptyDatabase(env));
+        database = emptyDatabase(env);
+        window.reset(database.point());
         return new DatabaseLoader(Database.Use.VOTER).then(this::install);
     }
 
@@ -108,9 +110,9 @@ public final class Voter implements StateMachine<LogPoint> {
         return new Database(Database.Use.VOTER, LogPoint.origin(env.config()));
     }
 
-    private void install(Database restored) {
+    private void install(Database restored, EntryWindow.Tail tail) {
         database = restored;
-        window.reset(restored.point());
+        window.restore(tail);
         housekeeper.wake();
     }
 

@@ -1,5 +1,6 @@
 package io.freshet.store.publish;
 
+import io.freshet.core.Heap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -8,8 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a run has computed for one shard and the shard may still lack. A standby keeps it too, to take over with. */
 final class Backlog {
-    private static final long MAX_BYTES =
-            Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 64);
+    private static final long MAX_BYTES = Heap.share(64, 64 << 20);
     private static final long STEP_BYTES = 4 << 10;
 
     private final Deque<Entry> steps = new ArrayDeque<>();

@@ -1,0 +1,20 @@
+package io.freshet.core;
+
+/**
+ * The memory that a node plans for. Every cache, queue, history and table takes a share of it, and spills, forgets or
+ * slows its producer beyond that. A launcher gives the JVM more, as room for the copies of one request of the largest size.
+ */
+public final class Heap {
+    /** The system property with the planned megabytes. Without it, the plan is the whole heap. */
+    public static final String PROPERTY = "freshet.heap_mb";
+
+    public static final long BYTES =
+            Math.min(Runtime.getRuntime().maxMemory(), Long.getLong(PROPERTY, Integer.MAX_VALUE) << 20);
+
+    private Heap() {}
+
+    /** One of so many equal parts, for something that gains nothing from more than {@code most}. */
+    public static long share(int parts, long most) {
+        return Math.min(BYTES / parts, most);
+    }
+}
