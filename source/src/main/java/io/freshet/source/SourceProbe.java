@@ -44,6 +44,11 @@ public interface SourceProbe {
         return null;
     }
 
+    /** Whether a hold makes the source's commits wait, and not only their acknowledgements. */
+    default boolean holdStopsCommits() {
+        return false;
+    }
+
     /** Disconnects for good. No callback runs after this. */
     void close();
 

@@ -52,6 +52,7 @@ final class Attempt {
     private final Env env;
     private final List<Wave> waves;
     private final Duration confirmPatience;
+    private final boolean resting;
     private final Listener listener;
     private final Map<Source, SourceProbe.Attempt> parts = new LinkedHashMap<>();
     private final Map<Source, Long> positions = new LinkedHashMap<>();
@@ -63,7 +64,9 @@ final class Attempt {
     private boolean settled;
     private boolean blockedWriters;
 
-    Attempt(Env env, List<Wave> waves, Duration confirmPatience, Listener listener) {
+    /** @param resting whether sources whose commits a hold would stop are only to be read */
+    Attempt(Env env, List<Wave> waves, Duration confirmPatience, boolean resting, Listener listener) {
+        this.resting = resting;
         this.env = env;
         this.waves = new ArrayList<>(waves);
         this.confirmPatience = confirmPatience;
@@ -83,13 +86,16 @@ final class Attempt {
                 .multipliedBy(2);
         long askedAt = env.nanoTime();
         for (Source source : wave.sources()) {
-            parts.put(source, source.probe().begin(hold, position -> {
-                source.answered(Duration.ofNanos(env.nanoTime() - askedAt));
-                positions.put(source, position);
-                if (positions.keySet().containsAll(wave.sources())) {
-                    endWave();
-                }
-            }));
+            parts.put(
+                    source,
+                    source.probe()
+                            .begin(resting && source.probe().holdStopsCommits() ? Duration.ZERO : hold, position -> {
+                                source.answered(Duration.ofNanos(env.nanoTime() - askedAt));
+                                positions.put(source, position);
+                                if (positions.keySet().containsAll(wave.sources())) {
+                                    endWave();
+                                }
+                            }));
         }
         await(wave.sources().isEmpty() ? Duration.ZERO : wave.patience(), this::endWave);
     }
@@ -150,6 +156,7 @@ final class Attempt {
     /** Reading twice succeeds by luck, so it is worth repeating as long as that delays nobody's commits. */
     private boolean isCheapAndDoubtful() {
         return parts.size() > 1
+                && !resting
                 && deferred.size() == parts.size()
                 && deferred.values().stream().noneMatch(Verdict.Deferred::held)
                 && deferred.values().stream().anyMatch(Verdict.Deferred::doubtful);

@@ -42,12 +42,12 @@ public final class MomentFinder {
     private static final int TRIES = 12;
 
     /**
-     * A hold on PostgreSQL stops its commits, so the next waits this many times as long as the last took. Back to back,
-     * holds make a backlog, whose commits then take longer to drain for each hold.
+     * A hold on PostgreSQL stops its commits, so the next waits this many times as long as the last took. That is the
+     * share of its time that a primary loses. Attempts go on meanwhile without it, for the views over one source.
      */
-    private static final int REST_FOR_A_HOLD = 5;
+    private static final int REST_FOR_A_HOLD = 40;
 
-    private static final long LONGEST_REST_MICROS = 160_000;
+    private static final long LONGEST_REST_MICROS = 400_000;
 
     private static final Duration CONFIRM_PATIENCE = Duration.ofMillis(30);
     /** In a patient attempt, how long the prompt sources may take. */
@@ -69,6 +69,7 @@ public final class MomentFinder {
     /** The kinds of attempt that are under way: a pace, or a silent source. There is one of each at a time. */
     private final Set<Object> running = new HashSet<>();
 
+    private final Map<Object, Long> restUntilMicros = new HashMap<>();
     private final List<Request> requests = new ArrayList<>();
     private final Map<String, Long> loggedAt = new HashMap<>();
     private final Pacing pacing;
@@ -280,15 +281,15 @@ public final class MomentFinder {
 
             @Override
             public void onSettled(boolean blockedWriters) {
+                long now = tickMicros.getAsLong();
                 if (blockedWriters) {
-                    long rest = Math.min(REST_FOR_A_HOLD * (tickMicros.getAsLong() - startedAt), LONGEST_REST_MICROS);
-                    env.schedule(Duration.ofNanos(rest * 1000), () -> running.remove(kind));
-                } else {
-                    running.remove(kind);
+                    restUntilMicros.put(kind, now + Math.min(REST_FOR_A_HOLD * (now - startedAt), LONGEST_REST_MICROS));
                 }
+                running.remove(kind);
             }
         };
-        new Attempt(env, waves, confirmPatience, listener).start();
+        restUntilMicros.values().removeIf(until -> until <= startedAt);
+        new Attempt(env, waves, confirmPatience, restUntilMicros.containsKey(kind), listener).start();
     }
 
     /** Time is read at the moment's instant and never goes back, so it orders moments as their positions do. */

@@ -130,6 +130,11 @@ public final class PostgresProbe implements SourceProbe {
     }
 
     @Override
+    public boolean holdStopsCommits() {
+        return hasHold();
+    }
+
+    @Override
     public void close() {
         ticker.cancel();
         capture.close();
