@@ -64,6 +64,11 @@ public record TableDef(
         return upstream == null ? place : upstream.columnIds().get(place);
     }
 
+    /** See {@link Upstream#copiedAt}. */
+    public long copiedAt() {
+        return upstream == null ? 0 : upstream.copiedAt();
+    }
+
     public Upstream.Heirs heirs() {
         return upstream == null ? Upstream.Heirs.NONE : upstream.heirs();
     }

@@ -9,9 +9,10 @@ import java.util.List;
  * @param relation the same for all its copies. Grants and views belong to it, so they outlast a copy.
  * @param columnIds the identity of the column at each place
  * @param retypes how often a column has changed its type and kept its values
- * @param copiedAt the position from which the copy is whole, or {@link #COPYING}; 0 if its rows came as logged changes
+ * @param copiedAt the position from which the copy is whole, or {@link #COPYING}; 0 if it was in the first snapshot
+ * @param replaces whether there was a whole copy before, from which no logged change leads to this one
  */
-public record Upstream(long relation, List<Long> columnIds, int retypes, long copiedAt, Heirs heirs) {
+public record Upstream(long relation, List<Long> columnIds, int retypes, long copiedAt, boolean replaces, Heirs heirs) {
     public static final long COPYING = Long.MAX_VALUE;
 
     /**
@@ -35,10 +36,10 @@ public record Upstream(long relation, List<Long> columnIds, int retypes, long co
     }
 
     public Upstream copied(long position) {
-        return new Upstream(relation, columnIds, retypes, position, heirs);
+        return new Upstream(relation, columnIds, retypes, position, replaces, heirs);
     }
 
     public Upstream with(Heirs others) {
-        return new Upstream(relation, columnIds, retypes, copiedAt, others);
+        return new Upstream(relation, columnIds, retypes, copiedAt, replaces, others);
     }
 }

@@ -1,5 +1,6 @@
 package io.freshet.gateway.cluster;
 
+import io.freshet.core.KeyRange;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBatch;
@@ -8,12 +9,16 @@ import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.async.Signal;
 import io.freshet.gateway.rows.RowSource;
+import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
+import io.freshet.source.Selection;
 import io.freshet.source.SourceReader;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +49,27 @@ public final class ReplicaRows<T> implements RowSource, SourceReader.Sink<T> {
         this.start = start;
         this.toRows = toRows;
         this.notKeptMessage = notKeptMessage;
+    }
+
+    /** Some columns of a table's rows as they were at a position. */
+    public static RowSource ofTable(
+            Cluster cluster,
+            TableDef table,
+            int[] columns,
+            long position,
+            UnaryOperator<RowBatch> toRows,
+            String notKeptMessage) {
+        Selection selection = new Selection(List.of(Selection.TableColumns.of(table, columns)), new KeyRange(0, 1));
+        return new ReplicaRows<SourceReader.TableRows>(
+                cluster.env(),
+                sink -> {
+                    SourceReader.RowStream stream =
+                            cluster.reader(table.source()).open(selection);
+                    stream.snapshot(position, sink);
+                    return stream;
+                },
+                chunk -> toRows.apply(chunk.rows()),
+                notKeptMessage);
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.freshet.gateway.query;
 
-import io.freshet.core.KeyRange;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -23,8 +22,6 @@ import io.freshet.plan.FollowedTables;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Top;
 import io.freshet.source.Operation;
-import io.freshet.source.Selection;
-import io.freshet.source.SourceReader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -194,17 +191,12 @@ final class InputReader {
     private RowSource readReplica(Input.Table input, Moment moment) {
         TableDef table = input.scan().table();
         int width = table.columns().size();
-        Selection selection =
-                new Selection(List.of(Selection.TableColumns.of(table, input.columns())), new KeyRange(0, 1));
-        RowSource rows = new ReplicaRows<SourceReader.TableRows>(
-                cluster.env(),
-                sink -> {
-                    SourceReader.RowStream stream =
-                            cluster.reader(table.source()).open(selection);
-                    stream.snapshot(moment.frontier().position(table.source()), sink);
-                    return stream;
-                },
-                chunk -> widen(chunk.rows(), input.columns(), width),
+        RowSource rows = ReplicaRows.ofTable(
+                cluster,
+                table,
+                input.columns(),
+                moment.frontier().position(table.source()),
+                chunk -> widen(chunk, input.columns(), width),
                 "source \"" + table.source() + "\" no longer keeps this transaction's moment");
         return Rows.filter(rows, width, input.filter(), bindings);
     }

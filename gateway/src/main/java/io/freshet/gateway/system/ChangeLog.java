@@ -10,7 +10,9 @@ import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.auth.User;
+import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.cluster.ReplicaRows;
+import io.freshet.gateway.rows.Concatenation;
 import io.freshet.gateway.rows.JsonRows;
 import io.freshet.gateway.rows.RowSource;
 import io.freshet.plan.Catalog;
@@ -18,11 +20,15 @@ import io.freshet.plan.ColumnDef;
 import io.freshet.plan.Padding;
 import io.freshet.plan.TableDef;
 import io.freshet.source.SourceReader.LoggedChange;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One read of {@code freshet.changes(source, after, upto)}. It streams, so a long range needs no memory. */
@@ -77,20 +83,88 @@ final class ChangeLog {
                         .noneMatch(table -> table.source().equals(source) && user.mayRead(catalog, table.id()))) {
             throw User.denied("for the changes of source " + source);
         }
-        return caller.cluster().summary(job, source).thenApply(summary -> {
+        Cluster cluster = caller.cluster();
+        return cluster.summary(job, source).thenCompose(summary -> {
             long head = summary.orElseThrow(() -> new SqlException(
                             SqlState.CANNOT_CONNECT_NOW, "the primary of source \"" + source + "\" does not answer"))
                     .head();
-            long upto = Math.min(head, arguments.get(2).word());
-            if (upto <= after) {
-                return RowSource.of(List.of());
-            }
-            return new ReplicaRows<List<LoggedChange>>(
-                    caller.cluster().env(),
-                    sink -> caller.cluster().reader(source).log(after, upto, sink),
-                    new ChangeLog(catalog, table -> user.mayRead(catalog, table))::rows,
-                    "source \"" + source + "\" no longer keeps the changes after position " + after);
+            // It must know of every table that had been copied by the head.
+            CompletableFuture<Catalog> current = catalog.followed(source).isPresent()
+                    ? job.await(cluster.controller().refreshCatalog())
+                    : CompletableFuture.completedFuture(catalog);
+            return current.thenApply(known -> new ChangeLog(known, table -> user.mayRead(known, table))
+                    .read(
+                            cluster,
+                            source,
+                            after,
+                            Math.min(head, arguments.get(2).word())));
         });
+    }
+
+    /** A table of PostgreSQL's that came late has no logged change for its first rows, so they are read from it. */
+    private RowSource read(Cluster cluster, String source, long after, long upto) {
+        if (upto <= after) {
+            return RowSource.of(List.of());
+        }
+        String notKept = "source \"" + source + "\" no longer keeps the changes after position " + after;
+        List<TableDef> late = catalog.tablesOf(source).stream()
+                .filter(table -> table.copiedAt() > after && readable.test(table.id()))
+                .sorted(Comparator.comparingLong(TableDef::copiedAt))
+                .toList();
+        List<RowSource> parts = new ArrayList<>();
+        long from = after;
+        for (TableDef table : late) {
+            if (table.upstream() != null && table.upstream().replaces()) {
+                throw new SqlException(
+                        SqlState.SNAPSHOT_TOO_OLD,
+                        notKept + ", because table " + table.qualifiedName()
+                                + " has been copied afresh since: read the tables again");
+            }
+            if (table.copiedAt() <= upto) {
+                parts.add(logged(cluster, source, from, table.copiedAt(), notKept));
+                parts.add(firstRows(cluster, table, notKept));
+                from = table.copiedAt();
+            }
+        }
+        parts.add(logged(cluster, source, from, upto, notKept));
+        return new Concatenation(parts);
+    }
+
+    private RowSource logged(Cluster cluster, String source, long after, long upto, String notKept) {
+        return upto <= after
+                ? RowSource.of(List.of())
+                : new ReplicaRows<List<LoggedChange>>(
+                        cluster.env(),
+                        sink -> cluster.reader(source).log(after, upto, sink),
+                        changes -> rows(changes.stream()
+                                .filter(change -> change.position()
+                                        > catalog.table(change.table().id())
+                                                .map(TableDef::copiedAt)
+                                                .orElse(0L))
+                                .toList()),
+                        notKept);
+    }
+
+    private RowSource firstRows(Cluster cluster, TableDef table, String notKept) {
+        return ReplicaRows.ofTable(
+                cluster,
+                table,
+                IntStream.range(0, table.columns().size()).toArray(),
+                table.copiedAt(),
+                batch -> {
+                    List<LoggedChange> inserts = new ArrayList<>();
+                    for (RowBatch.Cursor row = batch.cursor(); row.next(); ) {
+                        inserts.addAll(Collections.nCopies(
+                                (int) row.diff(),
+                                new LoggedChange(
+                                        table.copiedAt(),
+                                        table,
+                                        null,
+                                        Slice.of(row).toBytes())));
+                    }
+                    return rows(inserts);
+                },
+                notKept);
     }
 
     private RowBatch rows(List<LoggedChange> changes) {

@@ -162,7 +162,8 @@ public final class Schema {
                 before.relation(),
                 ids,
                 retypes,
-                before.upstream() == null ? 0 : before.upstream().copiedAt(),
+                before.copiedAt(),
+                before.upstream() != null && before.upstream().replaces(),
                 before.heirs());
         TableDef altered = new TableDef(
                 before.id(), before.source(), name, columns, before.primaryKey(), backfill, next.dropped(), upstream);
@@ -188,7 +189,13 @@ public final class Schema {
                         ids,
                         0,
                         Upstream.COPYING,
+                        before != null && wasEverWhole(before),
                         Upstream.Heirs.NONE));
+    }
+
+    private static boolean wasEverWhole(TableDef table) {
+        Upstream upstream = table.upstream();
+        return upstream == null || upstream.replaces() || upstream.copiedAt() != Upstream.COPYING;
     }
 
     /** The same again for a table that has left the publication and come back. A restore may give its oid to another. */
