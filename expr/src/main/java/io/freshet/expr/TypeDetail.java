@@ -1,6 +1,9 @@
 package io.freshet.expr;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** What the values of a type mean, beyond what its kind and modifier say. */
 public sealed interface TypeDetail {
@@ -11,10 +14,40 @@ public sealed interface TypeDetail {
         String name();
     }
 
-    /** @param labels in their order */
-    record Enumeration(String schema, String name, List<String> labels) implements Named {
+    /**
+     * An enum. Two databases' enums are the same type if they look the same.
+     *
+     * @param labels in their order
+     * @param ids of the labels in their database, which outlast their renaming
+     */
+    record Enumeration(String schema, String name, List<String> labels, List<Long> ids) implements Named {
         public Enumeration {
             labels = List.copyOf(labels);
+            ids = List.copyOf(ids);
+        }
+
+        /** Whether that is this very enum at another time. */
+        public boolean isVersionOf(@Nullable TypeDetail other) {
+            return other instanceof Enumeration that && !Collections.disjoint(ids, that.ids);
+        }
+
+        /** What one of this version's labels is called in a later one. Any other text is left as it is. */
+        public String labelIn(Enumeration later, String label) {
+            int place = labels.contains(label) ? later.ids.indexOf(ids.get(labels.indexOf(label))) : -1;
+            return place < 0 ? label : later.labels.get(place);
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Enumeration that
+                    && schema.equals(that.schema)
+                    && name.equals(that.name)
+                    && labels.equals(that.labels);
+        }
+
+        @Override
+        public int hashCode() {
+            return Objects.hash(schema, name, labels);
         }
     }
 

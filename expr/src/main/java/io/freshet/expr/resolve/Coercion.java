@@ -9,7 +9,6 @@ import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeKind;
 import io.freshet.expr.eval.Evaluator;
 import io.freshet.expr.value.Ascii;
-import io.freshet.expr.value.ValueType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -110,7 +109,7 @@ final class Coercion {
         }
         // An interval's qualifier decides how it is read; any other modifier is applied by a cast.
         SqlType parsed = type.kind() == TypeKind.INTERVAL ? type : type.withoutModifier();
-        return new Expr.Literal(ValueType.of(parsed.inZone(conventions.zone())).parse(text.text()), parsed);
+        return new Expr.Literal(conventions.parse(text.text(), parsed), parsed);
     }
 
     private @Nullable Expr relativeTime(String text, SqlType type) {

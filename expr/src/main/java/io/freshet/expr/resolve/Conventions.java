@@ -3,12 +3,16 @@ package io.freshet.expr.resolve;
 import io.freshet.core.SqlException;
 import io.freshet.expr.Collated;
 import io.freshet.expr.Collation;
+import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeDetail;
 import io.freshet.expr.TypeKind;
+import io.freshet.expr.value.ArrayValues;
+import io.freshet.expr.value.ValueType;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,13 +21,35 @@ import org.jspecify.annotations.Nullable;
  * @param zone the time zone; null for UTC
  * @param collation the default collation; null for C
  * @param currency that of {@code money}; null for the C locale's
+ * @param writtenFor the enums as they were when the statement was written, if that was before now
  */
 public record Conventions(
-        @Nullable String zone, @Nullable Collation collation, TypeDetail.@Nullable Currency currency) {
+        @Nullable String zone,
+        @Nullable Collation collation,
+        TypeDetail.@Nullable Currency currency,
+        List<TypeDetail.Enumeration> writtenFor) {
     public static final Conventions PLAIN = inZone(null);
+
+    public Conventions(@Nullable String zone, @Nullable Collation collation, TypeDetail.@Nullable Currency currency) {
+        this(zone, collation, currency, List.of());
+    }
 
     public static Conventions inZone(@Nullable String zone) {
         return new Conventions(zone, null, null);
+    }
+
+    /** Reads a literal. As in a view of PostgreSQL's, a label stands for the same value after it has been renamed. */
+    Datum parse(String text, SqlType type) {
+        TypeDetail detail = type.scalar().detail();
+        for (TypeDetail.Enumeration written : writtenFor) {
+            if (detail instanceof TypeDetail.Enumeration now && written.isVersionOf(now)) {
+                UnaryOperator<Datum> renamed = label ->
+                        label.isNull() ? label : ValueType.of(type.scalar()).parse(written.labelIn(now, label.text()));
+                Datum value = ValueType.of(type.storedAs()).parse(text);
+                return type.isArray() ? ArrayValues.map(value, renamed) : renamed.apply(value);
+            }
+        }
+        return ValueType.of(type.inZone(zone)).parse(text);
     }
 
     /** The type of a value that is made from nothing that has a collation or a currency. */

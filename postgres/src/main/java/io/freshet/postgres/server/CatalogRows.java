@@ -205,7 +205,7 @@ record CatalogRows(Session session) {
                         row.getString(4),
                         row.getInt(5),
                         row.getString(6),
-                        Publication.texts(row, 7),
+                        texts(row, 7),
                         new Layout.Storage(row.getLong(8), row.getLong(9), row.getBoolean(10)),
                         row.getBoolean(11),
                         row.getBoolean(12),
@@ -232,10 +232,16 @@ record CatalogRows(Session session) {
     List<TypePart> typeParts(Collection<Long> oids) throws SQLException {
         return session.all(
                 TYPES.formatted(Session.oids(oids), FIRST_USER_OID),
-                row -> new TypePart(row.getLong(1), row.getLong(2), row.getLong(3), Publication.texts(row, 4)));
+                row -> new TypePart(row.getLong(1), row.getLong(2), row.getLong(3), texts(row, 4)));
     }
 
-    private static List<Long> numbers(ResultSet row, int column) throws SQLException {
-        return Publication.texts(row, column).stream().map(Long::valueOf).toList();
+    static List<String> texts(ResultSet row, int column) throws SQLException {
+        return row.getArray(column) == null
+                ? List.of()
+                : List.of((String[]) row.getArray(column).getArray());
+    }
+
+    static List<Long> numbers(ResultSet row, int column) throws SQLException {
+        return texts(row, column).stream().map(Long::valueOf).toList();
     }
 }

@@ -1,6 +1,5 @@
 package io.freshet.postgres.server;
 
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
@@ -46,11 +45,5 @@ public record Publication(
     /** All that an operator should know of. */
     public List<String> leftOut() {
         return Stream.concat(problems.stream(), omissions.stream()).toList();
-    }
-
-    static List<String> texts(ResultSet row, int column) throws SQLException {
-        return row.getArray(column) == null
-                ? List.of()
-                : List.of((String[]) row.getArray(column).getArray());
     }
 }

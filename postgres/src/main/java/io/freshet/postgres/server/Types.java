@@ -40,7 +40,8 @@ final class Types {
             int dimensions,
             long element,
             @Nullable String extension,
-            List<String> labels) {}
+            List<String> labels,
+            List<Long> labelIds) {}
 
     private final Session session;
     private final ServerCollations collations;
@@ -79,7 +80,8 @@ final class Types {
         }
         if (entry.kind().equals("e")) {
             return SqlType.of(TypeKind.ENUM)
-                    .withDetail(new TypeDetail.Enumeration(entry.schema(), entry.name(), entry.labels()));
+                    .withDetail(
+                            new TypeDetail.Enumeration(entry.schema(), entry.name(), entry.labels(), entry.labelIds()));
         }
         if (entry.name().equals("citext") && "citext".equals(entry.extension())) {
             return completed(SqlType.of(TypeKind.CITEXT));
@@ -117,7 +119,8 @@ final class Types {
                            (SELECT e.oid FROM pg_type e WHERE e.typarray = t.oid AND e.oid = t.typelem AND e.typdelim = ','),
                            (SELECT extname FROM pg_depend JOIN pg_extension x ON x.oid = refobjid
                             WHERE classid = 'pg_type'::regclass AND objid = t.oid AND deptype = 'e'),
-                           ARRAY(SELECT enumlabel::text FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder)
+                           ARRAY(SELECT enumlabel::text FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder),
+                           ARRAY(SELECT oid::text FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder)
                     FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE t.oid =\s""" + oid,
                     row -> new Entry(
                             row.getString(1),
@@ -128,7 +131,8 @@ final class Types {
                             row.getInt(6),
                             row.getLong(7),
                             row.getString(8),
-                            List.of((String[]) row.getArray(9).getArray())));
+                            CatalogRows.texts(row, 9),
+                            CatalogRows.numbers(row, 10)));
             entries.put(oid, entry);
         }
         return entry;

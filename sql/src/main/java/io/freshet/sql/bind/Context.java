@@ -61,7 +61,15 @@ final class Context {
      */
     static <T> T bind(
             Environment environment, List<SqlType> declared, int highestParameter, Function<Context, T> binder) {
-        Databases databases = new Databases(environment.catalog());
+        return bind(environment, declared, highestParameter, new Databases(environment.catalog()), binder);
+    }
+
+    static <T> T bind(
+            Environment environment,
+            List<SqlType> declared,
+            int highestParameter,
+            Databases databases,
+            Function<Context, T> binder) {
         try {
             T bound = binder.apply(new Context(environment, declared, highestParameter, databases));
             if (databases.conventions(null).equals(Conventions.PLAIN)) {

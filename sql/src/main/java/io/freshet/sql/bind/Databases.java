@@ -22,10 +22,17 @@ import org.jspecify.annotations.Nullable;
 /** What the followed databases lend to one statement: their enums, collations and currency, as their columns show them. */
 final class Databases {
     private final Catalog catalog;
+    private final List<TypeDetail.Enumeration> writtenFor;
     /** The sources that the statement has been seen to read. */
     private final Set<String> read = new TreeSet<>();
 
     Databases(Catalog catalog) {
+        this(catalog, List.of());
+    }
+
+    /** @param writtenFor the enums as the statement knew them, if it is a view's that is being bound again */
+    Databases(Catalog catalog, List<TypeDetail.Enumeration> writtenFor) {
+        this.writtenFor = writtenFor;
         this.catalog = catalog;
     }
 
@@ -38,7 +45,8 @@ final class Databases {
         return new Conventions(
                 zone,
                 shared(Databases::defaultCollation),
-                shared(type -> type.detail() instanceof TypeDetail.Currency currency ? currency : null));
+                shared(type -> type.detail() instanceof TypeDetail.Currency currency ? currency : null),
+                writtenFor);
     }
 
     private <T> @Nullable T shared(Function<SqlType, @Nullable T> trait) {
@@ -65,9 +73,12 @@ final class Databases {
         if (SqlType.isNamed(name.name())) {
             return name.resolve();
         }
-        List<SqlType> found = find((source, type) -> type.detail() instanceof TypeDetail.Named named
-                && List.of(named.name(), named.schema() + "." + named.name(), source + "." + named.name())
-                        .contains(name.name()));
+        List<SqlType> renamed = find((source, type) -> writtenFor.stream()
+                .anyMatch(written -> written.isVersionOf(type.detail()) && isCalled(name, source, written)));
+        List<SqlType> found = renamed.isEmpty()
+                ? find((source, type) ->
+                        type.detail() instanceof TypeDetail.Named named && isCalled(name, source, named))
+                : renamed;
         if (found.size() > 1) {
             throw new SqlException(
                     SqlState.AMBIGUOUS_ALIAS,
@@ -77,6 +88,11 @@ final class Databases {
             return name.resolve();
         }
         return name.array() ? found.getFirst().array() : found.getFirst();
+    }
+
+    private static boolean isCalled(TypeName name, String source, TypeDetail.Named type) {
+        return List.of(type.name(), type.schema() + "." + type.name(), source + "." + type.name())
+                .contains(name.name());
     }
 
     /** A column's is taken first, since that has been checked against its server. */

@@ -3,6 +3,8 @@ package io.freshet.sql.bind;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Exprs;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeDetail;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.Reference;
@@ -31,6 +33,16 @@ final class References {
         this.context = context;
         this.references = new ArrayList<>(references);
         this.replanned = replanned;
+    }
+
+    /** The enums as the query knew them. */
+    static List<TypeDetail.Enumeration> enumsIn(List<Reference> references) {
+        return references.stream()
+                .flatMap(reference -> reference.columns().stream())
+                .map(column -> column.type().scalar().detail())
+                .filter(TypeDetail.Enumeration.class::isInstance)
+                .map(TypeDetail.Enumeration.class::cast)
+                .toList();
     }
 
     /** With the identities that the names were last found to have. */
@@ -80,7 +92,13 @@ final class References {
             found.add(
                     field < 0
                             ? column
-                            : new Reference.Column(column.name(), ids.get(field), column.type(), column.needed()));
+                            : new Reference.Column(
+                                    column.name(),
+                                    ids.get(field),
+                                    typeAsKnown(
+                                            column.type(),
+                                            table.visibleColumns().get(field).type()),
+                                    column.needed()));
         }
         references.set(index, new Reference(written.schema(), written.name(), table.relation(), found));
         return under(written, new Relations(context).scan(table, only), fields);
@@ -105,6 +123,14 @@ final class References {
         }
         return new Input(
                 now.rel(), Namespace.of(new Namespace.Range(written.schema(), written.name(), known, range.key())));
+    }
+
+    /** The query's labels are those of the first version that it saw of the column's present enum. */
+    private static SqlType typeAsKnown(SqlType written, SqlType now) {
+        return written.scalar().detail() instanceof TypeDetail.Enumeration known
+                        && known.isVersionOf(now.scalar().detail())
+                ? written
+                : now;
     }
 
     private static SqlException gone(SqlState state, String what) {

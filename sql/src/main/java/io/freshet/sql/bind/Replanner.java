@@ -86,10 +86,12 @@ public final class Replanner {
                     new Environment(catalog, SystemObjects.NONE, newIds).inZone(view.timeZone()),
                     List.of(),
                     0,
+                    new Databases(catalog, References.enumsIn(view.meanings())),
                     context -> bind(view, context));
-        } catch (SqlException e) {
-            String reason =
-                    "materialized view " + view.name() + " can't follow a change in PostgreSQL: " + e.getMessage();
+        } catch (RuntimeException e) {
+            // Whatever is wrong with one view must not stop its source.
+            String reason = "materialized view " + view.name() + " can't follow a change in PostgreSQL: "
+                    + (e instanceof SqlException ? e.getMessage() : e);
             return reason.equals(view.failure()) ? view : view.failed(newIds.getAsLong(), reason);
         }
     }
