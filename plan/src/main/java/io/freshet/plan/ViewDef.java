@@ -118,8 +118,7 @@ public record ViewDef(
     public ViewDef failed(long newId, String reason) {
         SqlError error = new SqlError(
                 SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                reason,
-                "Mend it with CREATE OR REPLACE MATERIALIZED VIEW, or put back what it reads.");
+                reason + ". Put back what it reads, or mend it with CREATE OR REPLACE");
         Plan row = new Plan.Values(
                 types(), List.of(types().stream().<Expr>map(Exprs::nullOf).toList()));
         Plan raising = new Plan.Filter(row, new Expr.Literal(new Datum.Failure(error), SqlType.BOOLEAN));

@@ -49,8 +49,8 @@ public final class PostgresCluster implements AutoCloseable {
     }
 
     /** Makes a database, with a publication {@code freshet} of all the tables that it will have. */
-    public void createDatabase(String name) {
-        primary.execute("postgres", "CREATE DATABASE " + name);
+    public void createDatabase(String name, String... options) {
+        primary.execute("postgres", "CREATE DATABASE " + name + " " + String.join(" ", options));
         primary.execute(
                 name,
                 "CREATE PUBLICATION freshet FOR ALL TABLES",

@@ -109,6 +109,21 @@ public final class PostgresServer implements AutoCloseable {
         run("pg_ctl", "start", "--wait", "--log=" + log());
     }
 
+    /** Takes a cold copy of the stopped server's files. */
+    public void saveFiles() {
+        runOrFail(List.of("cp", "-pR", data.toString(), folder.resolve("saved").toString()));
+    }
+
+    /** Puts that copy in the place of the stopped server's files. */
+    public void restoreFiles() {
+        try {
+            Files.move(data, folder.resolve("replaced"));
+            Files.move(folder.resolve("saved"), data);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     public void promote() {
         run("pg_ctl", "promote", "--wait");
     }
@@ -222,26 +237,27 @@ public final class PostgresServer implements AutoCloseable {
     }
 
     private void run(String program, String... arguments) {
-        try {
-            runOrFail(program, arguments);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        List<String> command =
+                new ArrayList<>(List.of(PostgresPrograms.find(program).toString(), "--pgdata=" + data));
+        command.addAll(List.of(arguments));
+        runOrFail(command);
     }
 
-    private void runOrFail(String program, String... arguments) throws IOException {
+    private void runOrFail(List<String> words) {
         List<String> command = new ArrayList<>(IS_ROOT ? List.of("runuser", "-u", UNPRIVILEGED_USER, "--") : List.of());
-        command.add(PostgresPrograms.find(program).toString());
-        command.add("--pgdata=" + data);
-        command.addAll(List.of(arguments));
-        ProcessBuilder builder = new ProcessBuilder(command);
-        builder.environment().put("LOCPATH", Locales.FOLDER.toString());
-        Process process =
-                builder.directory(folder.toFile()).redirectErrorStream(true).start();
-        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-        if (process.onExit().join().exitValue() != 0) {
-            String serverLog = Files.exists(log()) ? Files.readString(log()) : "";
-            throw new IllegalStateException(String.join(" ", command) + " failed:\n" + output + serverLog);
+        command.addAll(words);
+        try {
+            ProcessBuilder builder = new ProcessBuilder(command);
+            builder.environment().put("LOCPATH", Locales.FOLDER.toString());
+            Process process =
+                    builder.directory(folder.toFile()).redirectErrorStream(true).start();
+            String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+            if (process.onExit().join().exitValue() != 0) {
+                String serverLog = Files.exists(log()) ? Files.readString(log()) : "";
+                throw new IllegalStateException(String.join(" ", command) + " failed:\n" + output + serverLog);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

@@ -19,6 +19,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -29,7 +30,7 @@ final class Following implements AutoCloseable {
     /** Where writes go. */
     PostgresServer primary;
 
-    private Following(String name, PostgresCluster servers) {
+    Following(String name, PostgresCluster servers) {
         this.name = name;
         this.servers = servers;
         this.primary = servers.primary();
@@ -156,6 +157,14 @@ final class Following implements AutoCloseable {
     long snapshots() {
         return logs().filter(line -> line.contains("Taking a snapshot of source " + name + " "))
                 .count();
+    }
+
+    /** The tables that have been copied afresh beside the stream, by the same logs. */
+    List<String> copies() {
+        Pattern copying = Pattern.compile("Copying table (\\S+) of source " + name + " ");
+        return logs().flatMap(line -> copying.matcher(line).results())
+                .map(found -> found.group(1))
+                .toList();
     }
 
     /** The capture node that decodes this source. */

@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Servers and capture nodes fail while money moves between accounts. The view must end right, and never show a gap. */
 class PostgresFaultsTest {
@@ -112,6 +114,57 @@ class PostgresFaultsTest {
 
             source.write("SELECT pg_switch_wal()");
             run("ALTER SOURCE erased RESYNC");
+            transferAndCheck(source);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRestoreFromAColdCopyStopsTheSourceUntilAnOperatorAcceptsIt(boolean seenWhileBehind) {
+        String name = "cold_" + seenWhileBehind;
+        try (PostgresCluster servers = new PostgresCluster();
+                Following source = Following.prepare(name, servers, ACCOUNTS)) {
+            PostgresServer server = servers.primary();
+            servers.standby().stop("immediate");
+            run("CREATE SOURCE %s FROM POSTGRES (primary '%s', publication 'freshet')"
+                    .formatted(name, servers.url(server, name)));
+            source.createView(name + "_v", BALANCES);
+            transferAndCheck(source);
+            server.stop("fast");
+            server.saveFiles();
+            server.startAgain();
+            transferAndCheck(source);
+            source.write("SELECT pg_switch_wal()");
+            transferAndCheck(source);
+            List<String> shown = run("TABLE " + name + "_v");
+
+            servers.cut();
+            server.stop("immediate");
+            server.restoreFiles();
+            server.startAgain();
+            if (seenWhileBehind) {
+                servers.heal();
+                source.awaitStatus("waiting_for", "erased commits");
+                // Without its slot there is nothing more to be learnt from the server.
+                source.write(
+                        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE database IS NOT NULL");
+            }
+            for (int i = 0; i < 2; i++) {
+                source.write(
+                        "SELECT pg_logical_emit_message(true, 'test', 'no published change')",
+                        "SELECT pg_switch_wal()");
+            }
+            transfer(source);
+            servers.heal();
+            String leader = source.leader();
+            source.awaitStatus("waiting_for", "erased commits");
+            Following.freshet().kill(leader);
+            Following.freshet().restart(leader);
+            source.awaitStatus("waiting_for", "erased commits");
+            assertThat(source.status("state")).isEqualTo("stopped");
+            assertThat(run("TABLE " + name + "_v")).isEqualTo(shown);
+
+            run("ALTER SOURCE " + name + " RESYNC");
             transferAndCheck(source);
         }
     }

@@ -18,6 +18,7 @@ import io.freshet.gateway.rows.RowCursor;
 import io.freshet.mirror.contents.ErrorRows;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.ColumnDef;
+import io.freshet.plan.FollowedTables;
 import io.freshet.plan.Plan;
 import io.freshet.plan.Provenance;
 import io.freshet.plan.SortKey;
@@ -70,6 +71,14 @@ public final class FailingRows {
                 return CompletableFuture.failedFuture(failure);
             }
             Catalog catalog = cluster.catalog();
+            if (views.stream()
+                    .anyMatch(view -> new FollowedTables(catalog)
+                            .failureOf(view)
+                            .filter(refusal.error().message()::startsWith)
+                            .isPresent())) {
+                // No row is to blame for a view that can't be planned.
+                throw new SqlException(refusal.state(), refusal.error().message());
+            }
             // A view that reads a failing one can't be searched, and costs little to try.
             Iterator<ViewDef> suspects = catalog.withDependencies(views).reversed().stream()
                     .filter(view -> user.mayReadInputs(catalog, view) && user.mayRead(catalog, view.id()))

@@ -192,8 +192,8 @@ public final class EditEncoder {
         row.addError(new SqlError(
                 state,
                 "column " + table.qualifiedName() + "."
-                        + table.columns().get(place).name() + " has a value that " + reason,
-                "Update or delete that row in PostgreSQL."));
+                        + table.columns().get(place).name() + " has a value that " + reason
+                        + ". Update or delete that row in PostgreSQL"));
     }
 
     private static MessageDigest sha256() {

@@ -64,7 +64,7 @@ record CatalogSync(SourceDef source, ControllerClient controller) {
                 Thread.sleep(RETRY);
             }
         }
-        while (hasStaleViews(latest())) {
+        while (isSwitching(latest())) {
             if (System.nanoTime() - deadline > 0) {
                 throw Stall.waiting("a view store has yet to switch the views whose tables were altered");
             }
@@ -88,12 +88,11 @@ record CatalogSync(SourceDef source, ControllerClient controller) {
         return failures;
     }
 
-    /** Only a view that is being replaced can be stale, since the catalog takes no other. */
-    private boolean hasStaleViews(Catalog catalog) {
-        FollowedTables tables = new FollowedTables(catalog);
+    private boolean isSwitching(Catalog catalog) {
         return catalog.replacements().drafts().stream()
+                .filter(catalog.replacements()::isClosing)
                 .flatMap(draft -> catalog.viewOfRelation(draft.relation()).stream())
-                .anyMatch(view -> view.sources().contains(source.name()) && tables.isStale(view.plan()));
+                .anyMatch(view -> view.sources().contains(source.name()));
     }
 
     private static Stall stallFor(ExecutionException failure) {

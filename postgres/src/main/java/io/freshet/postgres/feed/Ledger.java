@@ -8,6 +8,7 @@ import io.freshet.postgres.log.Standing;
 import io.freshet.postgres.server.Layout;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Which of the log's tables stands for each published one, and what the server's catalog last said of it. It is kept in the
@@ -39,6 +40,15 @@ record Ledger(long revision, String stamp, List<Followed> tables) {
     Ledger with(List<Followed> others) {
         boolean same = others.stream().map(Followed::table).toList().equals(definitions());
         return new Ledger(revision + (same ? 0 : 1), stamp, others);
+    }
+
+    /** The ids of the tables that a later layout does not have as they are here. */
+    List<Long> alteredIn(Layout later) {
+        Set<Layout.Table> present = Set.copyOf(later.tables());
+        return tables.stream()
+                .filter(table -> !present.contains(table.published()))
+                .map(Followed::id)
+                .toList();
     }
 
     boolean decodesAlike(Ledger other) {

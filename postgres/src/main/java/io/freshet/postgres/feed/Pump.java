@@ -166,11 +166,15 @@ final class Pump {
         }
         // A stranger that has gone again may have been a partition or a child, so no frontier may fall within its life.
         boolean changed = strangers || !doubts.isEmpty() || !keeper.agreesWith(layout);
+        // What did not suit a table's old description may suit its new one.
+        boolean doubtsAreStale = changed && doubts.keySet().removeAll(before.alteredIn(layout));
         if (changed && !keeper.follow(layout, doubts)) {
             return Outcome.LOG_STOPPED;
         }
         copies.verify(locked);
-        return !changed || before.decodesAlike(keeper.ledger()) ? Outcome.GO_ON : Outcome.DECODE_AGAIN;
+        return changed && (doubtsAreStale || !before.decodesAlike(keeper.ledger()))
+                ? Outcome.DECODE_AGAIN
+                : Outcome.GO_ON;
     }
 
     /** A primary sends a commit before its catalog shows it, and for as long as a synchronous standby keeps it waiting. */

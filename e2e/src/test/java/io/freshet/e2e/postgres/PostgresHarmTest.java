@@ -1,0 +1,240 @@
+package io.freshet.e2e.postgres;
+
+import static io.freshet.e2e.postgres.Following.run;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.freshet.bench.wire.Endpoint;
+import io.freshet.cli.cluster.Layout;
+import io.freshet.cli.cluster.Ports;
+import io.freshet.e2e.Program;
+import io.freshet.e2e.TestCluster;
+import io.freshet.plan.access.ScramVerifier;
+import io.freshet.postgres.server.Slot;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Freshet does the user's database no harm, and nothing in that database does Freshet any. */
+class PostgresHarmTest {
+    private static final String ALL = "SELECT * FROM $.t";
+    private static final String TABLE = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)";
+
+    @Test
+    void createSaysWhichWritesThePublicationMakesPostgresRefuse() {
+        List<String> tables = List.of("keyless", "deferred", "unlogged_key", "listed", "filtered", "computed");
+        try (Following source = Following.prepare("refused", Following.shared(2), """
+                CREATE TABLE keyless (id int); CREATE TABLE deferred (id int PRIMARY KEY DEFERRABLE);
+                CREATE TABLE unlogged_key (id int PRIMARY KEY); ALTER TABLE unlogged_key REPLICA IDENTITY NOTHING;
+                CREATE TABLE listed (id int PRIMARY KEY, n int); ALTER TABLE listed REPLICA IDENTITY FULL;
+                CREATE TABLE filtered (id int PRIMARY KEY, n int);
+                CREATE TABLE computed (id int, twice int GENERATED ALWAYS AS (2 * id) VIRTUAL); ALTER TABLE computed REPLICA IDENTITY FULL;
+                CREATE TABLE t (id int PRIMARY KEY, twice int GENERATED ALWAYS AS (2 * id) VIRTUAL); DROP PUBLICATION freshet;
+                CREATE PUBLICATION freshet FOR TABLE keyless, deferred, unlogged_key, listed (id), filtered WHERE (n > 0), computed, t""")) {
+            String create = source.servers.createSource("refused");
+            for (String table : tables) {
+                assertThatThrownBy(() -> source.write("DELETE FROM " + table)).hasMessageContaining("cannot delete");
+                assertThatThrownBy(() -> run(create))
+                        .hasMessageContaining(
+                                "refuse every UPDATE and DELETE on a table, because \"public\".\"" + table + "\"");
+            }
+            source.write("DROP TABLE " + String.join(", ", tables));
+            run(create);
+            source.awaitStatus("left_out", "twice");
+
+            source.write(
+                    "CREATE TABLE later (id int); ALTER PUBLICATION freshet ADD TABLE later; INSERT INTO later VALUES (1), (1)");
+            source.awaitStatus("left_out", "REPLICA IDENTITY FULL");
+            assertThat(source.read("TABLE refused.later")).containsExactly("1", "1");
+        }
+    }
+
+    @Test
+    void aHugeValueFailsOnlyItsReadersUntilItIsMended() {
+        String narrow = "SELECT id, note FROM $.t";
+        String lengths = "SELECT id, length(big) FROM $.t";
+        String insert = "INSERT INTO t VALUES (%d, convert_to(repeat('x', 200000000), 'UTF8'), 'after')";
+        try (Following source = Following.start(
+                "huge",
+                Following.shared(2),
+                "CREATE TABLE t (id int PRIMARY KEY, big bytea COMPRESSION lz4, note text)",
+                insert.formatted(1))) {
+            source.createView("huge_narrow", narrow);
+            source.createView("huge_lengths", lengths);
+            source.assertSame("huge_narrow", narrow);
+            source.write(insert.formatted(2), "UPDATE t SET note = 'changed'");
+            source.assertSame("huge_narrow", narrow);
+            assertThatThrownBy(() -> source.read("TABLE huge_lengths"))
+                    .hasMessageContainingAll("54000", "huge.t.big has a value that makes its row bigger");
+            source.write("UPDATE t SET big = 'small' WHERE id = 1", "DELETE FROM t WHERE id = 2");
+            source.assertSame("huge_lengths", lengths);
+            assertThat(source.snapshots()).isOne();
+        }
+    }
+
+    @Test
+    void aBadByteInADatabaseWithNoEncodingFailsOnlyItsReadersUntilItIsMended() {
+        String insert = "INSERT INTO t VALUES (E'key\\xff%d', E'caf\\xe9', 1)";
+        Following.shared(2).createDatabase("bytes", "TEMPLATE template0 ENCODING 'SQL_ASCII'");
+        try (Following source = new Following("bytes", Following.shared(2))) {
+            source.write(
+                    "CREATE TABLE t (id text PRIMARY KEY, \"é\" text, n int); INSERT INTO t VALUES ('good', 'thé', 1)",
+                    insert.formatted(1));
+            run(source.servers.createSource("bytes"));
+            source.createView("bytes_text", "SELECT \"é\" FROM $.t");
+            assertThat(source.read("SELECT sum(n) FROM bytes.t")).containsExactly("2");
+            source.write(insert.formatted(2));
+            assertThat(source.read("SELECT sum(n) FROM bytes.t")).containsExactly("3");
+            assertThatThrownBy(() -> source.read("TABLE bytes_text"))
+                    .hasMessageContainingAll("22021", "is not valid UTF-8", "Update or delete");
+            source.write("UPDATE t SET \"é\" = 'café' WHERE id <> 'good'");
+            assertThat(source.read("TABLE bytes_text")).containsExactly("café", "café", "thé");
+        }
+    }
+
+    @Test
+    void onlyFreshetCanTakeTheHoldAndAnImpatientWriterOutlastsIt() throws Exception {
+        try (Following source = Following.start(
+                        "held",
+                        Following.shared(2),
+                        TABLE,
+                        "CREATE TABLE u (id int PRIMARY KEY)",
+                        "CREATE ROLE app; GRANT ALL ON t TO app; ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO app",
+                        "ALTER DEFAULT PRIVILEGES GRANT ALL ON SCHEMAS TO app; ALTER DEFAULT PRIVILEGES GRANT ALL ON FUNCTIONS TO app");
+                Connection holder = source.connect(source.primary);
+                Connection app = source.connect(source.primary)) {
+            run("ALTER SOURCE held INSTALL HOLD USING '" + source.primary.url("held") + "'");
+            String schema = source.query(
+                            source.primary, "SELECT nspname FROM pg_namespace WHERE nspname LIKE 'freshet_hold%'")
+                    .getFirst();
+            Following.rows(app, "SET ROLE app", "SET lock_timeout = '1ms'");
+            for (String attempt :
+                    List.of("SELECT " + schema + ".take()", "DO $$ BEGIN LOCK " + schema + ".gate; END $$")) {
+                assertThatThrownBy(() -> Following.rows(app, attempt)).hasMessageContaining("permission denied");
+            }
+
+            assertThat(Following.rows(holder, "SET ROLE freshet", "BEGIN", "SELECT " + schema + ".take()"))
+                    .containsExactly("t");
+            try (Writer writer = new Writer(_ -> Following.rows(app, "UPDATE t SET n = n + 1"))) {
+                source.primary.await(
+                        "EXISTS (SELECT FROM pg_locks WHERE mode = 'RowShareLock' AND NOT granted AND waitstart < now() - interval '20 ms')");
+                Following.rows(holder, "COMMIT");
+                writer.await(10);
+            }
+
+            // While one table is in use, the other's trigger goes, and its lock is not kept.
+            Following.rows(holder, "RESET ROLE", "BEGIN", "TABLE u");
+            CompletableFuture<List<String>> removal =
+                    CompletableFuture.supplyAsync(() -> run("ALTER SOURCE held REMOVE HOLD"));
+            TestCluster.await(
+                    "one trigger is left",
+                    () -> source.query(source.primary, "SELECT tgrelid::regclass FROM pg_trigger")
+                            .equals(List.of("u")));
+            Following.rows(app, "UPDATE t SET n = 0");
+            Following.rows(holder, "COMMIT");
+            removal.join();
+            assertThat(source.query(source.primary, "SELECT FROM pg_namespace WHERE nspname = '" + schema + "'"))
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void flushingTheLogSendsNothingToOtherConsumers() throws SQLException {
+        try (Following source = Following.prepare("quiet", Following.shared(2), TABLE);
+                Connection open = source.connect(source.primary)) {
+            source.write("SELECT pg_create_logical_replication_slot('other', 'test_decoding')");
+            Following.rows(open, "BEGIN", "UPDATE t SET n = 1");
+            String inserted = source.query(source.primary, "SELECT pg_current_wal_insert_lsn()")
+                    .getFirst();
+            source.write(Slot.FLUSH_LOG);
+            assertThat(source.query(source.primary, "SELECT pg_current_wal_flush_lsn() >= '" + inserted + "'"))
+                    .containsExactly("t");
+            Following.rows(open, "ROLLBACK");
+            assertThat(
+                            source.query(
+                                    source.primary,
+                                    "SELECT data FROM pg_logical_slot_get_changes('other', NULL, NULL, 'skip-empty-xacts', '1')"))
+                    .isEmpty();
+            source.write("SELECT pg_drop_replication_slot('other')");
+        }
+    }
+
+    @Test
+    void aClusterRestoredBesideTheLiveOneSharesNothingWithIt(@TempDir Path folder) throws SQLException, IOException {
+        Path restored = folder.resolve("restored");
+        try (Following source = Following.start("drill", Following.shared(2), TABLE)) {
+            source.createView("drill_v", ALL);
+            run("ALTER SOURCE drill INSTALL HOLD USING '" + source.primary.url("drill") + "'");
+            source.assertSame("drill_v", ALL);
+            String sessions = "SELECT active_pid FROM pg_replication_slots WHERE database = 'drill'";
+            List<String> live = source.query(source.servers.standby(), sessions);
+            Following.freshet()
+                    .freshet("backup", "--to", folder.resolve("backup"))
+                    .succeeded();
+            int port =
+                    Ports.anywhereFree(Layout.of(Following.freshet().config())).port();
+            Program.freshet(
+                            "restore",
+                            "--new-history",
+                            "--from",
+                            folder.resolve("backup"),
+                            "--dir",
+                            restored,
+                            "--port",
+                            port)
+                    .succeeded();
+
+            source.write("INSERT INTO t VALUES (2, 2)");
+            Endpoint login = Following.freshet().gateway(1);
+            try (Connection copy = DriverManager.getConnection(
+                    "jdbc:postgresql://127.0.0.1:" + port + "/freshet", login.user(), login.password())) {
+                assertThat(Following.rows(
+                                copy,
+                                "SET freshet.min_frontier = '" + source.positionAfterCommits() + "'",
+                                "TABLE drill_v"))
+                        .containsExactly("1|0", "2|2");
+                assertThat(source.query(source.servers.standby(), sessions))
+                        .hasSize(2)
+                        .containsAll(live);
+                Following.rows(copy, "DROP SOURCE drill CASCADE");
+            }
+            source.assertSame("drill_v", ALL);
+            assertThat(source.query(source.servers.standby(), sessions)).isEqualTo(live);
+            assertThat(source.query(source.primary, "SELECT FROM pg_trigger")).hasSize(1);
+        } finally {
+            Program.freshet("down", "--dir", restored);
+        }
+    }
+
+    @Test
+    void passwordsArePreparedAsPostgresPreparesThem() throws SQLException {
+        try (Connection server = Following.shared(2).primary().connect()) {
+            Following.rows(server, "CREATE ROLE prepared");
+            for (String password : List.of(
+                    "plain",
+                    "soft\u00adhyphen",
+                    "no\u00a0break\u1680space",
+                    "\ufb01\u2168",
+                    "\ufb01\u0007",
+                    "\ufb01\ud83d\ude00",
+                    "\u0627\uff11",
+                    "\u00ad",
+                    "zero\u200bwidth")) {
+                String stored = Following.rows(
+                                server,
+                                "ALTER ROLE prepared PASSWORD '" + password + "'",
+                                "SELECT rolpassword FROM pg_authid WHERE rolname = 'prepared'")
+                        .getFirst();
+                assertThat(ScramVerifier.parse(stored).orElseThrow().matches(password))
+                        .as(password)
+                        .isTrue();
+            }
+        }
+    }
+}

@@ -1,0 +1,222 @@
+package io.freshet.e2e.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.locks.LockSupport;
+
+/** One seed's tables and views, what is done to the tables, and the comparison of every view with PostgreSQL. */
+final class RandomSequence implements AutoCloseable {
+    private static final String UNPLANNED = "55000";
+    private static final Duration POLL = Duration.ofMillis(50);
+    /** A table that enters the publication is looked for only once a second. */
+    private static final int POLLS = 1200;
+
+    private final long seed;
+    private final SplittableRandom random;
+    private final Following source;
+    private final String prefix;
+    private final RandomSteps steps;
+    private final Map<String, Integer> tally;
+    private final List<String> script = new ArrayList<>();
+    private final List<RandomView> views = new ArrayList<>();
+    private final Connection freshet;
+    private Connection upstream;
+    private UpstreamTable table;
+    private List<String> undo = List.of();
+
+    /** @param tally counts what was done and found, by kind */
+    RandomSequence(long seed, Following source, RandomSteps.Scope scope, Map<String, Integer> tally)
+            throws SQLException {
+        this.seed = seed;
+        this.random = new SplittableRandom(seed);
+        this.source = source;
+        this.prefix = "s" + seed + "_";
+        this.steps = new RandomSteps(random, prefix, scope);
+        this.tally = tally;
+        this.upstream = connect();
+        this.freshet = Following.freshet().connect(1 + (int) (seed % 2));
+        Following.rows(freshet, "SET statement_timeout = '90s'");
+        List<String> statements = new ArrayList<>(steps.createType());
+        statements.addAll(steps.create(prefix + "t"));
+        statements.add(
+                "CREATE TABLE %1$s (id int PRIMARY KEY, note text); INSERT INTO %1$s SELECT i, 'n' || i FROM generate_series(0, 30) i"
+                        .formatted(other()));
+        statements.addAll(steps.publish(other()));
+        assertThat(run(String.join("; ", statements))).as(script.toString()).isTrue();
+        this.table = UpstreamTable.find(upstream, 0, prefix + "t").orElseThrow();
+        run(steps.insert(table, table.name(), 0, 20));
+    }
+
+    /** Two views of the table, one of the first of those, and one of a table that nothing alters. */
+    void createViews() throws SQLException {
+        define("CREATE", prefix + "calm", "SELECT * FROM " + source.name + "." + other());
+        for (int i = 0; i < 2; i++) {
+            views.add(new RandomView(prefix + "v" + i, table, random));
+            define("CREATE", views.get(i).name, views.get(i).query(source.name, other()));
+        }
+        define("CREATE", prefix + "top", above(views.getFirst().name));
+    }
+
+    /** Takes a few steps, each in one transaction or in several. */
+    void change() throws SQLException {
+        reconnect();
+        undo.forEach(this::run);
+        undo = List.of();
+        for (int left = random.nextInt(1, 5); left > 0; left--) {
+            table = UpstreamTable.find(upstream, table.oid(), table.name()).orElseThrow();
+            RandomSteps.Step step = steps.next(table);
+            boolean accepted = true;
+            for (String text :
+                    random.nextBoolean() ? step.statements() : List.of(String.join("; ", step.statements()))) {
+                accepted &= run(text);
+                LockSupport.parkNanos(random.nextInt(3) == 0 ? random.nextLong(POLL.toNanos()) : 0);
+            }
+            run("UPDATE " + other() + " SET note = note || '.' WHERE id = " + random.nextInt(30));
+            tally.merge(accepted ? step.kind() : "(partly refused)", 1, Integer::sum);
+            if (step.reusesName() || !isPublished()) {
+                undo = step.undo();
+                return;
+            }
+        }
+    }
+
+    /** Reads each view once, at a frontier that holds every step, and replaces those that have rightly failed. */
+    void compare() throws SQLException {
+        reconnect();
+        Following.rows(freshet, "SET freshet.min_frontier = '" + source.positionAfterCommits() + "'");
+        check(prefix + "calm", Optional.of("SELECT * FROM " + other()));
+        for (RandomView view : List.copyOf(views)) {
+            Optional<String> query = view.upstreamQuery(upstream, other());
+            boolean answers = check(view.name, query);
+            if (view.equals(views.getFirst())) {
+                check(prefix + "top", query.map(text -> above("(" + text + ")")));
+            }
+            if (!answers && isPublished()) {
+                RandomView mended = new RandomView(view.name, table, random);
+                views.set(views.indexOf(view), mended);
+                define("CREATE OR REPLACE", view.name, mended.query(source.name, other()));
+                assertThat(check(view.name, mended.upstreamQuery(upstream, other())))
+                        .as(this::story)
+                        .isTrue();
+            }
+        }
+    }
+
+    @Override
+    public void close() throws SQLException {
+        try (freshet) {
+            reconnect();
+            Following.rows(
+                    freshet, "DROP MATERIALIZED VIEW IF EXISTS %1$scalm, %1$sv0, %1$sv1 CASCADE".formatted(prefix));
+            for (String name : Following.rows(
+                    upstream,
+                    "SELECT oid::regclass FROM pg_class WHERE relkind IN ('r', 'p') AND starts_with(relname, '" + prefix
+                            + "')")) {
+                run("DROP TABLE IF EXISTS " + name + " CASCADE");
+            }
+            run("DROP TYPE " + prefix + "mood");
+        } finally {
+            upstream.close();
+        }
+    }
+
+    /** Returns whether the view has an answer. It may take a moment to recover, but its first answer must be right. */
+    private boolean check(String view, Optional<String> query) throws SQLException {
+        Optional<List<String>> expected = query.isEmpty() ? Optional.empty() : answerOf(upstream, query.get(), "42883");
+        Optional<List<String>> found = answerOf(freshet, "SELECT * FROM " + view, UNPLANNED);
+        for (int polls = 0; found.isEmpty() && expected.isPresent() && polls < POLLS; polls++) {
+            LockSupport.parkNanos(POLL.toNanos());
+            found = answerOf(freshet, "SELECT * FROM " + view, UNPLANNED);
+        }
+        assertThat(found).as(() -> view + " as " + query + ", in " + story()).isEqualTo(expected);
+        tally.merge(expected.isPresent() ? "(views equal)" : "(views rightly failed)", 1, Integer::sum);
+        return expected.isPresent();
+    }
+
+    private Optional<List<String>> answerOf(Connection connection, String query, String toleratedState) {
+        try {
+            return Optional.of(Following.rows(connection, query));
+        } catch (SQLException e) {
+            if (!toleratedState.equals(e.getSQLState())) {
+                throw new AssertionError(query + " failed with " + e.getSQLState() + " in " + story(), e);
+            }
+            script.set(
+                    script.size() - 1,
+                    script.getLast().replaceFirst("\n-- last error(?s).*", "") + "\n-- last error: " + e.getMessage());
+            return Optional.empty();
+        }
+    }
+
+    /** The table is there once Freshet has heard of it. Any other view's read has shown that for its columns. */
+    private void define(String verb, String view, String query) throws SQLException {
+        String statement = verb + " MATERIALIZED VIEW " + view + " AS " + query;
+        script.add("-- Freshet: " + statement);
+        for (int polls = 0; ; polls++) {
+            try {
+                Following.rows(freshet, statement);
+                return;
+            } catch (SQLException e) {
+                if (!"42P01".equals(e.getSQLState()) || polls == POLLS) {
+                    throw new AssertionError(story(), e);
+                }
+                LockSupport.parkNanos(POLL.toNanos());
+            }
+        }
+    }
+
+    private boolean isPublished() throws SQLException {
+        table = UpstreamTable.find(upstream, table.oid(), table.name()).orElseThrow();
+        return table.published();
+    }
+
+    private boolean run(String text) {
+        try (Statement statement = upstream.createStatement()) {
+            try {
+                statement.execute(text);
+                script.add(text + ";");
+                return true;
+            } catch (SQLException e) {
+                script.add("-- refused (" + e.getSQLState() + "): " + text);
+                statement.execute("ROLLBACK");
+                return false;
+            }
+        } catch (SQLException e) {
+            throw new AssertionError(story(), e);
+        }
+    }
+
+    private void reconnect() throws SQLException {
+        if (!upstream.isValid(0)) {
+            upstream = connect();
+        }
+    }
+
+    private Connection connect() throws SQLException {
+        Connection connection =
+                DriverManager.getConnection(source.primary.jdbcUrl(source.name) + "&preferQueryMode=simple");
+        Following.rows(connection, "SET search_path = public, away");
+        return connection;
+    }
+
+    private String other() {
+        return prefix + "u";
+    }
+
+    private static String above(String view) {
+        return "SELECT count(*) AS n FROM " + view + " v";
+    }
+
+    private String story() {
+        return "sequence " + seed + " of source " + source.name + ":\n" + String.join("\n", script) + "\n";
+    }
+}
