@@ -68,8 +68,7 @@ final class Reader extends Client {
     /** Reads a view, or one branch of it, on a client's connection. */
     static Sighting read(Client client, View view, @Nullable Integer branch) throws SQLException {
         Connection connection = client.connection();
-        Rows rows =
-                query(connection, "SELECT * FROM " + view.name() + (branch == null ? "" : " WHERE branch = " + branch));
+        Rows rows = query(connection, selectAll(view, branch));
         return new Sighting(client.label(), view, branch, reported(connection, "freshet.frontier"), rows);
     }
 
@@ -79,12 +78,28 @@ final class Reader extends Client {
     }
 
     private Sighting readWithLag(View view) throws SQLException {
-        PGConnection settings = connection().unwrap(PGConnection.class);
-        long askedAt = System.nanoTime();
-        Sighting sighting = read(this, view, anyBranch());
-        long lag = Long.parseLong(String.valueOf(settings.getParameterStatus("freshet.lag_ms")));
-        told(ReportedLag.Route.SETTING, view, sighting.frontier(), lag, askedAt);
-        return sighting;
+        Integer branch = anyBranch();
+        try (Statement sql = connection().createStatement()) {
+            long askedAt = System.nanoTime();
+            Rows rows = Rows.of(sql.executeQuery(selectAll(view, branch)));
+            Sighting sighting = new Sighting(label(), view, branch, reported(connection(), "freshet.frontier"), rows);
+            long lag = Long.parseLong(
+                    String.valueOf(connection().unwrap(PGConnection.class).getParameterStatus("freshet.lag_ms")));
+            told(ReportedLag.Route.SETTING, view, sighting.frontier(), lag, askedAt);
+            // In a transaction, or after a wait, the frontier can be old though the view is not.
+            if (style == Style.SELECT && lag > 2 * STALLED_MILLIS) {
+                context.verdict()
+                        .check(
+                                Promise.SAYS_WHY,
+                                sql.getWarnings() != null,
+                                () -> sighting + ", " + lag + " ms behind, with no notice");
+            }
+            return sighting;
+        }
+    }
+
+    private static String selectAll(View view, @Nullable Integer branch) {
+        return "SELECT * FROM " + view.name() + (branch == null ? "" : " WHERE branch = " + branch);
     }
 
     private void get(View view) throws SQLException, IOException {
@@ -98,14 +113,12 @@ final class Reader extends Client {
             answer.path("rows").forEach(row -> rows.add(Http.rowText(row), 1));
             Frontier frontier = Frontier.parse(answer.path("frontier").asText());
             judge.saw(new Sighting(label(), view, branch, frontier, rows.build()), Promise.FORWARD, published);
-            if (answer.has("lag_ms")) {
-                told(
-                        ReportedLag.Route.HTTP_READ,
-                        view,
-                        frontier,
-                        answer.path("lag_ms").asLong(),
-                        askedAt);
-            }
+            told(
+                    ReportedLag.Route.HTTP_READ,
+                    view,
+                    frontier,
+                    answer.path("lag_ms").asLong(),
+                    askedAt);
         }
     }
 
