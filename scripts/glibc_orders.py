@@ -106,10 +106,15 @@ def main():
     locales = LOCALES.split()
     names = {}
     with ThreadPoolExecutor() as pool:
-        index = [f"{locale}={names.setdefault(text, locale)}\n" for locale, text in zip(locales, pool.map(table, locales), strict=True)]
+        index = [
+            f"{locale}={names.setdefault(text, locale)}\n"
+            for locale, text in zip(locales, pool.map(table, locales), strict=True)
+        ]
     for text, name in names.items():
         (OUT / f"{name}.gz").write_bytes(gzip.compress(text, mtime=0))
-    (OUT / "glibc.properties").write_text("# Each locale's table, as scripts/glibc_orders.py wrote them.\n" + "".join(index))
+    (OUT / "glibc.properties").write_text(
+        "# Each locale's table, as scripts/glibc_orders.py wrote them.\n" + "".join(index)
+    )
 
 
 main()

@@ -12,6 +12,7 @@ public enum Tool {
     NODE("node"),
     /** With psycopg 3. */
     PYTHON("python3"),
+    RUBY("ruby"),
     CHROMIUM("chromium"),
     PROMTOOL("promtool");
 

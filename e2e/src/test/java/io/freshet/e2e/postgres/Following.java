@@ -3,6 +3,7 @@ package io.freshet.e2e.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.e2e.TestCluster;
+import io.freshet.testkit.Locales;
 import io.freshet.testkit.PostgresCluster;
 import io.freshet.testkit.PostgresServer;
 import java.io.IOException;
@@ -52,6 +53,17 @@ final class Following implements AutoCloseable {
         Following database = new Following(name, servers);
         database.write(statements);
         return database;
+    }
+
+    /** Makes an empty database in the libc locale {@code en_US.UTF-8}, or ICU's {@code en-US}. */
+    static Following inEnglish(String name, PostgresCluster servers, boolean icu) {
+        servers.createDatabase(
+                name,
+                "TEMPLATE template0 "
+                        + (icu
+                                ? "LOCALE_PROVIDER icu ICU_LOCALE 'en-US'"
+                                : "LOCALE '" + Locales.install("en_US") + "'"));
+        return new Following(name, servers);
     }
 
     static Following start(String name, PostgresCluster servers, String... statements) {
@@ -112,6 +124,12 @@ final class Following implements AutoCloseable {
         } catch (SQLException e) {
             throw new IllegalStateException(e);
         }
+    }
+
+    void awaitStandby() {
+        servers.standby()
+                .await("pg_last_wal_replay_lsn() >= '"
+                        + query(primary, "SELECT pg_current_wal_lsn()").getFirst() + "'");
     }
 
     /** The primary's position, as a frontier. */

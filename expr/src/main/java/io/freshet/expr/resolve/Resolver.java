@@ -206,6 +206,9 @@ public final class Resolver {
 
     /** {@code container[index]}. */
     public Expr subscript(Expr container, Expr index) {
+        if (container.type().kind() == TypeKind.OPAQUE) {
+            throw container.type().refusal("subscripting");
+        }
         if (container.type().kind() == TypeKind.JSONB) {
             boolean number = canCast(index.type(), SqlType.INT4, CastContext.IMPLICIT);
             if (!number && !canCast(index.type(), SqlType.TEXT, CastContext.IMPLICIT)) {

@@ -1,5 +1,6 @@
 package io.freshet.expr.value;
 
+import io.freshet.core.SqlException;
 import io.freshet.expr.Datum;
 
 /** {@code xid8}: a transaction's number. */
@@ -13,7 +14,7 @@ record Xid8Type() implements PlainWordType {
         try {
             return Datum.of(Long.parseLong(digits));
         } catch (NumberFormatException _) {
-            throw Errors.outOfRange("value \"" + text + "\" is out of range for type xid8");
+            throw SqlException.unsupported("an xid8 of 2^63 or more");
         }
     }
 

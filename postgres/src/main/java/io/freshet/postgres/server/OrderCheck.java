@@ -109,8 +109,11 @@ final class OrderCheck {
                 }
             }
             previous[i] = low == 0 ? -1 : ends.getInt(low - 1);
-            ends.size(Math.max(ends.size(), low + 1));
-            ends.set(low, i);
+            if (low == ends.size()) {
+                ends.add(i);
+            } else {
+                ends.set(low, i);
+            }
         }
         BitSet places = new BitSet();
         places.set(0, previous.length);

@@ -3,7 +3,6 @@ package io.freshet.sql.bind;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Collated;
-import io.freshet.expr.Collation;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
@@ -88,7 +87,7 @@ final class DefinitionBinder {
         if (column.collation() != null) {
             SqlType collated =
                     context.collate(Exprs.nullOf(type), column.collation()).type();
-            type = collated.collation().equals(Collation.C)
+            type = column.collation().equals("default")
                     ? type
                     : type.with(new Collated(collated.collation(), Collated.Strength.IMPLICIT));
         }

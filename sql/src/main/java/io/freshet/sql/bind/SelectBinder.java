@@ -193,6 +193,7 @@ final class SelectBinder {
         List<SortKey> within = input.keys(columnOrder.stream()
                 .filter(sort -> !partition.contains(sort.value()))
                 .toList());
+        within.forEach(key -> needed.set(key.column()));
         return Selection.ordered(input.rel().keep(needed).topK(partition, within, 0, 1, null), fields, columnOrder);
     }
 }

@@ -36,8 +36,16 @@ public final class Extension {
     }
 
     public List<SortKey> keys(List<Sort> order) {
-        return Lists.map(
-                order, sort -> sort.at(column(Exprs.ordered(sort.value())).index()));
+        return Lists.map(order, sort -> sort.at(orderedColumn(sort.value()).index()));
+    }
+
+    private Column orderedColumn(Expr value) {
+        // The added columns are computed together, so none can read another.
+        return column(Exprs.ordered(added.entrySet().stream()
+                .filter(entry -> entry.getValue().equals(value))
+                .map(Map.Entry::getKey)
+                .findFirst()
+                .orElse(value)));
     }
 
     /** The input with every column that has been asked for so far. */
