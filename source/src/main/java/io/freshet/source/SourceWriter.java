@@ -21,10 +21,10 @@ public interface SourceWriter {
     Transaction begin();
 
     /**
-     * Tells whether the source has committed a transaction. If it has not, it never will. The answer is
+     * Tells whether the source has committed a transaction. If it has not and {@code bars} is set, it never will. The answer is
      * {@link Fate#UNDECIDED} if no primary gives one in time.
      */
-    void decide(TransactionId transaction, Duration timeout, Consumer<Fate> callback);
+    void decide(TransactionId transaction, boolean bars, Duration timeout, Consumer<Fate> callback);
 
     /** Disconnects for good. No callback runs after this. */
     void close();

@@ -102,7 +102,7 @@ class LateWritesTest {
     }
 
     private Fate decide() {
-        return sim.await(done -> source.writer.decide(ID, Duration.ofSeconds(5), done));
+        return sim.await(done -> source.writer.decide(ID, true, Duration.ofSeconds(5), done));
     }
 
     private void overwriteAndHeal() {

@@ -56,12 +56,16 @@ public final class Monitor {
         });
     }
 
-    /** What the user may see now. The last sample's views may be too old for that, if any was new or filling. */
+    /**
+     * What the user may see now. Just after a change of the catalog, it waits for the next sample. A view that a sample
+     * lacks or has as filling may have been read since, so the stores are then asked again.
+     */
     public CompletableFuture<Overview> overview(Job job, User user) {
         Sample known = latest;
-        CompletableFuture<Sample> sample = (known == null
-                        ? job.await(next.copy())
-                        : CompletableFuture.completedFuture(known))
+        CompletableFuture<Sample> sample = (known != null
+                                && known.catalogVersion() == cluster.catalog().version()
+                        ? CompletableFuture.completedFuture(known)
+                        : job.await(next.copy()))
                 .thenCompose(taken -> taken.catalogVersion()
                                         == cluster.catalog().version()
                                 && taken.views().stream().allMatch(view -> view.lagMillis() != null)

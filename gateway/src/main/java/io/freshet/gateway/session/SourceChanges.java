@@ -72,7 +72,11 @@ final class SourceChanges {
 
     private CompletableFuture<Catalog> commit(Job job, PostgresSources.Outcome outcome) {
         outcome.notices().forEach(session::notice);
-        return Definitions.changeCatalog(session.cluster, job, outcome.changes(), null);
+        return Definitions.changeCatalog(session.cluster, job, outcome.changes(), null)
+                .thenApply(catalog -> {
+                    job.markCommitted();
+                    return catalog;
+                });
     }
 
     /** The catalog has changed by now, so what can't be done on the servers is a notice, and no error. */

@@ -11,6 +11,7 @@ import io.freshet.gateway.cluster.Cluster;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ViewDef;
+import io.freshet.runtime.Timer;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 /** The views that a transaction replaces. Its commit is answered when they have switched, or have failed to. */
 final class ReplacedViews {
     private static final Duration POLL_PERIOD = Duration.ofMillis(20);
+    private static final Duration ABANDON_PATIENCE = Duration.ofMillis(1500);
 
     private final Cluster cluster;
 
@@ -65,16 +67,16 @@ final class ReplacedViews {
         List<CatalogChange> changes = requests.values().stream()
                 .<CatalogChange>map(request -> new CatalogChange.AbandonDrafts(request.id(), reason))
                 .toList();
-        return cluster.controller()
-                .changeCatalog(changes)
-                .handleAsync(
-                        (_, _) -> {
-                            if (isPending()) {
-                                throw LeaderWriter.unknown(reason).toException();
-                            }
-                            return Done.DONE;
-                        },
-                        cluster.env());
+        // The statement's own job has been cancelled already.
+        Job job = new Job(cluster.env());
+        Timer patience = cluster.env().schedule(ABANDON_PATIENCE, () -> job.cancel(reason));
+        return job.await(cluster.controller().changeCatalog(changes)).handle((_, _) -> {
+            patience.cancel();
+            if (isPending()) {
+                throw LeaderWriter.unknown(reason).toException();
+            }
+            return Done.DONE;
+        });
     }
 
     private void requireSwitched(ViewDef request, boolean alone) {

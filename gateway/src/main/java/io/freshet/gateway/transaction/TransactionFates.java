@@ -21,30 +21,42 @@ public final class TransactionFates {
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
     /** Of the logs' answers, the first of these counts. */
-    private static final List<Fate> PRECEDENCE =
-            List.of(Fate.COMMITTED, Fate.UNISSUED, Fate.UNDECIDED, Fate.FORGOTTEN, Fate.ABORTED);
+    private static final List<Fate> PRECEDENCE = List.of(Fate.COMMITTED, Fate.UNDECIDED, Fate.FORGOTTEN, Fate.ABORTED);
 
     private TransactionFates() {}
 
     public static CompletableFuture<Fate> of(Cluster cluster, Job job, TransactionId id) {
         return job.await(cluster.transactionIds().ask(id)).thenCompose(standing -> switch (standing) {
             case Standing.Known(Fate fate) -> CompletableFuture.completedFuture(fate);
-            case Standing.AtSource(String source) -> atSource(cluster, job, source, id);
+            case Standing.AtSource(String source) -> atSource(cluster, job, source, id, true);
             case Standing.AtController _ -> atController(cluster, job, id);
             case Standing.Unheard _ -> anywhere(cluster, job, id);
         });
     }
 
+    /** A source bars only an id that the controller has barred, or a client could fill it with ids of its own making. */
     private static CompletableFuture<Fate> anywhere(Cluster cluster, Job job, TransactionId id) {
-        List<CompletableFuture<Fate>> answers = new ArrayList<>(List.of(atController(cluster, job, id)));
-        cluster.env().config().sources().forEach(source -> answers.add(atSource(cluster, job, source, id)));
-        return Futures.all(answers)
-                .thenApply(fates -> Collections.min(fates, Comparator.comparingInt(PRECEDENCE::indexOf)));
+        return atController(cluster, job, id).thenCompose(first -> {
+            if (first == Fate.COMMITTED || first == Fate.UNISSUED) {
+                return CompletableFuture.completedFuture(first);
+            }
+            List<CompletableFuture<Fate>> answers = new ArrayList<>(List.of(CompletableFuture.completedFuture(first)));
+            cluster.env()
+                    .config()
+                    .sources()
+                    .forEach(source -> answers.add(atSource(cluster, job, source, id, first == Fate.ABORTED)));
+            // Sources that were not asked to bar it can only show that it was committed.
+            return Futures.all(answers)
+                    .thenApply(fates -> first == Fate.ABORTED || fates.contains(Fate.COMMITTED)
+                            ? Collections.min(fates, Comparator.comparingInt(PRECEDENCE::indexOf))
+                            : first);
+        });
     }
 
-    private static CompletableFuture<Fate> atSource(Cluster cluster, Job job, String source, TransactionId id) {
+    private static CompletableFuture<Fate> atSource(
+            Cluster cluster, Job job, String source, TransactionId id, boolean bars) {
         CompletableFuture<Fate> fate = job.newWait();
-        cluster.writer(source).decide(id, TIMEOUT, fate::complete);
+        cluster.writer(source).decide(id, bars, TIMEOUT, fate::complete);
         return fate;
     }
 

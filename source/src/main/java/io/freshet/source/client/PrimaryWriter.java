@@ -42,8 +42,8 @@ public final class PrimaryWriter implements SourceWriter {
     }
 
     @Override
-    public void decide(TransactionId transaction, Duration timeout, Consumer<Fate> callback) {
-        primary.send(new Question(transaction, timeout, callback));
+    public void decide(TransactionId transaction, boolean bars, Duration timeout, Consumer<Fate> callback) {
+        primary.send(new Question(transaction, bars, timeout, callback));
     }
 
     @Override
@@ -86,11 +86,13 @@ public final class PrimaryWriter implements SourceWriter {
 
     private final class Question extends WriteRequest<WriterProtocol.Request, WriterProtocol.Reply> {
         private final TransactionId transaction;
+        private final boolean bars;
         private final Consumer<Fate> callback;
         private final Timer timer;
 
-        Question(TransactionId transaction, Duration timeout, Consumer<Fate> callback) {
+        Question(TransactionId transaction, boolean bars, Duration timeout, Consumer<Fate> callback) {
             this.transaction = transaction;
+            this.bars = bars;
             this.callback = callback;
             this.timer = env.schedule(
                     timeout, () -> primary.cancel(this, new SqlError(SqlState.CANNOT_CONNECT_NOW, "no answer")));
@@ -103,7 +105,7 @@ public final class PrimaryWriter implements SourceWriter {
 
         @Override
         protected WriterProtocol.Request message(Stamp stamp) {
-            return new WriterProtocol.Decide(stamp.id(), transaction);
+            return new WriterProtocol.Decide(stamp.id(), transaction, bars);
         }
 
         @Override

@@ -63,10 +63,10 @@ final class Clearance {
                 && deciding.containsKey(submission.run().known());
     }
 
-    /** Answers with the transaction's fate here, which is to be barred unless it has been committed. */
-    void decide(TransactionId transaction, Consumer<Fate> answer) {
+    /** Answers with the transaction's fate here. With {@code bars}, that is to be barred unless it has been committed. */
+    void decide(TransactionId transaction, boolean bars, Consumer<Fate> answer) {
         Runnable tell = () -> proposer.whenAcknowledged(() -> answer.accept(fates().of(transaction)));
-        if (fates().of(transaction) == Fate.UNDECIDED) {
+        if (bars && fates().of(transaction) == Fate.UNDECIDED) {
             log(transaction, new LogEntry.Bar(transaction), tell);
         } else {
             tell.run();

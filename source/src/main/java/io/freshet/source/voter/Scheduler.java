@@ -2,7 +2,6 @@ package io.freshet.source.voter;
 
 import io.freshet.consensus.write.Fate;
 import io.freshet.consensus.write.Stamp;
-import io.freshet.consensus.write.TransactionId;
 import io.freshet.core.Heap;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
@@ -114,8 +113,8 @@ final class Scheduler {
         }
     }
 
-    void decide(TransactionId transaction, Consumer<Fate> answer) {
-        clearance.decide(transaction, answer);
+    void decide(WriterProtocol.Decide question, Consumer<Fate> answer) {
+        clearance.decide(question.transaction(), question.bars(), answer);
     }
 
     /** Drops whatever waits, runs or is kept for these transactions. A commit that has been proposed goes ahead. */

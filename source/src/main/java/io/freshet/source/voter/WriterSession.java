@@ -64,7 +64,7 @@ final class WriterSession implements Link.Listener<WriterProtocol.Request> {
     public void onMessage(WriterProtocol.Request request) {
         switch (request) {
             case WriterProtocol.Decide decide ->
-                scheduler.decide(decide.transaction(), fate -> send(new WriterProtocol.Decided(decide.id(), fate)));
+                scheduler.decide(decide, fate -> send(new WriterProtocol.Decided(decide.id(), fate)));
             case WriterProtocol.Run run -> submit(new Submission(this, run, resolve(run.steps())));
             case WriterProtocol.Forget forget ->
                 scheduler.forget(new Submission.Owner(this, forget.transaction())::equals);

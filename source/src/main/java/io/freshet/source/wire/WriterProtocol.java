@@ -48,8 +48,8 @@ public final class WriterProtocol {
         }
     }
 
-    /** Asks for the {@link Decided} fate of a transaction, which can't commit here afterwards if it has not yet. */
-    public record Decide(long id, TransactionId transaction) implements Request {}
+    /** Asks for the {@link Decided} fate of a transaction, which with {@code bars} can't commit here afterwards. */
+    public record Decide(long id, TransactionId transaction, boolean bars) implements Request {}
 
     /** Stops the transaction if that is still possible, and frees what is kept for it. */
     public record Forget(long transaction) implements Request {}
