@@ -40,7 +40,10 @@ end
 
 class AddWatchers < Migration
   def change
-    create_join_table :tickets, :users
+    create_table :tickets_users, id: false do |t|
+      t.references :ticket
+      t.references :user, type: :uuid
+    end
     execute "ALTER TABLE tickets_users REPLICA IDENTITY FULL"
     add_column :tickets, :state, :string, null: false, default: "open"
     execute "ALTER TYPE ticket_priority ADD VALUE 'normal' BEFORE 'medium'"

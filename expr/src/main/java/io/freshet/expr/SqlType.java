@@ -261,8 +261,8 @@ public record SqlType(
         if (scalar().kind == TypeKind.OPAQUE) {
             throw refusal("ordering");
         }
-        requireEquality();
         orderingCollation().requireOrder();
+        requireEquality();
     }
 
     /** The collation that orders the strings in a value. */

@@ -1,10 +1,13 @@
 package io.freshet.dataflow.optimize;
 
+import io.freshet.core.SqlException;
 import io.freshet.dataflow.graph.Origin;
 import io.freshet.expr.Datum;
+import io.freshet.expr.SqlType;
 import io.freshet.expr.value.ValueType;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * What is known of the data. It affects cost, never answers.
@@ -23,7 +26,16 @@ public record Hints(Map<Long, Long> tableRows, List<HotValue> hotValues) {
         return hotValues.stream()
                 .filter(hot -> hot.qualifiedTable().equals(origin.table().qualifiedName())
                         && hot.column().equals(origin.definition().name()))
-                .map(hot -> ValueType.of(origin.definition().type()).parse(hot.value()))
+                .flatMap(hot -> valueOf(hot, origin.definition().type()))
                 .toList();
+    }
+
+    /** None if the column's type no longer has it, as after an enum's label is renamed. */
+    private static Stream<Datum> valueOf(HotValue hot, SqlType type) {
+        try {
+            return Stream.of(ValueType.of(type).parse(hot.value()));
+        } catch (SqlException _) {
+            return Stream.empty();
+        }
     }
 }

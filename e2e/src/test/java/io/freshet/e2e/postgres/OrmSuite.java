@@ -54,7 +54,7 @@ class OrmSuite {
                 }
                 compare(source, views);
             }
-            assertThat(source.status("left_out")).isEqualTo("null");
+            assertThat(source.status("left_out")).isEqualTo("{}");
         }
     }
 

@@ -3,7 +3,6 @@ package io.freshet.e2e.postgres;
 import static io.freshet.e2e.postgres.Following.run;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -133,8 +132,7 @@ class PostgresTypesTest {
             assertThat(source.read("TABLE above")).containsExactly("grave");
 
             source.write("ALTER TYPE \"Role\" RENAME VALUE 'ADMIN' TO 'ROOT'");
-            assertThatThrownBy(() -> source.read("TABLE named"))
-                    .hasMessageContainingAll("55000", "invalid input value for enum");
+            source.assertSame("named", named.replace("ADMIN", "ROOT"));
 
             source.write(
                     "DELETE FROM t WHERE code !~ '^[aZ]'", "ALTER TABLE t ALTER code TYPE text COLLATE \"default\"");

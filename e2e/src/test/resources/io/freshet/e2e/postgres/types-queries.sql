@@ -67,6 +67,9 @@ SELECT id, login = 'ann@X.com', login = 'ann@X.com'::text, login::text = 'ann@x.
 SELECT lower(login), count(*) FROM $.t GROUP BY login
 SELECT count(DISTINCT login), lower(min(login)), lower(max(login)), pg_typeof(min(login))::text FROM $.t
 SELECT t.id, a.login FROM $.t LEFT JOIN $.accounts a ON t.login = a.login
+SELECT * FROM $.accounts WHERE login = 'Ann@X.com' OR email = 'éva@x.com'
+SELECT * FROM $.accounts WHERE login = 'Ann@X.com'
+SELECT login, (SELECT city FROM $.accounts b WHERE b.login = upper(a.login)::citext) FROM $.accounts a GROUP BY login
 SELECT id, rank() OVER (ORDER BY login), login LIKE 'ANN%', login !~ '^B', login LIKE ANY ('{É%}'), length(login), login || 'X' FROM $.t
 SELECT id, strpos(login, 'X'), position('X' IN login), replace(login, 'N', '-'), split_part(login, 'X', 1), translate(login, 'a', '4'), regexp_replace(login, 'N', '', 'g'), regexp_match(login, 'X.*', 'c'), regexp_split_to_array(login, 'X') FROM $.t
 

@@ -93,6 +93,13 @@ public final class Alphabet {
         if (provider == Collation.Provider.ICU) {
             return full(text, part -> UCharacter.toTitleCase(locale(), part, null));
         }
+        if (isAscii()) {
+            char[] chars = text.toCharArray();
+            for (int i = 0; i < chars.length; i++) {
+                chars[i] = (char) (i > 0 && isAlphanumeric(chars[i - 1]) ? lower(chars[i]) : upper(chars[i]));
+            }
+            return new String(chars);
+        }
         // A sigma's form depends on what follows it, so the text is put in lower case as a whole.
         String lower = lower(text);
         StringBuilder out = new StringBuilder();
@@ -134,7 +141,14 @@ public final class Alphabet {
         return IcuOrder.locale(localeName);
     }
 
-    private static String each(String text, IntUnaryOperator mapping) {
+    private String each(String text, IntUnaryOperator mapping) {
+        if (isAscii()) {
+            char[] chars = text.toCharArray();
+            for (int i = 0; i < chars.length; i++) {
+                chars[i] = (char) mapping.applyAsInt(chars[i]);
+            }
+            return new String(chars);
+        }
         StringBuilder out = new StringBuilder(text.length());
         for (int at = 0; at < text.length(); ) {
             int c = text.codePointAt(at);

@@ -39,7 +39,7 @@ public final class SessionZones {
 
     /** A {@link #spelling}, or null if it is one of UTC's: plans for UTC name no zone, and so can be shared. */
     public static @Nullable String unlessUtc(String name) {
-        return named(name).normalized().equals(ZoneOffset.UTC) ? null : name;
+        return name.equals("UTC") || named(name).normalized().equals(ZoneOffset.UTC) ? null : name;
     }
 
     /** What {@code to_char} writes for TZ.  */
