@@ -71,6 +71,8 @@ public enum TypeKind {
     ENUM(3500, 0, "anyenum", "anyenum", 'E', 4),
     /** The type that {@link SqlType#detail()} names. BYTES: the server's text, and clients are told that it is text. */
     OPAQUE(25, 1009, "text", "text", 'U', -1),
+/** What {@code pg_typeof} gives. WORD: a type's OID. */
+REGTYPE(2206, 2211, "regtype", "regtype", 'N', 4),
     /** A one-dimensional array of {@link SqlType#element()}, indexed from 1. BYTES: the elements as a row. */
     ARRAY(2277, 0, "anyarray", "anyarray", 'A', -1);
 
@@ -129,7 +131,7 @@ public enum TypeKind {
 
     /** Whether the kind alone makes a type, which SQL can then name. */
     public boolean isComplete() {
-        return this != ARRAY && this != ENUM && this != OPAQUE;
+        return this != ARRAY && this != ENUM && this != OPAQUE && this != REGTYPE;
     }
 
     /** The kind of a range's bounds; null for what is not a range. */
@@ -160,7 +162,7 @@ public enum TypeKind {
     /** Whether every value is a WORD, and SQL's order and equality are those of signed longs. */
     public boolean isPlainWord() {
         return switch (this) {
-            case BOOLEAN, INT2, INT4, INT8, OID, CHAR, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, XID8, MONEY -> true;
+            case BOOLEAN, INT2, INT4, INT8, OID, REGTYPE, CHAR, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, XID8, MONEY -> true;
             default -> false;
         };
     }

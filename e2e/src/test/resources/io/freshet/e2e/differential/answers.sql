@@ -103,3 +103,14 @@ SELECT string_agg(DISTINCT x::text, ',' ORDER BY x) FROM (VALUES ('a'::varchar))
 SELECT sum((SELECT sum(b ORDER BY (SELECT sum(a))) FROM (VALUES (1)) w(b))) FROM (VALUES (1)) v(a)
 SELECT 1 / 0 WHERE false
 SELECT CASE WHEN false THEN 1 / 0 ELSE 1 END, coalesce(1, 1 / 0), (SELECT 1 FROM (SELECT 1 / 0) s)
+SELECT pg_typeof(1.5), pg_typeof(ARRAY['a'::varchar(2)]), pg_typeof(pg_typeof(NULL)), pg_typeof(now())::text, pg_typeof(1) = pg_typeof(2), 'a ' || pg_typeof(true), to_json(pg_typeof(1))
+
+-- Dates and times
+SELECT '9Jan-08'::date
+SELECT '1.years'::interval
+SELECT '2014-10-26 00:00 MSK'::timestamptz, '2001-12-27 04:05 MET DST'::timestamptz, '2000-03-15 03:14 PST+8'::timestamptz, 'J2452271.5-08'::timestamptz
+SELECT '15:36 America/New_York'::time
+SELECT to_date('2005 42 6', 'YYYY WW D'), to_date('21 05 viii', 'CC YY RM'), to_date('44 03 15 BC', 'YYYY MM DD BC'), to_timestamp('2000 -10', 'YYYY TZH')
+SELECT to_date('1997-11-Jan', 'YYYY-MM-Mon')
+SELECT make_timestamptz(2014, 12, 10, 10, 10, 10, '+16')
+SELECT time '1:00' + interval '2562047788 hours', date '2202020-10-05' > timestamp '2020-10-05', right('abc', -2147483648)

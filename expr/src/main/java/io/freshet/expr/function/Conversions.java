@@ -40,6 +40,7 @@ public final class Conversions {
                     case INT4, INT8 ->
                         source.isInteger() && source.length() < to.kind().length();
                     case FLOAT8 -> source == TypeKind.FLOAT4;
+case OID -> source == TypeKind.REGTYPE;
                     case TEXT, VARCHAR, BPCHAR ->
                         source == TypeKind.TEXT
                                 || source == TypeKind.VARCHAR
@@ -118,7 +119,7 @@ public final class Conversions {
     private static Body changeKind(TypeKind from, SqlType type) {
         TypeKind to = type.kind();
         if (from.category() == 'N' && to.category() == 'N') {
-            return NumberConversions.between(from, to);
+            return NumberConversions.between(from == TypeKind.REGTYPE ? TypeKind.OID : from, to);
         }
         if (to.isString() && to != TypeKind.NAME) {
             return Body.of(a -> toText(a, 0));

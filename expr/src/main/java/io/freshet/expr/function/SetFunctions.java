@@ -1,5 +1,8 @@
 package io.freshet.expr.function;
 
+import io.freshet.expr.value.Times;
+import io.freshet.core.SqlException;
+
 import io.freshet.core.row.RowBuilder;
 import io.freshet.expr.Datum;
 import io.freshet.expr.value.Errors;
@@ -126,8 +129,10 @@ public final class SetFunctions {
         Interval step = a.interval(2);
         int direction = direction(step.signum());
         if (!step.isFinite()) {
-            throw Errors.invalidParameter("step size cannot be infinite");
-        }
+            throw Errors.invalidParameter("step size cannot be infinite"); }
+if (!Times.isFinite(a.word(1)) && Long.compare(a.word(1), a.word(0)) == direction) {
+    throw SqlException.unsupported("a series without an end");
+}
         RowBuilder values = new RowBuilder();
         for (long value = a.word(0);
                 Long.compare(value, a.word(1)) != direction;

@@ -51,7 +51,7 @@ public sealed interface TypePattern {
                 case "timetz" -> kind == TypeKind.TIME;
                 case "regclass" ->
                     kind.isInteger() || kind == TypeKind.OID || kind == TypeKind.TEXT || kind == TypeKind.VARCHAR;
-                default -> name.startsWith("reg") && (kind.isInteger() || kind == TypeKind.OID);
+                default -> name.equals(kind.catalogName()) || (name.startsWith("reg") && (kind.isInteger() || kind == TypeKind.OID));
             };
         }
     }

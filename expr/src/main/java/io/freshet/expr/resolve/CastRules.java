@@ -54,7 +54,7 @@ final class CastRules {
 
     private static boolean isOtherImplicit(TypeKind from, TypeKind to) {
         return switch (from) {
-            case INT2, INT4, INT8 -> to == TypeKind.OID;
+            case INT2, INT4, INT8, REGTYPE -> to == TypeKind.OID;
             case TEXT, VARCHAR, BPCHAR -> to.isString() && to != TypeKind.CITEXT;
             case CITEXT -> to == TypeKind.TEXT || to == TypeKind.VARCHAR;
             case CIDR -> to == TypeKind.INET;
@@ -66,7 +66,7 @@ final class CastRules {
 
     private static boolean isOtherAssignment(TypeKind from, TypeKind to) {
         return switch (from) {
-            case OID -> to == TypeKind.INT4 || to == TypeKind.INT8;
+            case OID, REGTYPE -> to == TypeKind.INT4 || to == TypeKind.INT8;
             case TEXT, VARCHAR, BPCHAR -> to == TypeKind.CHAR;
             case TIMESTAMP, TIMESTAMPTZ, INTERVAL -> to == TypeKind.TIME;
             case JSON -> to == TypeKind.JSONB;

@@ -80,7 +80,10 @@ final class IntervalParser {
         List<String> amounts = ago ? tokens.subList(0, tokens.size() - 1) : tokens;
         require(!ago || amounts.isEmpty() || !AMOUNT.matcher(amounts.getLast()).matches());
         readTokens(amounts);
-        return ago ? result().negate() : result();
+        if (ago && !result().isFinite()) {
+    throw new ArithmeticException("field out of range");
+}
+return ago ? result().negate() : result();
     }
 
     private Interval result() {
@@ -140,7 +143,7 @@ final class IntervalParser {
             Matcher yearsAndMonths = YEARS_AND_MONTHS.matcher(token);
             boolean isUnit = Ascii.isLetter(token.charAt(0));
             if (isUnit) {
-                TimeUnit named = TimeUnit.find(token);
+                TimeUnit named = token.equals("mm") ? TimeUnit.MINUTE : TimeUnit.find(token);
                 if (named == null || unitAwaitsNumber) {
                     throw malformed();
                 }
