@@ -14,7 +14,9 @@ written (name, parameters) AS (
     FROM overloads)
 SELECT 'function ' || name || ' ' || string_agg(DISTINCT parameters, ' ') FROM written GROUP BY name
 UNION ALL
-SELECT 'relation ' || relnamespace::regnamespace || '.' || relname FROM pg_class WHERE oid < 16384 AND relkind IN ('r', 'v')
+SELECT 'relation ' || relnamespace::regnamespace || '.' || relname || ' '
+    || (SELECT string_agg(attname, ' ' ORDER BY attnum) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0)
+FROM pg_class c WHERE oid < 16384 AND relkind IN ('r', 'v')
 UNION ALL
 SELECT 'type ' || CASE WHEN typnamespace = 'pg_catalog'::regnamespace THEN '' ELSE typnamespace::regnamespace || '.' END
     || typname || ' ' || typcategory::text

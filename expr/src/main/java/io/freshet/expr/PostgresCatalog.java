@@ -19,6 +19,11 @@ public final class PostgresCatalog {
         return ENTRIES.containsKey("relation " + schema + "." + name);
     }
 
+    /** None if there is no such relation. */
+    public static List<String> columnsOf(String schema, String relation) {
+        return words("relation " + schema + "." + relation);
+    }
+
     /** A type's {@code typcategory}, if there is such a type. Only a schema other than {@code pg_catalog} is part of its name. */
     public static Optional<Character> categoryOf(String type) {
         return Optional.ofNullable(ENTRIES.get("type " + type)).map(category -> category.charAt(0));
@@ -26,7 +31,11 @@ public final class PostgresCatalog {
 
     /** The parameters of each overload of a function or operator, as in {@code (text,any...)}. */
     public static List<String> overloads(String name) {
-        String overloads = ENTRIES.get("function " + name);
-        return overloads == null ? List.of() : List.of(overloads.split(" "));
+        return words("function " + name);
+    }
+
+    private static List<String> words(String key) {
+        String words = ENTRIES.get(key);
+        return words == null ? List.of() : List.of(words.split(" "));
     }
 }

@@ -71,8 +71,8 @@ public enum TypeKind {
     ENUM(3500, 0, "anyenum", "anyenum", 'E', 4),
     /** The type that {@link SqlType#detail()} names. BYTES: the server's text, and clients are told that it is text. */
     OPAQUE(25, 1009, "text", "text", 'U', -1),
-/** What {@code pg_typeof} gives. WORD: a type's OID. */
-REGTYPE(2206, 2211, "regtype", "regtype", 'N', 4),
+    /** What {@code pg_typeof} gives. WORD: a type's OID. */
+    REGTYPE(2206, 2211, "regtype", "regtype", 'N', 4),
     /** A one-dimensional array of {@link SqlType#element()}, indexed from 1. BYTES: the elements as a row. */
     ARRAY(2277, 0, "anyarray", "anyarray", 'A', -1);
 

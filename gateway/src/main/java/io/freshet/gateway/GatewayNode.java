@@ -5,6 +5,7 @@ import io.freshet.gateway.auth.Users;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.cluster.Meters;
 import io.freshet.gateway.cluster.TransactionIds;
+import io.freshet.gateway.cluster.ViewRenewal;
 import io.freshet.gateway.console.Exhibitor;
 import io.freshet.gateway.http.HttpServer;
 import io.freshet.gateway.limit.Throttle;
@@ -14,6 +15,7 @@ import io.freshet.gateway.net.ClientTls;
 import io.freshet.gateway.net.Listener;
 import io.freshet.gateway.session.CancelKeys;
 import io.freshet.gateway.session.SqlServer;
+import io.freshet.gateway.statement.Statements;
 import io.freshet.gateway.subscribe.Feeds;
 import io.freshet.mirror.Mirror;
 import io.freshet.runtime.Env;
@@ -46,6 +48,7 @@ public final class GatewayNode implements Node {
         TransactionIds ids = new TransactionIds(env, controller);
         NettyEnv watching = env.fork("monitor");
         Monitor monitor = new Monitor(new Cluster(watching, controller, mirror, meters, throttle, ids));
+        watching.execute(() -> ViewRenewal.start(watching, controller, () -> Statements.newId(watching.random())));
         Exhibitor exhibitor = new Exhibitor(watching);
         Users users = new Users(
                 env.config().get(ClusterSetting.PASSWORD), env.config().secret());

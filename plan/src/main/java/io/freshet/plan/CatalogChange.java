@@ -52,6 +52,9 @@ public sealed interface CatalogChange {
     /** Asks for a new definition of the view with the same relation. Its id names the request. */
     record ReplaceView(ViewDef view) implements Replacing {}
 
+    /** Asks for this build's plan of a view, unless the definition that it was made from is gone or being replaced. */
+    record RenewView(Replanned renewed) implements Replacing {}
+
     /** Gives up the replacement that this request or draft is part of, unless it is closing. */
     record AbandonDrafts(long id, SqlError reason) implements Replacing {}
 

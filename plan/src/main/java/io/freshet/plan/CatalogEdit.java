@@ -173,6 +173,13 @@ final class CatalogEdit {
 
     private void replace(CatalogChange.Replacing step) {
         switch (step) {
+            case CatalogChange.RenewView(CatalogChange.Replanned(long predecessor, ViewDef view)) -> {
+                if (next.views.withId(predecessor) == null
+                        || next.replacements.draftOf(view).isPresent()) {
+                    throw changedMeanwhile("materialized view " + view.name());
+                }
+                replace(new CatalogChange.ReplaceView(view));
+            }
             case CatalogChange.ReplaceView(ViewDef view) -> {
                 requireTables(view);
                 next.replacements.request(view, next.version());

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -147,7 +148,8 @@ public final class Replacements {
         end(earlier -> earlier.view.relation() == view.relation() && earlier.batch == batch, null);
         end(earlier -> earlier.view.relation() == view.relation(), concurrent(view, "replaced again"));
         requests.add(new Request(view, batch));
-        if (view.sql().equals(current.sql())
+        if (Objects.equals(view.dialect(), current.dialect())
+                && view.sql().equals(current.sql())
                 && view.plan().equals(current.plan())
                 && view.columns().equals(current.columns())) {
             end(request -> request.view.id() == view.id(), null);

@@ -9,6 +9,7 @@ import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
+import io.freshet.expr.value.TimeZones;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param references what the names in its query meant, once its plan no longer shows that
  * @param failure why it can't be planned since PostgreSQL changed its tables. Its plan then only raises that.
  * @param timeZone that of the session that made it; null for UTC
+ * @param dialect the {@link #DIALECT} of the build that planned it; null for release 0.1.0
  */
 public record ViewDef(
         long id,
@@ -36,7 +38,11 @@ public record ViewDef(
         @Nullable Switch since,
         @Nullable List<Reference> references,
         @Nullable String failure,
-        @Nullable String timeZone) {
+        @Nullable String timeZone,
+        @Nullable String dialect) {
+    /** What SQL means to this build. Raise the number when a query's answer changes, and stored views are made again. */
+    public static final String DIALECT = "2 " + TimeZones.rulesVersion();
+
     /**
      * The point in the log of moments that divides two definitions.
      *
@@ -63,6 +69,22 @@ public record ViewDef(
             long relation,
             @Nullable Switch since) {
         this(id, name, sql, columns, plan, sources, relation, since, null, null, null);
+    }
+
+    /** A definition that this build has planned. */
+    public ViewDef(
+            long id,
+            String name,
+            String sql,
+            List<ColumnDef> columns,
+            Plan plan,
+            List<String> sources,
+            long relation,
+            @Nullable Switch since,
+            @Nullable List<Reference> references,
+            @Nullable String failure,
+            @Nullable String timeZone) {
+        this(id, name, sql, columns, plan, sources, relation, since, references, failure, timeZone, DIALECT);
     }
 
     /** A view's first definition. */
@@ -137,13 +159,15 @@ public record ViewDef(
                 null,
                 newPlan.equals(plan) ? references : meanings(),
                 failure,
-                timeZone);
+                timeZone,
+                dialect);
     }
 
     /** This definition, having taken over from {@code earlier} after a moment of the earlier one's sources. */
     ViewDef succeeding(ViewDef earlier, long seq, Frontier frontier) {
         Tombstones before = earlier.since == null ? Tombstones.NONE : earlier.since.tombstones;
         Switch point = new Switch(earlier.id, seq, frontier, before.with(frontier));
-        return new ViewDef(id, name, sql, columns, plan, sources, relation, point, references, failure, timeZone);
+        return new ViewDef(
+                id, name, sql, columns, plan, sources, relation, point, references, failure, timeZone, dialect);
     }
 }

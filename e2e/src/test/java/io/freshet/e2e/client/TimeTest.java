@@ -34,4 +34,16 @@ class TimeTest {
                     .isEqualTo(client.reported("freshet.frontier"));
         }
     }
+
+    @Test
+    void aStatementsTimeMovesOnWhileItsTransactionsStays() throws SQLException {
+        try (Client client = Client.of(1)) {
+            assertThat(client.value("SELECT statement_timestamp() >= now()")).isEqualTo("t");
+            client.run("BEGIN", "SELECT pg_sleep(0.01)");
+            assertThat(
+                            client.value(
+                                    "SELECT statement_timestamp() >= now() + '10 ms' AND statement_timestamp() = statement_timestamp()"))
+                    .isEqualTo("t");
+        }
+    }
 }

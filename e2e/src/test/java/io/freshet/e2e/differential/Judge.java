@@ -1,6 +1,7 @@
 package io.freshet.e2e.differential;
 
 import io.freshet.core.SqlException;
+import io.freshet.sql.rel.Lists;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Locale;
@@ -18,7 +19,9 @@ final class Judge {
             "(?is).*(\\b(sum|avg|var|stddev|covar|corr|regr|a?(sin|cos|tan|cot)[dh2]?\\b|exp|ln|log|pow|cbrt|l?gamma|erf)|\\^|\\|\\|/).*");
 
     /** Orders to put a table's rows in: by all columns, which is how Freshet breaks ties, and some that are arbitrary. */
-    private static final List<String> ORDERS = List.of("", "t::text DESC", "md5(t::text)", "md5(t::text) DESC");
+    private static final List<String> ORDERS = List.of("*", "t::text DESC", "md5(t::text)", "md5(t::text) DESC");
+
+    private static final Pattern SORT = Pattern.compile("(?i)order by (\\w+(?: desc)?)");
 
     private final RegressionOracle oracle;
     private final String query;
@@ -115,11 +118,20 @@ final class Judge {
         if (INEXACT.matcher(query).matches() && actual.withoutLastPlaces().matches(right.withoutLastPlaces())) {
             return Verdict.OPEN;
         }
-        for (String order : tables.isEmpty() ? List.<String>of() : ORDERS) {
+        for (String order : tables.isEmpty() ? List.<String>of() : Lists.concat(ORDERS, sortedAlready())) {
             if (oracle.askReordered(query, tables, order) instanceof Reply.Rows other && actual.matches(other)) {
                 return Verdict.OPEN;
             }
         }
         return Verdict.WRONG;
+    }
+
+    /** PostgreSQL's sort moves ties about, unless its input is in order. */
+    private List<String> sortedAlready() {
+        return SORT.matcher(query)
+                .results()
+                .map(sort -> sort.group(1) + ", *")
+                .distinct()
+                .toList();
     }
 }

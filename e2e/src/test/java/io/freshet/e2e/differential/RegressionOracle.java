@@ -84,6 +84,7 @@ final class RegressionOracle implements AutoCloseable {
                 columns.add(result.getMetaData().getColumnLabel(i) + " "
                         + result.getMetaData()
                                 .getColumnTypeName(i)
+                                .replace("smallserial", "int2")
                                 .replace("bigserial", "int8")
                                 .replace("serial", "int4"));
             }
@@ -93,11 +94,11 @@ final class RegressionOracle implements AutoCloseable {
         }
     }
 
-    /** The answer when the tables hold the same rows in the order of an expression over a row {@code t}, or else of all columns. */
+    /** The answer when the tables hold the same rows in the order of some keys over a row {@code t}, where * is all its columns. */
     Reply askReordered(String query, List<Table> read, String order) throws SQLException {
         execute("CREATE SCHEMA reordered");
         for (Table table : read) {
-            String keys = order.isEmpty() ? String.join(", ", table.names) : order;
+            String keys = order.replace("*", String.join(", ", table.names));
             try {
                 execute("CREATE TABLE reordered.%1$s AS SELECT * FROM %1$s t ORDER BY %2$s"
                         .formatted(table.name, keys));

@@ -85,13 +85,16 @@ final class ArrayFunctions {
 
         library.strict("width_bucket(anyelement, anyarray) int4", ArrayFunctions::bucket);
         library.strict("trim_array(anyarray, int4) anyarray", a -> {
-    List<Datum> elements = a.elements(0);
-    if (a.word(1) < 0 || a.word(1) > elements.size()) {
-        throw new SqlException(SqlState.ARRAY_SUBSCRIPT_ERROR, "number of elements to trim must be between 0 and " + elements.size());
-    }
-    return slice(elements, 0, elements.size() - a.word(1));
-});
-library.strict("array_reverse(anyarray) anyarray",
+            List<Datum> elements = a.elements(0);
+            if (a.word(1) < 0 || a.word(1) > elements.size()) {
+                throw new SqlException(
+                        SqlState.ARRAY_SUBSCRIPT_ERROR,
+                        "number of elements to trim must be between 0 and " + elements.size());
+            }
+            return slice(elements, 0, elements.size() - a.word(1));
+        });
+        library.strict(
+                "array_reverse(anyarray) anyarray",
                 a -> ArrayValues.of(a.elements(0).reversed()));
         library.strict("array_sort(anyarray#) anyarray", List.of("", ", bool", ", bool, bool"), ArrayFunctions::sort);
     }

@@ -40,7 +40,7 @@ public final class Conversions {
                     case INT4, INT8 ->
                         source.isInteger() && source.length() < to.kind().length();
                     case FLOAT8 -> source == TypeKind.FLOAT4;
-case OID -> source == TypeKind.REGTYPE;
+                    case OID -> source == TypeKind.REGTYPE;
                     case TEXT, VARCHAR, BPCHAR ->
                         source == TypeKind.TEXT
                                 || source == TypeKind.VARCHAR

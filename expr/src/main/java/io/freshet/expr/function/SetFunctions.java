@@ -1,13 +1,12 @@
 package io.freshet.expr.function;
 
-import io.freshet.expr.value.Times;
 import io.freshet.core.SqlException;
-
 import io.freshet.core.row.RowBuilder;
 import io.freshet.expr.Datum;
 import io.freshet.expr.value.Errors;
 import io.freshet.expr.value.Interval;
 import io.freshet.expr.value.Numerics;
+import io.freshet.expr.value.Times;
 import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.util.List;
@@ -129,10 +128,11 @@ public final class SetFunctions {
         Interval step = a.interval(2);
         int direction = direction(step.signum());
         if (!step.isFinite()) {
-            throw Errors.invalidParameter("step size cannot be infinite"); }
-if (!Times.isFinite(a.word(1)) && Long.compare(a.word(1), a.word(0)) == direction) {
-    throw SqlException.unsupported("a series without an end");
-}
+            throw Errors.invalidParameter("step size cannot be infinite");
+        }
+        if (!Times.isFinite(a.word(1)) && Long.compare(a.word(1), a.word(0)) == direction) {
+            throw SqlException.unsupported("a series without an end");
+        }
         RowBuilder values = new RowBuilder();
         for (long value = a.word(0);
                 Long.compare(value, a.word(1)) != direction;

@@ -68,7 +68,8 @@ final class StringFunctions {
             return Datum.of(slice(a.bytes(0), 0, count < 0 ? Utf8.length(a.bytes(0)) + count : count));
         });
         library.strict("right(text, int4) text", a -> {
-            long count = a.word(1);
+            // The least integer is its own negation, in PostgreSQL too.
+            int count = a.integer(1);
             return Datum.of(slice(a.bytes(0), count < 0 ? -count : Utf8.length(a.bytes(0)) - count, Long.MAX_VALUE));
         });
         library.strict("overlay(text, text, int4#) text", OPTIONAL_INTEGER, StringFunctions::overlay);

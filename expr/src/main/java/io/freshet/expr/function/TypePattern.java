@@ -51,7 +51,9 @@ public sealed interface TypePattern {
                 case "timetz" -> kind == TypeKind.TIME;
                 case "regclass" ->
                     kind.isInteger() || kind == TypeKind.OID || kind == TypeKind.TEXT || kind == TypeKind.VARCHAR;
-                default -> name.equals(kind.catalogName()) || (name.startsWith("reg") && (kind.isInteger() || kind == TypeKind.OID));
+                default ->
+                    name.equals(kind.catalogName())
+                            || (name.startsWith("reg") && (kind.isInteger() || kind == TypeKind.OID));
             };
         }
     }

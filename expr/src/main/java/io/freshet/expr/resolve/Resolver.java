@@ -435,9 +435,10 @@ public final class Resolver {
                         argument.type().kind() == TypeKind.TIMESTAMP ? SqlType.TIMESTAMPTZ : SqlType.TIMESTAMP,
                         CastContext.EXPLICIT);
             // The types of a followed database have no OIDs here.
-case "pg_typeof" -> argument.type().scalar().detail() instanceof TypeDetail.Named
-        ? Exprs.text(argument.type().withoutModifier().toString())
-        : new Expr.Literal(Datum.of(argument.type().oid()), SqlType.of(TypeKind.REGTYPE));
+            case "pg_typeof" ->
+                argument.type().scalar().detail() instanceof TypeDetail.Named
+                        ? Exprs.text(argument.type().withoutModifier().toString())
+                        : new Expr.Literal(Datum.of(argument.type().oid()), SqlType.of(TypeKind.REGTYPE));
             // A type's name casts to it.
             default ->
                 PostgresCatalog.categoryOf(name).isPresent()

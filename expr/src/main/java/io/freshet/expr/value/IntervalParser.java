@@ -81,9 +81,9 @@ final class IntervalParser {
         require(!ago || amounts.isEmpty() || !AMOUNT.matcher(amounts.getLast()).matches());
         readTokens(amounts);
         if (ago && !result().isFinite()) {
-    throw new ArithmeticException("field out of range");
-}
-return ago ? result().negate() : result();
+            throw new ArithmeticException("field out of range");
+        }
+        return ago ? result().negate() : result();
     }
 
     private Interval result() {

@@ -1,8 +1,8 @@
 package io.freshet.expr.value;
 
-import io.freshet.expr.TypeKind;
-import io.freshet.expr.SqlType;
 import io.freshet.expr.Datum;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeKind;
 import java.util.List;
 
 /** {@code regtype}: an OID that is written as its type's name. */
@@ -17,7 +17,8 @@ record RegtypeType() implements PlainWordType {
 
     @Override
     public String format(Datum value) {
-        return value.word() == TypeKind.REGTYPE.oid() ? TypeKind.REGTYPE.sqlName()
+        return value.word() == TypeKind.REGTYPE.oid()
+                ? TypeKind.REGTYPE.sqlName()
                 : SqlType.ofOid((int) value.word()).map(SqlType::toString).orElseGet(() -> OIDS.format(value));
     }
 

@@ -2,6 +2,7 @@ package io.freshet.expr.value;
 
 import static io.freshet.expr.value.Times.MICROS_PER_SECOND;
 
+import com.ibm.icu.util.TimeZone;
 import io.freshet.core.SqlException;
 import io.freshet.expr.Resources;
 import java.time.DateTimeException;
@@ -9,6 +10,7 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -39,6 +41,11 @@ public final class TimeZones {
     public static ZoneId named(String name, ZoneId session) {
         Abbreviation abbreviation = abbreviation(Ascii.lower(name), session);
         return abbreviation != null ? abbreviation.zone : fullyNamed(name);
+    }
+
+    /** IANA's name for the release of the rules, such as 2026c. */
+    public static String rulesVersion() {
+        return TimeZone.getTZDataVersion();
     }
 
     static ZoneId fullyNamed(String name) {
@@ -118,7 +125,12 @@ public final class TimeZones {
     /** The same for a time on the zone's clocks. One that they skip or repeat is read as the later instant. */
     public static long offsetAtLocal(ZoneId zone, long days, long micros) {
         LocalDateTime local = wallClock(days, micros);
-        long instant = local.atZone(zone).withLaterOffsetAtOverlap().toEpochSecond();
+        ZonedDateTime resolved = local.atZone(zone).withLaterOffsetAtOverlap();
+        if (zone.equals(ZoneDatabase.MOSCOW_STANDARD)) {
+            // An abbreviation has the meaning that it has at that instant.
+            return resolved.getOffset().getTotalSeconds() * MICROS_PER_SECOND;
+        }
+        long instant = resolved.toEpochSecond();
         return (local.toEpochSecond(ZoneOffset.UTC) - instant) * MICROS_PER_SECOND;
     }
 

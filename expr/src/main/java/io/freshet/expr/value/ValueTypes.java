@@ -30,7 +30,7 @@ final class ValueTypes {
             case JSON -> new JsonType();
             case JSONB -> new JsonbType(TextOrder.of(type.databaseCollation()));
             case REGTYPE -> new RegtypeType();
-case XID8 -> new Xid8Type();
+            case XID8 -> new Xid8Type();
             case MONEY -> new MoneyType(type.currency());
             case INET, CIDR -> new NetworkType(type.kind());
             case INT4RANGE, INT8RANGE, NUMRANGE, DATERANGE, TSRANGE, TSTZRANGE -> new RangeType(type);

@@ -107,6 +107,7 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
     }
 
     private CompletableFuture<Done> handle(Frontend.Request request) {
+        session.requestMicros = session.cluster.env().wallMicros();
         return switch (request) {
             case Frontend.Query query -> simple.query(query.sql());
             case Frontend.Extended message -> session.step(job -> extended.handle(job, message));

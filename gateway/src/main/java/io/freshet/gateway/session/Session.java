@@ -35,6 +35,9 @@ final class Session {
     final PreparedStatements prepared = new PreparedStatements();
     final Caller caller;
 
+    /** When the client's current request was taken up. */
+    long requestMicros;
+
     private @Nullable Job running;
     private @Nullable SqlError ended;
 
@@ -45,7 +48,7 @@ final class Session {
         this.output = output;
         this.settings = settings;
         this.transactions = new Transactions(cluster, user, settings, output, portals::endTransaction);
-        this.caller = new Caller(cluster, user, settings, processId, transactions::current);
+        this.caller = new Caller(cluster, user, settings, processId, transactions::current, () -> requestMicros);
     }
 
     /** Runs one statement or message as a job, which the client can cancel and {@code statement_timeout} limits. */

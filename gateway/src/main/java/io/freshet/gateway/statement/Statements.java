@@ -54,6 +54,11 @@ public final class Statements {
         this.meters = meters;
     }
 
+    /** Draws the id of a table, view or anything else in the catalog. */
+    public static long newId(RandomGenerator random) {
+        return random.nextLong(FIRST_ID, Long.MAX_VALUE);
+    }
+
     /** The statements of a text. */
     public CompletableFuture<List<CachedStatement>> parse(
             Job job, String text, List<SqlType> declared, @Nullable String zone) {
@@ -112,7 +117,7 @@ public final class Statements {
         Environment environment = new Environment(
                 catalog,
                 system,
-                () -> ids.nextLong(FIRST_ID, Long.MAX_VALUE),
+                () -> newId(ids),
                 transaction.nowMicros(),
                 id -> transaction.user().mayUse(catalog, id),
                 zone);

@@ -5,14 +5,22 @@ import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.settings.Settings;
 import io.freshet.gateway.transaction.Transaction;
 import io.freshet.plan.Catalog;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
  * The session on whose behalf a system relation or function is computed.
  *
  * @param transaction gives the session's open transaction
+ * @param requestMicros gives the time at which the client's current request was taken up
  */
-public record Caller(Cluster cluster, User user, Settings settings, int processId, Supplier<Transaction> transaction) {
+public record Caller(
+        Cluster cluster,
+        User user,
+        Settings settings,
+        int processId,
+        Supplier<Transaction> transaction,
+        LongSupplier requestMicros) {
     /** The name of the only database. */
     public static final String DATABASE = "freshet";
 

@@ -12,6 +12,7 @@ import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
+import io.freshet.expr.value.Times;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.settings.Setting;
@@ -60,6 +61,15 @@ public final class SystemFunctions {
                 (_, arguments) -> isTrue(arguments.get(0))
                         ? List.of("pg_catalog", Catalog.VIEW_SCHEMA)
                         : List.of(Catalog.VIEW_SCHEMA));
+        // A transaction that this request began has its time from a moment later.
+        define(
+                "statement_timestamp",
+                List.of(),
+                SqlType.TIMESTAMPTZ,
+                (caller, _) -> Times.UNIX_EPOCH
+                        + Math.max(
+                                caller.requestMicros().getAsLong(),
+                                caller.transaction().get().nowMicros()));
         define("pg_backend_pid", List.of(), INT4, (caller, _) -> caller.processId());
         define("pg_is_in_recovery", List.of(), BOOLEAN, (_, _) -> false);
         define(

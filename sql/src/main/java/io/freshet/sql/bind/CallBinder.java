@@ -44,7 +44,7 @@ final class CallBinder {
                 .function(schema, name, call.arguments().size());
         if (call.options().withinGroup()) {
             return aggregates().bind(call);
-        } else if (session.isPresent()) {
+        } else if (session.isPresent() && !(name.equals("statement_timestamp") && context.definesView())) {
             requirePlain(call);
             List<Expr> arguments =
                     sessionArguments(function, call.arguments(), session.get().parameters());

@@ -16,7 +16,9 @@ import io.freshet.sql.rel.Subqueries;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,9 @@ final class Context {
     final ColumnIds ids = new ColumnIds();
     final Subqueries subqueries = new Subqueries(ids);
     final ColumnNames names = new ColumnNames();
+    /** The columns that PostgreSQL has in the system relations that the statement reads. */
+    final Set<String> systemColumns = new HashSet<>();
+
     final WholeRows rows = new WholeRows();
 
     /** The tables of WITH RECURSIVE lists that are being bound, innermost first. */
@@ -101,6 +106,10 @@ final class Context {
         if (storedIn != null) {
             throw SqlException.unsupported(construct + " in " + storedIn);
         }
+    }
+
+    boolean definesView() {
+        return "a view".equals(storedIn);
     }
 
     Expr sessionCall(SessionCall call) {

@@ -98,7 +98,7 @@ final class ExpressionBinder {
     private Expr column(List<String> qualifier, String name) {
         Namespace.Range whole = qualifier.isEmpty() ? scope.wholeRow(name) : null;
         return whole == null
-                ? scope.column(qualifier, name)
+                ? scope.column(qualifier, name, context.systemColumns)
                 : context.rows.scalar(whole).orElseThrow(() -> SqlException.unsupported("a whole-row reference"));
     }
 

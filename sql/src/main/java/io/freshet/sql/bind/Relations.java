@@ -42,6 +42,7 @@ final class Relations {
         Optional<List<ColumnDef>> system = context.environment.system().relation(schema, name.name());
         if (system.isPresent()) {
             context.requireSession(name.toString());
+            context.systemColumns.addAll(PostgresCatalog.columnsOf(schema, name.name()));
             Plan scan = new Plan.SystemScan(schema, name.name(), List.of(), ColumnDef.types(system.get()));
             return input(schema, name.name(), scan, system.get());
         }

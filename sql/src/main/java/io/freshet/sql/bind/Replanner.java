@@ -2,6 +2,8 @@ package io.freshet.sql.bind;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ColumnDef;
@@ -16,10 +18,12 @@ import io.freshet.sql.bound.Environment;
 import io.freshet.sql.bound.SystemObjects;
 import io.freshet.sql.rel.Lists;
 import io.freshet.sql.syntax.Parser;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
 
@@ -53,6 +57,47 @@ public final class Replanner {
                 .filter(view -> replanner.nextOf(view).id() != view.id())
                 .map(view -> new CatalogChange.Replanned(view.id(), replanner.nextOf(view)))
                 .toList();
+    }
+
+    /**
+     * A new definition for a view that a build with another {@link ViewDef#DIALECT} planned, if its rows may differ under
+     * this one's. A query that is refused now, or would change the view's columns, keeps its plan and is only computed again.
+     */
+    public static Optional<CatalogChange.Replanned> renew(Catalog catalog, ViewDef view, LongSupplier newIds) {
+        if (ViewDef.DIALECT.equals(view.dialect()) || view.failure() != null) {
+            return Optional.empty();
+        }
+        ViewDef planned = new Replanner(catalog, "", newIds).plan(view);
+        boolean usable = planned.failure() == null && planned.columns().equals(view.columns());
+        if ((!usable || planned.plan().equals(view.plan())) && view.timeZone() == null && !readsText(view.plan())) {
+            return Optional.empty();
+        }
+        return Optional.of(new CatalogChange.Replanned(
+                view.id(),
+                usable
+                        ? planned
+                        : view.replanned(
+                                new ViewDef(
+                                        newIds.getAsLong(),
+                                        view.name(),
+                                        view.sql(),
+                                        view.columns(),
+                                        view.plan(),
+                                        view.sources()),
+                                view.meanings())));
+    }
+
+    /** Patterns, zones, templates and spellings all come as text, and what they mean is not in the plan. */
+    private static boolean readsText(Plan plan) {
+        List<Expr> all = new ArrayList<>();
+        plan.mapExpressions(expr -> {
+            Exprs.forEach(expr, all::add);
+            return expr;
+        });
+        return all.stream()
+                .filter(expr -> expr instanceof Expr.Call || expr instanceof Expr.Cast)
+                .flatMap(expr -> expr.children().stream())
+                .anyMatch(operand -> operand.type().scalar().kind().isString());
     }
 
     private ViewDef nextOf(ViewDef view) {

@@ -177,6 +177,9 @@ final class QueryParser {
         Expression value = expressions.expression();
         boolean descending =
                 !in.accept("asc") && !in.accept("using", "<") && (in.accept("desc") || in.accept("using", ">"));
+        if (in.sees("using")) {
+            throw SqlException.unsupported("ORDER BY with an operator other than < and >");
+        }
         boolean nullsFirst = in.accept("nulls", "first") || (!in.accept("nulls", "last") && descending);
         return new OrderItem(value, descending, nullsFirst);
     }
