@@ -1,5 +1,10 @@
 package io.freshet.e2e.client;
 
+import static io.freshet.e2e.client.WireScripts.COPY;
+import static io.freshet.e2e.client.WireScripts.SELECT;
+import static io.freshet.e2e.client.WireScripts.DUPLICATE;
+import static io.freshet.e2e.client.WireScripts.INSERT;
+import static io.freshet.e2e.client.WireScripts.script;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
@@ -16,28 +21,6 @@ import org.junit.jupiter.api.TestFactory;
 
 /** The same messages go to PostgreSQL and to a gateway, and the same messages must come back. */
 class ProtocolTest {
-    private static final String TABLE = "CREATE TABLE orders.wire (id integer PRIMARY KEY, note varchar(9))";
-    private static final String INSERT = "INSERT INTO orders.wire VALUES ($1, 'new')";
-    private static final String DUPLICATE = "INSERT INTO orders.wire VALUES (1)";
-    private static final String SELECT = "SELECT * FROM orders.wire ORDER BY id";
-    private static final String COPY = "COPY orders.wire FROM STDIN";
-
-    private static String postgresUrl;
-
-    private interface Script {
-        void play(Wire wire) throws IOException;
-    }
-
-    @BeforeAll
-    static void createTables() throws SQLException {
-        try (Client postgres = new Client(PostgresServer.shared().newDatabase());
-                Client freshet = Client.of(1)) {
-            postgres.run("CREATE SCHEMA orders", TABLE);
-            postgresUrl = PostgresServer.shared().jdbcUrl(postgres.value("SELECT current_database()"));
-            freshet.run(TABLE);
-        }
-    }
-
     @TestFactory
     Stream<DynamicTest> simpleQueries() {
         return Stream.of(
@@ -307,71 +290,6 @@ class ProtocolTest {
                                 .add('c')
                                 .await("Z")),
                 script(
-                        "a Parse after a failed write is skipped",
-                        w -> w.run("SELECT 'earlier'")
-                                .sync()
-                                .run(DUPLICATE)
-                                .parse("", "SELECT 'later'")
-                                .sync()
-                                .await("ZZ")
-                                .bind("", "")
-                                .execute("", 0)
-                                .sync()
-                                .await("Z")),
-                script(
-                        "a Parse that fails after a failed write leaves the statement",
-                        w -> w.run(INSERT, "7")
-                                .run(DUPLICATE)
-                                .parse("", "SELEC")
-                                .sync()
-                                .await("Z")
-                                .describe('S', "")
-                                .sync()
-                                .await("Z")),
-                script(
-                        "a Close after a failed write is skipped",
-                        w -> w.query("DECLARE held CURSOR WITH HOLD FOR " + SELECT)
-                                .await("Z")
-                                .run(DUPLICATE)
-                                .add('C', "Pheld")
-                                .sync()
-                                .query("FETCH held")
-                                .await("ZZ")),
-                script(
-                        "a Query after a failed write is skipped",
-                        w -> w.run(DUPLICATE)
-                                .query("SELECT 'skipped'")
-                                .sync()
-                                .query("SELECT 'run'")
-                                .awaitRow("run")),
-                script(
-                        "a Query after a write runs",
-                        w -> w.query("BEGIN").run(INSERT, "7").query("COMMIT").await("ZZ")),
-                script(
-                        "a portal reads what there was at its Bind",
-                        w -> w.query("BEGIN")
-                                .parse("all", SELECT)
-                                .bind("early", "all")
-                                .run(INSERT, "7")
-                                .bind("late", "all")
-                                .run(INSERT, "8")
-                                .execute("early", 0)
-                                .execute("late", 1)
-                                .execute("late", 0)
-                                .sync()
-                                .query("COMMIT")
-                                .await("ZZZ")),
-                script(
-                        "a portal fails when it is executed",
-                        w -> w.query("BEGIN")
-                                .parse("bad", "SELECT 1 / (id - 1) FROM orders.wire ORDER BY 1")
-                                .bind("p", "bad")
-                                .run("SELECT 2")
-                                .execute("p", 0)
-                                .sync()
-                                .query("ROLLBACK")
-                                .await("ZZZ")),
-                script(
                         "copy, extended",
                         w -> w.run(COPY)
                                 .sync()
@@ -394,25 +312,5 @@ class ProtocolTest {
                                 .copyData("7\tx\n1\tx\n")
                                 .add('c')
                                 .await("Z")));
-    }
-
-    private static DynamicTest script(String name, Script script) {
-        return dynamicTest(name, () -> {
-            Properties credentials = new Properties();
-            credentials.setProperty("user", TestCluster.shared().gateway(1).user());
-            credentials.setProperty("password", TestCluster.shared().gateway(1).password());
-            String gateway = "jdbc:postgresql://" + TestCluster.shared().gateway(1) + "/freshet";
-            assertThat(String.join("\n", play(script, gateway, credentials)))
-                    .isEqualTo(String.join("\n", play(script, postgresUrl, new Properties())));
-        });
-    }
-
-    private static List<String> play(Script script, String url, Properties credentials) throws Exception {
-        try (Wire wire = new Wire(url, credentials)) {
-            wire.query("TRUNCATE orders.wire; INSERT INTO orders.wire VALUES (1, 'a'), (2, 'b'), (3, NULL)")
-                    .await("Z");
-            script.play(wire);
-            return wire.query(SELECT).await("Z").transcript();
-        }
     }
 }

@@ -108,6 +108,22 @@ class ConsoleTest {
     }
 
     @Test
+    void aFailingViewIsNotGreen() {
+        run("CREATE TABLE orders.con_zero (n integer PRIMARY KEY)", "INSERT INTO orders.con_zero VALUES (0)",
+                "CREATE MATERIALIZED VIEW con_failing AS SELECT 1 / n AS share FROM orders.con_zero");
+        try (Page page = browser.open(site.consoleUrl() + "#view=con_failing")) {
+            assertThat(page.locator("#detail header .pill.bad")).hasText("fails");
+            assertThat(page.locator("#verdict")).not().containsText("fresh");
+            run("DELETE FROM orders.con_zero");
+            assertThat(page.locator("#detail-facts .notice.good")).isVisible();
+        } finally {
+            run("DROP MATERIALIZED VIEW con_failing");
+        }
+        // The read of its rows was answered with the view's error.
+        browser.complaints.removeIf(complaint -> complaint.contains("Failed to load resource"));
+    }
+
+    @Test
     void aBigViewIsSampledUntilItIsFiltered() {
         run("INSERT INTO shipments.con_many SELECT n, repeat('x', 500) FROM generate_series(1, 10000) n");
         TestCluster.await(

@@ -23,7 +23,7 @@ sealed interface CheckpointPart {
 
     record SavedTimeline(FencingToken token, @Nullable Moment evicted) implements CheckpointPart {}
 
-    /** @param digest null in format 2, whose rows are added up as they are read */
+    /** In format 2 it has no digest, and the rows are added up as they are read. */
     record SavedView(
             ViewRef ref, @Nullable Moment moment, @Nullable RowDigest digest) implements CheckpointPart {}
 

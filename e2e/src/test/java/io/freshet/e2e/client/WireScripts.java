@@ -1,0 +1,63 @@
+package io.freshet.e2e.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.DynamicTest.dynamicTest;
+import io.freshet.e2e.TestCluster;
+import io.freshet.testkit.PostgresServer;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Properties;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
+
+/** Plays protocol messages to a gateway and to PostgreSQL, over one small table, and compares all that comes back. */
+final class WireScripts {
+    private static final String TABLE = "CREATE TABLE orders.wire (id integer PRIMARY KEY, note varchar(9))";
+    static final String INSERT = "INSERT INTO orders.wire VALUES ($1, 'new')";
+    static final String DUPLICATE = "INSERT INTO orders.wire VALUES (1)";
+    static final String SELECT = "SELECT * FROM orders.wire ORDER BY id";
+    static final String COPY = "COPY orders.wire FROM STDIN";
+
+    private static final String POSTGRES_URL = createTables();
+
+    interface Script {
+        void play(Wire wire) throws IOException;
+    }
+
+    private WireScripts() {}
+
+ /** Makes the table on both servers, and gives the URL of PostgreSQL's database. */
+ private static String createTables() {
+        try (Client postgres = new Client(PostgresServer.shared().newDatabase());
+                Client freshet = Client.of(1)) {
+            postgres.run("CREATE SCHEMA orders", TABLE);
+            freshet.run(TABLE);
+ return PostgresServer.shared().jdbcUrl(postgres.value("SELECT current_database()"));
+} catch (SQLException e) {
+ throw new IllegalStateException(e);
+}
+    }
+
+    static DynamicTest script(String name, Script script) {
+        return dynamicTest(name, () -> {
+            Properties credentials = new Properties();
+            credentials.setProperty("user", TestCluster.shared().gateway(1).user());
+            credentials.setProperty("password", TestCluster.shared().gateway(1).password());
+            String gateway = "jdbc:postgresql://" + TestCluster.shared().gateway(1) + "/freshet";
+            assertThat(String.join("\n", play(script, gateway, credentials)))
+                    .isEqualTo(String.join("\n", play(script, POSTGRES_URL, new Properties())));
+        });
+    }
+
+    private static List<String> play(Script script, String url, Properties credentials) throws Exception {
+        try (Wire wire = new Wire(url, credentials)) {
+            wire.query("TRUNCATE orders.wire; INSERT INTO orders.wire VALUES (1, 'a'), (2, 'b'), (3, NULL)")
+                    .await("Z");
+            script.play(wire);
+            return wire.query(SELECT).await("Z").transcript();
+        }
+    }
+}
