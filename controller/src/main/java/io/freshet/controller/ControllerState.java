@@ -36,7 +36,7 @@ final class ControllerState {
 
         record Decide(TransactionId transaction) implements Command {}
 
-        /** @param first the series to start from, if none has been given out */
+        /** Gives out the next series of transaction ids, which is {@code first} if none has been given out. */
         record NewSeries(long first) implements Command {}
 
         record Place(Placement.Change change) implements Command {}

@@ -59,7 +59,7 @@ record ViewRequest(
         return Exchange.wellFormed(() -> new ViewRequest(
                 view,
                 Exprs.and(conditions),
-                new Settings(settings, catalog.sources()::contains),
+                new Settings(settings, source -> catalog.sources().contains(source)),
                 after.isBlank() ? null : Frontier.parse(after)));
     }
 

@@ -80,8 +80,9 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
         if (isSimple(request) && session.transactions.hasQueuedWrites()) {
             // They are the extended protocol's. If one fails, the query is among what is skipped up to the Sync.
             return session.step(session.transactions::settle)
-                    .handle((_, failure) -> failure == null ? serve(request) : recover(failure, false))
-                    .thenCompose(Function.identity());
+                    .thenApply(_ -> true)
+                    .exceptionallyCompose(failure -> recover(failure, false).thenApply(_ -> false))
+                    .thenCompose(succeeded -> succeeded ? serve(request) : Futures.done());
         }
         return Futures.attempt(() -> handle(request))
                 .exceptionallyCompose(

@@ -106,12 +106,9 @@ final class ExtendedProtocol {
         Portal portal = new Portal(statement, parameters, message.results());
         session.portals.add(message.portal(), portal);
         session.portals.hold(message.portal(), Inbox.weight(message));
-        boolean readsNow = statement.statement() != null
-                && statement.statement().isPlainQuery()
-                && !session.inbox.nextExecutes(message.portal());
-        return readsNow
-                ? readAhead(job, message.portal(), portal, statement.statement())
-                        .thenCompose(_ -> signal(Signal.BIND_COMPLETE))
+        CachedStatement query = statement.statement();
+        return query != null && query.isPlainQuery() && !session.inbox.nextExecutes(message.portal())
+                ? readAhead(job, message.portal(), portal, query).thenCompose(_ -> signal(Signal.BIND_COMPLETE))
                 : signal(Signal.BIND_COMPLETE);
     }
 

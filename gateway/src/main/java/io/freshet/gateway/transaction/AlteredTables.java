@@ -1,5 +1,6 @@
 package io.freshet.gateway.transaction;
 
+import io.freshet.plan.ColumnDef;
 import io.freshet.consensus.client.LeaderWriter;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
@@ -34,6 +35,15 @@ final class AlteredTables {
                             && !after.neverNull(place))
                     .findFirst();
         }
+
+        /** Whether the table would look as it did if this column were dropped again. */
+        boolean onlyAdds(int place) {
+            return visibleColumns(after.withoutColumn(place)).equals(visibleColumns(before));
+        }
+
+        private static List<ColumnDef> visibleColumns(TableDef table) {
+            return table.visiblePlaces().stream().map(table.columns()::get).toList();
+        }
     }
 
     AlteredTables(Cluster cluster) {
@@ -61,19 +71,21 @@ final class AlteredTables {
                 .toList());
     }
 
-    /** Tells the sources, after the catalog has changed. The change stands even if they can't be reached. */
-    CompletableFuture<?> announce(Job job) {
+    /** Tells the sources, after the catalog has changed. The change stands even if they can't be reached.
+ *
+ * @param alone whether the transaction made only one change
+ */
+ CompletableFuture<?> announce(Job job, boolean alone) {
         return Futures.all(byTable.values().stream()
                 .map(table -> Definitions.tell(cluster, job, table.after, new Operation.Alter(table.after))
                         .thenCompose(_ -> table.required()
-                                .map(place -> recheck(job, table.after, place))
+                                .map(place -> recheck(job, table.after, place, alone && table.onlyAdds(place)))
                                 .orElse(Futures.done())))
                 .toList());
     }
 
     /** The source now refuses rows without the column. If one got in since the check, the column has to go again. */
-    private CompletableFuture<Done> recheck(Job job, TableDef table, int place) {
-        Expr isNull = new Expr.IsNull(new Expr.Column(place, table.types().get(place)));
+    private CompletableFuture<Done> recheck(Job job, TableDef table, int place, boolean isAll) { Expr isNull = new Expr.IsNull(new Expr.Column(place, table.types().get(place)));
         CatalogChange undo = new CatalogChange.AlterTable(table.withoutColumn(place));
         return hasRow(job, table, isNull)
                 .thenCompose(found -> found
@@ -87,10 +99,9 @@ final class AlteredTables {
                         throw LeaderWriter.unknown(Futures.toError(failure)).toException();
                     }
                     if (undone) {
-                        throw containsNulls(
-                                table,
-                                place,
-                                "A row was inserted meanwhile, so the column was dropped again. Other changes stand.");
+                        SqlException refusal = containsNulls(table, place, "A row was inserted meanwhile, so the column was dropped again.");
+                        throw isAll ? refusal : new SqlException(SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                                "the transaction's other changes stand, but a column was dropped again: " + refusal.error().message());
                     }
                     return Done.DONE;
                 });

@@ -122,7 +122,7 @@ public final class Definitions {
                 .thenCompose(_ -> Futures.all(droppedTables.stream()
                         .map(table -> tell(cluster, job, table, new Operation.Drop(table)))
                         .toList()))
-                .thenCompose(_ -> altered.announce(job))
+                .thenCompose(_ -> altered.announce(job, changes.size() == 1))
                 .thenCompose(_ -> awaitViewsGone(job))
                 .thenCompose(_ -> replaced.awaitSwitch(
                         job, changes.stream().allMatch(CatalogChange.ReplaceView.class::isInstance)));
