@@ -224,7 +224,8 @@ class RandomFaultsTest {
             }
 
             private void onFailed(TransactionResult.Failed failed) {
-                // Only a commit that was out of touch for a whole lease may be given up. It must then take no position.
+                // A commit may be sent under a lease that has all but run out on its way. The primary then waits a
+                // second for a renewal, which is the soonest that it may be given up. It must then take no position.
                 if (SimulatedSource.state(failed).equals("57P03")) {
                     assertThat(failed.error().message()).startsWith("contact with");
                     assertThat(sim.elapsed().minus(commitSent)).isGreaterThan(Duration.ofSeconds(1));

@@ -1,21 +1,13 @@
 package io.freshet.e2e.client;
 
 import static io.freshet.e2e.client.WireScripts.COPY;
-import static io.freshet.e2e.client.WireScripts.SELECT;
 import static io.freshet.e2e.client.WireScripts.DUPLICATE;
 import static io.freshet.e2e.client.WireScripts.INSERT;
+import static io.freshet.e2e.client.WireScripts.SELECT;
 import static io.freshet.e2e.client.WireScripts.script;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
-import io.freshet.e2e.TestCluster;
-import io.freshet.testkit.PostgresServer;
-import java.io.IOException;
-import java.sql.SQLException;
 import java.util.List;
-import java.util.Properties;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 

@@ -2,16 +2,14 @@ package io.freshet.e2e.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
+
 import io.freshet.e2e.TestCluster;
 import io.freshet.testkit.PostgresServer;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Properties;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.DynamicTest;
-import org.junit.jupiter.api.TestFactory;
 
 /** Plays protocol messages to a gateway and to PostgreSQL, over one small table, and compares all that comes back. */
 final class WireScripts {
@@ -29,16 +27,16 @@ final class WireScripts {
 
     private WireScripts() {}
 
- /** Makes the table on both servers, and gives the URL of PostgreSQL's database. */
- private static String createTables() {
+    /** Makes the table on both servers, and gives the URL of PostgreSQL's database. */
+    private static String createTables() {
         try (Client postgres = new Client(PostgresServer.shared().newDatabase());
                 Client freshet = Client.of(1)) {
             postgres.run("CREATE SCHEMA orders", TABLE);
             freshet.run(TABLE);
- return PostgresServer.shared().jdbcUrl(postgres.value("SELECT current_database()"));
-} catch (SQLException e) {
- throw new IllegalStateException(e);
-}
+            return PostgresServer.shared().jdbcUrl(postgres.value("SELECT current_database()"));
+        } catch (SQLException e) {
+            throw new IllegalStateException(e);
+        }
     }
 
     static DynamicTest script(String name, Script script) {

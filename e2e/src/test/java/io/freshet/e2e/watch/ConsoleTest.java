@@ -109,7 +109,9 @@ class ConsoleTest {
 
     @Test
     void aFailingViewIsNotGreen() {
-        run("CREATE TABLE orders.con_zero (n integer PRIMARY KEY)", "INSERT INTO orders.con_zero VALUES (0)",
+        run(
+                "CREATE TABLE orders.con_zero (n integer PRIMARY KEY)",
+                "INSERT INTO orders.con_zero VALUES (0)",
                 "CREATE MATERIALIZED VIEW con_failing AS SELECT 1 / n AS share FROM orders.con_zero");
         try (Page page = browser.open(site.consoleUrl() + "#view=con_failing")) {
             assertThat(page.locator("#detail header .pill.bad")).hasText("fails");

@@ -1,6 +1,5 @@
 package io.freshet.gateway.transaction;
 
-import io.freshet.plan.ColumnDef;
 import io.freshet.consensus.client.LeaderWriter;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
@@ -12,6 +11,7 @@ import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.ColumnDef;
 import io.freshet.plan.TableDef;
 import io.freshet.source.Operation;
 import java.util.LinkedHashMap;
@@ -72,10 +72,10 @@ final class AlteredTables {
     }
 
     /** Tells the sources, after the catalog has changed. The change stands even if they can't be reached.
- *
- * @param alone whether the transaction made only one change
- */
- CompletableFuture<?> announce(Job job, boolean alone) {
+     *
+     * @param alone whether the transaction made only one change
+     */
+    CompletableFuture<?> announce(Job job, boolean alone) {
         return Futures.all(byTable.values().stream()
                 .map(table -> Definitions.tell(cluster, job, table.after, new Operation.Alter(table.after))
                         .thenCompose(_ -> table.required()
@@ -85,7 +85,8 @@ final class AlteredTables {
     }
 
     /** The source now refuses rows without the column. If one got in since the check, the column has to go again. */
-    private CompletableFuture<Done> recheck(Job job, TableDef table, int place, boolean isAll) { Expr isNull = new Expr.IsNull(new Expr.Column(place, table.types().get(place)));
+    private CompletableFuture<Done> recheck(Job job, TableDef table, int place, boolean isAll) {
+        Expr isNull = new Expr.IsNull(new Expr.Column(place, table.types().get(place)));
         CatalogChange undo = new CatalogChange.AlterTable(table.withoutColumn(place));
         return hasRow(job, table, isNull)
                 .thenCompose(found -> found
@@ -99,9 +100,14 @@ final class AlteredTables {
                         throw LeaderWriter.unknown(Futures.toError(failure)).toException();
                     }
                     if (undone) {
-                        SqlException refusal = containsNulls(table, place, "A row was inserted meanwhile, so the column was dropped again.");
-                        throw isAll ? refusal : new SqlException(SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                                "the transaction's other changes stand, but a column was dropped again: " + refusal.error().message());
+                        SqlException refusal = containsNulls(
+                                table, place, "A row was inserted meanwhile, so the column was dropped again.");
+                        throw isAll
+                                ? refusal
+                                : new SqlException(
+                                        SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                                        "the transaction's other changes stand, but a column was dropped again: "
+                                                + refusal.error().message());
                     }
                     return Done.DONE;
                 });
