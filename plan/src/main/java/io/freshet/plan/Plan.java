@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A query over bags of rows. In each operator's expressions, a column is a place in that operator's input row.
@@ -46,7 +47,7 @@ public sealed interface Plan {
             case TopK t -> new TopK(rewrite.apply(t.input), t.partition, t.order, t.offset, t.limit, t.numbered);
             case Window w -> new Window(rewrite.apply(w.input), w.partition, w.order, w.calls);
             case Expand e -> new Expand(rewrite.apply(e.input), e.arrays);
-            case Recursive r -> new Recursive(rewrite.apply(r.base), rewrite.apply(r.step), r.distinct);
+            case Recursive r -> new Recursive(rewrite.apply(r.base), rewrite.apply(r.step), r.distinct, r.rounds);
         };
     }
 
@@ -226,11 +227,20 @@ public sealed interface Plan {
      * The least fixed point of {@code base UNION [ALL] step}. The step holds one {@link RecursiveScan} of its own, and is
      * linear in it: above that scan lie only filters, projections, expansions, unions, inner joins, and left, semi or anti joins
      * that have it on their left.
+     *
+     * @param rounds null in plans of release 0.1.0. Otherwise the recursion stops after so many rounds, and its rows have
+     *     two columns more than the step's: the last of the base row that they stem from, and the first round that gave them.
      */
-    record Recursive(Plan base, Plan step, boolean distinct) implements Plan {
+    record Recursive(
+            Plan base,
+            Plan step,
+            boolean distinct,
+            @Nullable Long rounds) implements Plan {
+        public static final long ALL_ROUNDS = Long.MAX_VALUE;
+
         @Override
         public List<SqlType> types() {
-            return base.types();
+            return rounds == null ? base.types() : concat(base.types(), List.of(SqlType.INT8));
         }
     }
 

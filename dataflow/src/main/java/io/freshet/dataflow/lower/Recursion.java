@@ -29,7 +29,7 @@ final class Recursion {
     Recursion(Graph graph, Plan.Recursive plan) {
         this.graph = graph;
         this.plan = plan;
-        this.scan = new Plan.RecursiveScan(Lists.concat(plan.types(), List.of(SqlType.INT8)));
+        this.scan = new Plan.RecursiveScan(Lists.concat(plan.base().types(), List.of(SqlType.INT8)));
     }
 
     /** What the step reads in place of the plan's own scan. */
@@ -39,10 +39,19 @@ final class Recursion {
 
     /** @param lowering must lower {@link #scan} to the feedback of this number */
     Node lower(int loop, Function<Plan, Node> lowering) {
-        int width = plan.types().size();
+        int width = plan.base().types().size();
+        Long rounds = plan.rounds();
         Node base = lowering.apply(plan.base());
-        Node step = lowering.apply(carryRound(plan.step()));
-        Expr round = step.column(width);
+        Plan whole = carry(
+                scan,
+                rounds == null
+                        ? plan.step()
+                        : carry(new Plan.RecursiveScan(plan.base().types()), plan.step()));
+        Expr round = new Expr.Column(width, SqlType.INT8);
+        Node step = lowering.apply(
+                rounds == null || rounds > MAX_ROUNDS
+                        ? whole
+                        : new Plan.Filter(whole, new Expr.Compare(Comparison.LESS, round, Exprs.int8(rounds - 1))));
         Expr tooDeep = Resolver.raise(
                 SqlState.PROGRAM_LIMIT_EXCEEDED, "recursive query takes over " + MAX_ROUNDS + " rounds", SqlType.INT8);
         Expr next = new Expr.Case(
@@ -55,50 +64,58 @@ final class Recursion {
                 new Op.Fixpoint(loop, plan.distinct(), scan.types()),
                 arrivals(base, Exprs.int8(0)),
                 arrivals(step, next));
-        return graph.project(fixpoint, fixpoint.columns().subList(0, width));
+        return graph.project(
+                fixpoint, fixpoint.columns().subList(0, plan.types().size()));
     }
 
     /** The rows as a fixpoint takes them: their columns, their round and, for UNION, their canonical columns. */
     private Node arrivals(Node rows, Expr round) {
-        List<Expr> columns = columnsOf(plan.types());
+        List<Expr> columns = columnsOf(plan.base().types());
         List<Expr> outputs = new ArrayList<>(columns);
         outputs.add(round);
         if (plan.distinct()) {
-            columns.forEach(column -> outputs.add(Keys.canonical(column)));
+            // Where a row stems from doesn't tell it from another.
+            int own = plan.step().types().size();
+            columns.subList(0, own).forEach(column -> outputs.add(Keys.canonical(column)));
+            columns.subList(own, columns.size()).forEach(origin -> outputs.add(Exprs.nullOf(origin.type())));
         }
         Node arrivals = graph.project(rows, outputs);
         return Keys.checked(
                 graph, arrivals, IntStream.range(0, arrivals.width()).boxed().toList());
     }
 
-    /** The same plan with the round after its columns. */
-    private Plan carryRound(Plan part) {
+    /** The same plan over a recursive scan with one more column, which comes after its own. */
+    private static Plan carry(Plan wider, Plan part) {
         return switch (part) {
-            case Plan.RecursiveScan _ -> scan;
-            case Plan.Filter filter -> new Plan.Filter(carryRound(filter.input()), filter.predicate());
+            case Plan.RecursiveScan _ -> wider;
+            case Plan.Filter filter -> new Plan.Filter(carry(wider, filter.input()), filter.predicate());
             case Plan.Project project -> {
-                Expr round = new Expr.Column(project.input().types().size(), SqlType.INT8);
-                yield new Plan.Project(carryRound(project.input()), Lists.concat(project.outputs(), List.of(round)));
+                Expr carried = new Expr.Column(
+                        project.input().types().size(), wider.types().getLast());
+                yield new Plan.Project(
+                        carry(wider, project.input()), Lists.concat(project.outputs(), List.of(carried)));
             }
             case Plan.Expand expand ->
                 moveToEnd(
-                        new Plan.Expand(carryRound(expand.input()), expand.arrays()),
+                        new Plan.Expand(carry(wider, expand.input()), expand.arrays()),
                         expand.input().types().size());
             case Plan.UnionAll union ->
-                new Plan.UnionAll(
-                        union.branches().stream().map(this::carryRound).toList());
+                new Plan.UnionAll(union.branches().stream()
+                        .map(branch -> carry(wider, branch))
+                        .toList());
             case Plan.Join join
             when join.kind() == JoinKind.INNER && isRecursive(join.right()) ->
-                new Plan.Join(join.kind(), join.left(), carryRound(join.right()), join.condition());
-            case Plan.Join join when join.kind() != JoinKind.FULL && !isRecursive(join.right()) -> carryOnLeft(join);
+                new Plan.Join(join.kind(), join.left(), carry(wider, join.right()), join.condition());
+            case Plan.Join join
+            when join.kind() != JoinKind.FULL && !isRecursive(join.right()) -> carryOnLeft(wider, join);
             default -> throw SqlException.unsupported("this form of a recursive term");
         };
     }
 
-    private Plan carryOnLeft(Plan.Join join) {
-        int round = join.left().types().size();
-        Expr condition = Exprs.remapColumns(join.condition(), column -> column < round ? column : column + 1);
-        return moveToEnd(new Plan.Join(join.kind(), carryRound(join.left()), join.right(), condition), round);
+    private static Plan carryOnLeft(Plan wider, Plan.Join join) {
+        int carried = join.left().types().size();
+        Expr condition = Exprs.remapColumns(join.condition(), column -> column < carried ? column : column + 1);
+        return moveToEnd(new Plan.Join(join.kind(), carry(wider, join.left()), join.right(), condition), carried);
     }
 
     private static Plan moveToEnd(Plan part, int column) {

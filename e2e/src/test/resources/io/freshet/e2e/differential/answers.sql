@@ -114,3 +114,16 @@ SELECT to_date('2005 42 6', 'YYYY WW D'), to_date('21 05 viii', 'CC YY RM'), to_
 SELECT to_date('1997-11-Jan', 'YYYY-MM-Mon')
 SELECT make_timestamptz(2014, 12, 10, 10, 10, 10, '+16')
 SELECT time '1:00' + interval '2562047788 hours', date '2202020-10-05' > timestamp '2020-10-05', right('abc', -2147483648)
+
+-- A recursion gives its rows round by round
+WITH RECURSIVE t(n) AS (SELECT 9 UNION SELECT (n + 7) % 10 FROM t) SELECT array_agg(n) FROM t
+WITH RECURSIVE t(n) AS (SELECT 9 UNION SELECT n - 2 FROM t WHERE n > 2) SELECT * FROM t LIMIT 2
+WITH RECURSIVE t(n, d) AS (VALUES (5, 0), (1, 0) UNION ALL SELECT n * 2, d + 1 FROM t WHERE d < 2) SELECT array_agg(n) FROM t
+WITH RECURSIVE t(n) AS (VALUES (3), (1), (3) UNION SELECT n + 2 FROM t WHERE n < 6) SELECT * FROM t
+
+-- Rarer spellings
+SELECT n'abc', national character 'a', nchar(2) 'b', 'c'::national char varying(3)
+SELECT * FROM cast(1 AS text), trim(' a') t, extract(year FROM date '2020-01-01') e(y), left(t, 1)
+SELECT ROW(date '2020-01-01', date '2020-02-01') OVERLAPS ROW(date '2020-01-15', date '2020-01-16')
+SELECT json_agg('a')
+SELECT lag('a') OVER ()

@@ -170,3 +170,7 @@ SELECT p, q::int FROM (SELECT array_agg(c ORDER BY b) ps, json_agg((id % 4) ORDE
 -- ORs over both sides of a join
 SELECT x.id, y.id AS other FROM s.t0 x JOIN s.t1 y ON x.a = 1 AND y.b = 2 OR x.a % 2 = 0 AND (y.b < 1 OR y.id % 4 IS NULL)
 SELECT x.id, y.id AS other FROM s.t0 x LEFT JOIN s.t1 y ON x.a = 1 AND y.b = 2 OR x.b = 0 AND y.a > x.id % 4 AND y.a < 3 WHERE x.id % 4 = 1 AND y.id IS NULL OR x.id % 4 > 1
+
+-- A recursion's rounds
+WITH RECURSIVE r(n) AS (SELECT a::bigint FROM s.t0 WHERE id = 1 UNION SELECT y.m FROM r JOIN (SELECT a, min(b)::bigint m FROM s.t1 GROUP BY a) y ON y.a = n) SELECT array_agg(n) FROM r
+WITH RECURSIVE r(n, k) AS ((SELECT id::bigint, 0 FROM s.t0 ORDER BY c DESC, id) UNION ALL SELECT n + 10, k + 1 FROM r WHERE k < 2) SELECT array_agg(n) FROM (SELECT n FROM r LIMIT 7) s

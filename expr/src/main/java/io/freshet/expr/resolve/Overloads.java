@@ -56,8 +56,7 @@ final class Overloads {
         }
         Signature chosen = best(viable(signatures));
         if (PostgresOverloads.isIndeterminate(chosen, arguments)) {
-            throw new SqlException(
-                    SqlState.DATATYPE_MISMATCH, "could not determine polymorphic type because input has type unknown");
+            throw PostgresOverloads.indeterminate();
         }
         if (PostgresOverloads.takesAbsentType(chosen)) {
             throw unsupported(signatures.size() > 1);

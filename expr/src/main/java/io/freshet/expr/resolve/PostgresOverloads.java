@@ -1,5 +1,7 @@
 package io.freshet.expr.resolve;
 
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
 import io.freshet.expr.PostgresCatalog;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeKind;
@@ -74,6 +76,11 @@ final class PostgresOverloads {
     static boolean isIndeterminate(Signature signature, List<SqlType> types) {
         return has(signature, name -> isPolymorphic(name, false))
                 && elements(signature, types, false).isEmpty();
+    }
+
+    static SqlException indeterminate() {
+        return new SqlException(
+                SqlState.DATATYPE_MISMATCH, "could not determine polymorphic type because input has type unknown");
     }
 
     private static boolean has(Signature signature, Predicate<String> name) {

@@ -267,6 +267,14 @@ public final class Resolver {
         return cast(value, type, CastContext.ASSIGNMENT);
     }
 
+    /** The only argument that tells a polymorphic function its type, which so must have one. */
+    public static Expr determinate(Expr argument) {
+        if (argument.type().kind() == TypeKind.UNKNOWN) {
+            throw PostgresOverloads.indeterminate();
+        }
+        return argument;
+    }
+
     /** Makes text of what is still unknown, as a select list, GROUP BY or ORDER BY does. */
     public Expr settle(Expr operand) {
         Expr latest = operand instanceof Expr.Param param && param.type().kind() == TypeKind.UNKNOWN

@@ -146,16 +146,12 @@ final class CommonTable {
                             + "\" has other types in its non-recursive term than overall");
         }
         Rel next = step.withValues(queries.cast(step.values(), types)).toRel(context);
-        Rel rel = Recursion.of(base.toRel(context), next, !union.all(), context.ids);
+        Rel rel = Recursion.of(base.withOrigin().toRel(context), next, !union.all(), context.ids);
         List<Column> columns = rel.columns().subList(0, types.size());
         if (!union.all()) {
             columns.forEach(context::comparable);
         }
-        return Selection.ordered(
-                rel,
-                Field.zip(Field.names(base.fields()), columns),
-                Orders.ascending(
-                        rel.columns().subList(types.size(), rel.columns().size())));
+        return Selection.ordered(rel, Field.zip(Field.names(base.fields()), columns), Recursion.order(rel));
     }
 
     private Selection named(Selection selection) {

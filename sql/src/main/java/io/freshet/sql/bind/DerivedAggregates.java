@@ -43,7 +43,7 @@ final class DerivedAggregates {
                     "function " + name + " does not exist for " + Lists.map(arguments, Expr::type));
         }
         if (list) {
-            return jsonList(name.startsWith("jsonb"), resolver.settle(arguments.getFirst()), distinct);
+            return jsonList(name.startsWith("jsonb"), Resolver.determinate(arguments.getFirst()), distinct);
         }
         if (distinct) {
             throw SqlException.unsupported("DISTINCT in " + name + "()");

@@ -58,9 +58,8 @@ final class QueryBinder {
         if (query.order().isEmpty()
                 && limit instanceof Expr.Literal(Datum.Word(long most), SqlType _)
                 && offset instanceof Expr.Literal(Datum skipped, SqlType _)) {
-            long rows = Math.min(most, Recursion.MAX_ROUNDS)
-                    + (skipped.isNull() ? 0 : Math.min(skipped.word(), Recursion.MAX_ROUNDS));
-            rel = Recursion.stoppedAfter(rows, rel, body.order(), context.ids);
+            long rows = most + (skipped.isNull() ? 0 : skipped.word());
+            rel = rows < 0 ? rel : Recursion.stoppedAfter(rows, rel, body.order());
         }
         Selection cut = new Selection(rel, body.fields(), body.order(), offset, limit);
         return query.withTies() ? cut.withTies(query.order().size(), context) : cut;

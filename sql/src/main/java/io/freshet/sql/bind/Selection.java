@@ -54,6 +54,15 @@ record Selection(Rel rel, List<Field> fields, List<Sort> order, Expr offset, Exp
                 Lists.map(cut.order, sort -> sort.map(key -> columns.get(values.indexOf(key)))));
     }
 
+    /** With one more result, whose ascending order is the query's. */
+    Selection withOrigin() {
+        Expr key = order.stream()
+                .map(Orders::asBytes)
+                .reduce((first, second) -> new Expr.Call("||", List.of(first, second), SqlType.BYTEA))
+                .orElse(Exprs.nullOf(SqlType.BYTEA));
+        return new Selection(rel, Lists.append(fields, new Field("", key)), order, offset, limit);
+    }
+
     Selection withValues(List<Expr> values) {
         return new Selection(rel, Field.zip(Field.names(fields), values), order, offset, limit);
     }

@@ -152,7 +152,7 @@ final class WindowBinder {
             // PostgreSQL 18 then gives NULL for a row that its own manual says is in the frame.
             throw SqlException.unsupported("picking a value with EXCLUDE TIES from a frame without the current row");
         }
-        Expr picked = add(window, new WindowCall.Pick(resolver.settle(value), place, frame));
+        Expr picked = add(window, new WindowCall.Pick(Resolver.determinate(value), place, frame));
         return picked.type().hasModifier() ? new Expr.Cast(picked, picked.type().withoutModifier(), false) : picked;
     }
 

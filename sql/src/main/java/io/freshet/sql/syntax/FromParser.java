@@ -108,6 +108,11 @@ final class FromParser {
                     : new From.Joined(join.keeps(), join.left(), join.right(), join.condition(), alias);
         }
         in.refuse("rows", "from");
+        if (seesKeywordFunction()) {
+            Expression value = expressions.tighterThan(Precedence.CAST);
+            From.Alias alias = alias();
+            return new From.Derived(QueryParser.selectValue(value, alias == null ? null : alias.name()), true, alias);
+        }
         boolean only = in.accept("only");
         Name name = only && in.sees("(") ? in.parenthesized(in::qualifiedName) : in.qualifiedName();
         if (lateral || in.sees("(")) {
@@ -123,6 +128,13 @@ final class FromParser {
         From relation = new From.Relation(name, alias(), only);
         in.refuse("tablesample");
         return relation;
+    }
+
+    /** These give one value, and can't be read as a name with a list of arguments. */
+    private boolean seesKeywordFunction() {
+        String word = in.peek().syntax();
+        return word.matches("current_(date|timestamp|user|role|catalog)|local(time|timestamp)|session_user|user")
+                || (in.peek(1).is("(") && word.matches("cast|extract|left|overlay|position|right|substring|trim"));
     }
 
     /** The alias of a function may give its columns' types. */

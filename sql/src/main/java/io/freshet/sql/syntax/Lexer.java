@@ -72,6 +72,11 @@ final class Lexer {
             add(Kind.STRING, string(true), start);
             return;
         }
+        if (peek(1) == '\'' && prefix == 'n') {
+            at++;
+            add(Kind.WORD, "nchar", start);
+            return;
+        }
         if (peek(1) == '\'' && (prefix == 'b' || prefix == 'x')) {
             throw SqlException.unsupported("a bit string");
         }

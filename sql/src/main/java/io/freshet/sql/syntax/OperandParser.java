@@ -56,9 +56,9 @@ final class OperandParser {
         } else if (in.sees("exists", "(") && in.accept("exists")) {
             return new Expression.Exists(queries.parenthesized());
         } else if (in.accept("row", "(")) {
-            Expression row = new Expression.Row(in.sees(")") ? List.of() : expressions.list());
+            List<Expression> fields = in.sees(")") ? List.of() : expressions.list();
             in.expect(")");
-            return row;
+            return in.accept("overlaps") ? overlaps(fields) : new Expression.Row(fields);
         }
         return switch (word.text()) {
             case "current_timestamp", "localtimestamp", "localtime", "current_time" -> clock();
@@ -104,9 +104,7 @@ final class OperandParser {
         List<Expression> fields = expressions.list();
         in.expect(")");
         if (fields.size() == 2 && in.accept("overlaps")) {
-            List<Expression> other = in.parenthesized(expressions::list);
-            return Call.of(
-                    "overlaps", Stream.concat(fields.stream(), other.stream()).toList());
+            return overlaps(fields);
         }
         if (fields.size() == 1 && (in.sees(".", "x") || in.sees(".", "n"))) {
             // The only record there is comes from _pg_expandarray, and is an array of these two fields.
@@ -118,6 +116,13 @@ final class OperandParser {
             throw SqlException.unsupported("selecting a field of a composite value");
         }
         return fields.size() == 1 ? fields.getFirst() : new Expression.Row(fields);
+    }
+
+    private Expression overlaps(List<Expression> period) {
+        in.accept("row");
+        List<Expression> other = in.parenthesized(expressions::list);
+        return Call.of(
+                "overlaps", Stream.concat(period.stream(), other.stream()).toList());
     }
 
     private Expression cast() {

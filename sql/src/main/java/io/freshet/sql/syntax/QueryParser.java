@@ -127,6 +127,11 @@ final class QueryParser {
         return Query.of(new Query.Select(false, List.of(), items, from, null, null, null, Map.of()));
     }
 
+    static Query selectValue(Expression value, @Nullable String name) {
+        return Query.of(new Query.Select(
+                false, List.of(), List.of(new Query.Item(value, name)), List.of(), null, null, null, Map.of()));
+    }
+
     private Query.Select select() {
         List<Expression> distinctOn = in.accept("distinct", "on") ? in.parenthesized(expressions::list) : List.of();
         boolean distinct = distinctOn.isEmpty() && !in.accept("all") && in.accept("distinct");

@@ -31,9 +31,11 @@ final class TypeParser {
 
     /** Whether something like {@code timestamp(3) with time zone '...'} comes next. */
     boolean seesTypedLiteral() {
-        int ahead = 1;
-        if (in.peek(1).is(".") || in.peek(1).is("precision") || in.peek(1).is("varying")) {
-            ahead += in.peek(1).is(".") ? 2 : 1;
+        int ahead = in.sees("national", "character") || in.sees("national", "char") ? 2 : 1;
+        if (in.peek(ahead).is(".")
+                || in.peek(ahead).is("precision")
+                || in.peek(ahead).is("varying")) {
+            ahead += in.peek(ahead).is(".") ? 2 : 1;
         }
         if (in.peek(ahead).is("(")) {
             do {
@@ -68,7 +70,9 @@ final class TypeParser {
         if (!exact && !Keywords.canBeFunction(in.peek().text())) {
             throw in.syntaxError();
         }
-        String name = in.label();
+        boolean national =
+                !exact && (in.accept("nchar") || in.accept("national", "character") || in.accept("national", "char"));
+        String name = national ? "character" : in.label();
         if (in.accept(".")) {
             name += "." + in.label();
         } else if (exact && name.equals("char")) {
