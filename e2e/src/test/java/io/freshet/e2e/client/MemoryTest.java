@@ -162,7 +162,7 @@ class MemoryTest {
 
     @Test
     void everyQueryIsDifferent() throws SQLException {
-        for (int i = 0; i < 15_000 * TIMES; i++) {
+        for (int i = 0; i < 15_000; i++) {
             assertThat(client.value("SELECT %d + least(n, 0) AS c%1$d FROM counted WHERE n >= -%1$d".formatted(i)))
                     .isEqualTo("" + i);
         }

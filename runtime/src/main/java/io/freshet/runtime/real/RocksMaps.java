@@ -176,6 +176,7 @@ final class RocksMaps {
                 .setFilterPolicy(new BloomFilter(BLOOM_BITS_PER_KEY))
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
                 .setPartitionFilters(true)
+                .setPinL0FilterAndIndexBlocksInCache(true)
                 .setCacheIndexAndFilterBlocks(true);
         Options options = new Options()
                 .setCreateIfMissing(true)

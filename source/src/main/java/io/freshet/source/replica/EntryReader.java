@@ -28,7 +28,11 @@ final class EntryReader {
         }
         long index = page.isEmpty() ? -1 : sequence - page.getFirst().point().sequence();
         if (index >= 0 && index < page.size()) {
-            return page.get((int) index);
+            CommittedEntry loaded = page.get((int) index);
+            if (index == page.size() - 1) {
+                page = List.of();
+            }
+            return loaded;
         }
         if (!loading && !missing) {
             load(sequence);

@@ -179,6 +179,7 @@ public final class Database implements MapOwner {
             }
             staged.get(tableId).write(key, oldRow != null, newRow);
         });
+        tables.values().forEach(Table::catchUpOnMerging);
     }
 
     private void publishStaged(long first) {

@@ -20,6 +20,8 @@ public final class Table implements MapOwner {
     /** Every change says what the row was. Where checking that would read the disk, one in this many is checked. */
     private static final int CHECKED_CHANGES = 64;
 
+    private static final int PAGES_PER_PIECE = 12;
+
     private final long id;
     /** The oldest first. */
     private final List<SpillingMap> unmerged = new ArrayList<>(0);
@@ -159,6 +161,16 @@ public final class Table implements MapOwner {
     /** Whether the index covers every row. If not, {@link #tidy} brings that closer. */
     public boolean isReady(ColumnIndex index) {
         return unmerged.isEmpty() && index.isBuilt();
+    }
+
+    /**
+     * Every change searches each layer, so big transactions must not come faster than they are merged. This is called with
+     * each piece of the next one, and merges more than a piece if that is so.
+     */
+    void catchUpOnMerging() {
+        for (int page = 0; page < PAGES_PER_PIECE && unmerged.size() > 1; page++) {
+            var _ = tidy();
+        }
     }
 
     /** Merges a page of a big transaction, or else adds one to an index. Returns false if nothing was left to do. */
