@@ -1,6 +1,6 @@
 /**
  * Types, single values and scalar expressions: immutable records with structural equality, which {@code Codec} can
- * encode and any thread can share. The sub-packages give them PostgreSQL's meaning, under the C collation and UTC.
+ * encode and any thread can share. The sub-packages give them PostgreSQL's meaning.
  */
 @NullMarked
 package io.freshet.expr;

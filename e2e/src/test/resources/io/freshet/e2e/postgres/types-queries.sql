@@ -28,6 +28,8 @@ SELECT id, rank() OVER (ORDER BY doc ->> 'name'), rank() OVER (ORDER BY doc), ra
 SELECT id, name FROM $.t ORDER BY name, id LIMIT 30
 SELECT DISTINCT ON (p) p, name FROM $.t ORDER BY p, name DESC
 SELECT DISTINCT name FROM $.t ORDER BY name LIMIT 5
+SELECT id FROM (SELECT id FROM $.t ORDER BY lower(name), name, id LIMIT 9) s
+SELECT id FROM $.t ORDER BY name FETCH FIRST 9 ROWS WITH TIES
 SELECT string_agg(name, ',' ORDER BY name), array_agg(DISTINCT name ORDER BY name), array_agg(name ORDER BY name COLLATE "de-x-icu" DESC), array_agg(DISTINCT padded) FROM $.t
 SELECT id, name < 'b', name BETWEEN 'a' AND 'Z', name < code, name < swedish, code < 'b', name COLLATE "C" < 'b', code < 'b' COLLATE "en-x-icu", name > ANY (tags), least(name, 'N'), array_sort(tags) FROM $.t
 SELECT id, upper(name), lower(name), initcap(name), upper(code), lower(swedish), upper('München'), upper(doc ->> 'name'), upper(name COLLATE "C"), upper(code COLLATE pg_unicode_fast), casefold(name) FROM $.t

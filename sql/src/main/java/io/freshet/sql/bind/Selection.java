@@ -108,7 +108,7 @@ record Selection(Rel rel, List<Field> fields, List<Sort> order, Expr offset, Exp
         Rel top = skipped.isPresent() && most.isPresent()
                 ? rows.topK(List.of(), keys, skipped.getAsLong(), most.getAsLong(), null)
                 : byNumber(rows, keys, context);
-        return new Selection(top, fields, Lists.map(order, sort -> sort.map(input::column)), NO_COUNT, NO_COUNT);
+        return new Selection(top, fields, Lists.map(order, sort -> sort.map(input::orderedColumn)), NO_COUNT, NO_COUNT);
     }
 
     /** Counts that are known only later, such as parameters, filter the numbered rows. */

@@ -39,7 +39,8 @@ public final class Extension {
         return Lists.map(order, sort -> sort.at(orderedColumn(sort.value()).index()));
     }
 
-    private Column orderedColumn(Expr value) {
+    /** The column that {@link #keys} gives for a value. */
+    public Column orderedColumn(Expr value) {
         // The added columns are computed together, so none can read another.
         return column(Exprs.ordered(added.entrySet().stream()
                 .filter(entry -> entry.getValue().equals(value))
