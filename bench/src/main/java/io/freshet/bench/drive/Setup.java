@@ -26,7 +26,9 @@ import org.postgresql.PGConnection;
 /** Creates a workload's tables, loads their rows, and creates and fills its views. */
 public final class Setup {
     private static final int ROWS_PER_COPY = 50_000;
-    private static final Duration FILL_LIMIT = Duration.ofMinutes(15);
+
+    /** Only for a fill that hangs: one of a hundred million rows on disk can take a quarter of an hour. */
+    private static final Duration FILL_LIMIT = Duration.ofHours(1);
 
     private record Piece(Rows rows, int from, int to) {}
 
