@@ -25,7 +25,7 @@ final class StateBudget {
 
     /** Where spilling starts under a limit. State goes on growing while it is moved. */
     static long spillLineOf(long limitBytes) {
-        return limitBytes / 2;
+        return limitBytes / 3 * 2;
     }
 
     Share open() {

@@ -24,7 +24,8 @@ final class JvmOptions {
     /** Above this, references take twice the room. */
     private static final long MAX_HEAP_MB = 31_000;
 
-    private static final long MIN_HEAP_FOR_CONCURRENT_MB = 1000;
+    private static final long MIN_HEAP_FOR_CONCURRENT_MB = 200;
+    private static final long MIN_HEAP_FOR_ZGC_MB = 1000;
     private static final double ALL_WORKERS_SHARE = 50;
     /** Most workers of a crowd use a fraction of this, but the few that gather a run's first fill need it. */
     private static final long CROWDED_HEAP_MB = 640;
@@ -134,11 +135,14 @@ final class JvmOptions {
     }
 
     private static List<String> collector(Role role, long heapMb, Machine machine) {
-        if (machine.isSmall() || heapMb < MIN_HEAP_FOR_CONCURRENT_MB || role == Role.CONTROLLER) {
+        // The serial collector stops a node for up to a second once a few hundred megabytes are live.
+        if (machine.cores() <= Machine.FEW_CORES || heapMb < MIN_HEAP_FOR_CONCURRENT_MB || role == Role.CONTROLLER) {
             return SERIAL_COLLECTOR;
         }
         // Commits and reads wait for these, and G1's pauses of 5 to 10 ms would be their p99.
-        if (machine.hasSpareCores() && (role == Role.GATEWAY || role == Role.STORE || role == Role.SOURCE)) {
+        if (machine.hasSpareCores()
+                && heapMb >= MIN_HEAP_FOR_ZGC_MB
+                && (role == Role.GATEWAY || role == Role.STORE || role == Role.SOURCE)) {
             return List.of(
                     "-XX:+UseZGC",
                     "-Xms256m",
@@ -149,7 +153,8 @@ final class JvmOptions {
         }
         return List.of(
                 "-XX:+UseG1GC",
-                "-Xms256m",
+                "-Xms" + Math.min(256, heapMb / 4) + "m",
+                "-XX:+ExplicitGCInvokesConcurrent",
                 "-XX:MaxNewSize=" + Math.min(heapMb / 4, role == Role.WORKER ? 512 : 256) + "m",
                 "-XX:G1HeapRegionSize=4m",
                 "-XX:MaxGCPauseMillis=" + (role == Role.WORKER ? 30 : 10),

@@ -9,7 +9,7 @@ import java.util.Objects;
 
 /** The cores and the memory that this process may use, and the cluster that suits them. */
 public record Machine(int cores, long memoryMb) {
-    private static final int FEW_CORES = 4;
+    static final int FEW_CORES = 4;
     private static final int NODES_OF_A_SMALL_CLUSTER = 25;
     private static final String MEMORY_VARIABLE = "FRESHET_MEMORY_MB";
 

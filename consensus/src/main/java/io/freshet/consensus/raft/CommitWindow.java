@@ -34,7 +34,9 @@ final class CommitWindow implements StateMachine {
         }
         kept.add(new Kept(index, payload, bytes));
         keptBytes += bytes;
-        while (keptBytes > capacityBytes) {
+        // An entry of more than the capacity stays until that much has followed it, or no follower could be a step
+        // late.
+        while (keptBytes - kept.element().bytes() >= capacityBytes) {
             Kept oldest = kept.remove();
             oldest.payload().evict();
             keptBytes -= oldest.bytes();

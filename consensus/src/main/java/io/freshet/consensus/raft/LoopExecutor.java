@@ -1,12 +1,15 @@
 package io.freshet.consensus.raft;
 
 import io.freshet.runtime.Env;
+import io.freshet.runtime.Timer;
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.task.FlushTask;
 import io.microraft.impl.task.LeaderBackoffResetTask;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /** Runs MicroRaft's tasks on the loop, at once but never one inside another. */
@@ -17,6 +20,8 @@ final class LoopExecutor implements RaftNodeExecutor {
     private final Env env;
     private final Runnable afterTasks;
     private final Queue<Runnable> tasks = new ArrayDeque<>();
+
+    private final Set<Timer> timers = new HashSet<>();
     private boolean running;
     private boolean stopped;
 
@@ -27,6 +32,8 @@ final class LoopExecutor implements RaftNodeExecutor {
 
     void stop() {
         stopped = true;
+        // They would keep the engine's log in memory until they fired.
+        timers.forEach(Timer::cancel);
     }
 
     @Override
@@ -56,6 +63,11 @@ final class LoopExecutor implements RaftNodeExecutor {
     @Override
     public void schedule(Runnable task, long delay, TimeUnit unit) {
         Duration wait = task instanceof LeaderBackoffResetTask ? RESEND_ROUND : RaftClock.toReal(unit.toNanos(delay));
-        env.schedule(wait, () -> execute(task));
+        Timer[] own = new Timer[1];
+        own[0] = env.schedule(wait, () -> {
+            timers.remove(own[0]);
+            execute(task);
+        });
+        timers.add(own[0]);
     }
 }

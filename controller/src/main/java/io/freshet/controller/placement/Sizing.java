@@ -16,7 +16,7 @@ final class Sizing {
     /** A range that is busier or fuller than these is split. */
     private static final double MOST_CORES = 0.6;
 
-    private static final double MOST_STATE = 0.7;
+    private static final double MOST_STATE = 0.6;
     /** A split aims for these, which leaves room for the load to grow and for catching up. */
     private static final double USUAL_CORES = 0.35;
 

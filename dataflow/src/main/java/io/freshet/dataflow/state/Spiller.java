@@ -68,7 +68,7 @@ final class Spiller {
     /** Whether memory is so short that work must wait for rows to move. */
     boolean isUrgent() {
         long room = overflow.roomBytes().getAsLong();
-        return whole.bytes() - room > room / 4;
+        return whole.bytes() - room > room / BAGS_SHARE;
     }
 
     /** It may be called at any time, even while a structure is being read. */

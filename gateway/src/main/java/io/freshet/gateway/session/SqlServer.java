@@ -7,6 +7,7 @@ import io.freshet.gateway.statement.Statements;
 import io.freshet.gateway.subscribe.Feeds;
 import io.freshet.gateway.system.SystemCatalog;
 import io.freshet.gateway.wire.FrontendDecoder;
+import io.freshet.runtime.config.ClusterSetting;
 import io.netty.channel.Channel;
 import java.util.Optional;
 
@@ -23,7 +24,10 @@ public record SqlServer(
                 cluster,
                 feeds,
                 new Statements(
-                        SystemCatalog.OBJECTS, cluster.meters(), cluster.env().random()),
+                        Math.toIntExact(cluster.env().config().get(ClusterSetting.GATEWAY_LOOPS)),
+                        SystemCatalog.OBJECTS,
+                        cluster.meters(),
+                        cluster.env().random()),
                 users,
                 cancelKeys,
                 tls);

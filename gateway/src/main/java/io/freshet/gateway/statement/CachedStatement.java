@@ -4,6 +4,7 @@ import io.freshet.expr.SqlType;
 import io.freshet.sql.ast.Command;
 import io.freshet.sql.ast.Parsed;
 import io.freshet.sql.ast.Statement;
+import java.lang.ref.SoftReference;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -15,12 +16,23 @@ public final class CachedStatement {
     final Parsed parsed;
     final List<SqlType> declared;
 
-    /** A long statement, which belongs to one session, is planned off its loop. */
-    volatile @Nullable Planned planned;
+    /** A long statement, which belongs to one session, is planned off its loop. A plan keeps its whole catalog and the
+     * values that it last computed, which nothing weighs, so it is let go when memory runs short.
+     */
+    private volatile SoftReference<@Nullable Planned> planned = new SoftReference<>(null);
 
     CachedStatement(Parsed parsed, List<SqlType> declared) {
         this.parsed = parsed;
         this.declared = declared;
+    }
+
+    @Nullable
+    Planned planned() {
+        return planned.get();
+    }
+
+    void setPlanned(@Nullable Planned latest) {
+        planned = new SoftReference<>(latest);
     }
 
     public Statement syntax() {
@@ -38,7 +50,7 @@ public final class CachedStatement {
 
     /** Whether it is a SELECT that, as last planned, calls no function that acts on the session or waits. */
     public boolean isPlainQuery() {
-        Planned latest = planned;
+        Planned latest = planned();
         return syntax() instanceof Statement.Select
                 && (latest == null
                         || latest.prepared().sessionCalls().stream().noneMatch(call -> ACTING.contains(call.name())));

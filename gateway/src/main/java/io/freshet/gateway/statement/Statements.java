@@ -1,5 +1,6 @@
 package io.freshet.gateway.statement;
 
+import io.freshet.core.Heap;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.Allowance;
@@ -26,10 +27,8 @@ public final class Statements {
     /** A longer text is handled off the loop, and not kept. */
     public static final int LIGHT_TEXT_CHARACTERS = 16 << 10;
 
-    /** Bounds the cache, in characters of text. Each entry counts for some more, since even a short one has a plan. */
-    private static final long CAPACITY = 2 << 20;
-
-    private static final int ENTRY_WEIGHT = 200;
+    /** What even a short statement takes with its plan. */
+    private static final int ENTRY_BYTES = 4 << 10;
 
     /** Lower ids are kept for what is built in. */
     private static final long FIRST_ID = 1L << 32;
@@ -38,18 +37,21 @@ public final class Statements {
     private final Meters meters;
     private final RandomGenerator random;
     private final LinkedHashMap<Key, List<CachedStatement>> cache = new LinkedHashMap<>(16, 0.75f, true);
+    private final long capacityBytes;
     private long weight;
 
     /** Each time zone has its own entry, or sessions in two would keep replacing each other's plans. */
     private record Key(
             String text, List<SqlType> declared, @Nullable String zone) {
         long weight() {
-            return (long) text.length() + declared.size() + ENTRY_WEIGHT;
+            return Sql.memoryFor(text) + (long) Long.BYTES * declared.size() + ENTRY_BYTES;
         }
     }
 
-    public Statements(SystemObjects system, Meters meters, RandomGenerator random) {
+    /** @param loops how many caches share an eighth of the gateway's memory */
+    public Statements(int loops, SystemObjects system, Meters meters, RandomGenerator random) {
         this.random = random;
+        this.capacityBytes = Heap.BYTES / 8 / loops;
         this.system = system;
         this.meters = meters;
     }
@@ -88,7 +90,7 @@ public final class Statements {
 
     private void remember(Key key, List<CachedStatement> statements) {
         cache.put(key, statements);
-        for (weight += key.weight(); weight > CAPACITY; ) {
+        for (weight += key.weight(); weight > capacityBytes; ) {
             weight -= cache.pollFirstEntry().getKey().weight();
         }
     }
@@ -104,7 +106,7 @@ public final class Statements {
     public CompletableFuture<Planned> plan(
             Job job, CachedStatement statement, Transaction transaction, @Nullable String zone) {
         Catalog catalog = transaction.catalog();
-        Planned known = statement.planned;
+        Planned known = statement.planned();
         if (known != null && known.catalog() == catalog && Objects.equals(known.zone(), zone)) {
             return CompletableFuture.completedFuture(known.allowedFor(transaction.user()));
         }
@@ -129,7 +131,7 @@ public final class Statements {
                             transaction::isStored);
                     // A short text can hold big constants, which the cache doesn't weigh.
                     job.memory().add(Allowance.spent());
-                    statement.planned = statement.isDefinition() || Allowance.spent() > 0 ? null : planned;
+                    statement.setPlanned(statement.isDefinition() || Allowance.spent() > 0 ? null : planned);
                     return planned;
                 })
                 .thenApply(planned -> planned.allowedFor(transaction.user()));

@@ -36,7 +36,7 @@ public final class ClusterSetting<T> {
     public static final ClusterSetting<String> PASSWORD = text("password");
     public static final ClusterSetting<String> JAVA_OPTIONS = text("java_options");
     public static final ClusterSetting<Long> MEMORY_MB = count("memory_mb", 0, 0, Integer.MAX_VALUE);
-    public static final ClusterSetting<Long> STORAGE_MEMORY_BYTES = bytes("storage.memory_bytes", HEAP / 4);
+    public static final ClusterSetting<Long> STORAGE_MEMORY_BYTES = bytes("storage.memory_bytes", HEAP / 3);
     public static final ClusterSetting<Long> HISTORY_BASE = count("history.base", 0, 0, ANY);
 
     public static final ClusterSetting<Encryption> LINK_TLS = choice("link_tls", Encryption.AUTO);

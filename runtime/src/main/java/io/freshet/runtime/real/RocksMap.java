@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,8 +37,26 @@ final class RocksMap implements DiskMap {
     private final RocksMaps maps;
     private final Database database;
 
+    /** Making an iterator is a third of a short search. One keeps its files from being deleted, so each write ends it. */
+    private record Spare(ReadOptions options, RocksIterator entries) {}
+
     /** It is closed and deleted when the map and all its snapshots have let go. */
-    private record Database(RocksDB rocks, Path folder, AtomicInteger holders) {
+    private record Database(RocksDB rocks, Path folder, AtomicInteger holders, AtomicReference<@Nullable Spare> spare) {
+        RocksIterator iterator(ReadOptions options) {
+            Spare last = spare.get();
+            return last != null && last.options.equals(options) && spare.compareAndSet(last, null)
+                    ? last.entries
+                    : rocks.newIterator(options);
+        }
+
+        /** Closes the spare iterator, and keeps this one instead. */
+        void setSpare(@Nullable Spare next) {
+            Spare last = spare.getAndSet(next);
+            if (last != null) {
+                last.entries.close();
+            }
+        }
+
         void release() {
             if (holders.decrementAndGet() == 0) {
                 rocks.close();
@@ -48,7 +67,8 @@ final class RocksMap implements DiskMap {
 
     RocksMap(RocksMaps maps, Path folder) throws IOException, RocksDBException {
         this.maps = maps;
-        this.database = new Database(RocksDB.open(maps.options(), folder.toString()), folder, new AtomicInteger(1));
+        this.database = new Database(
+                RocksDB.open(maps.options(), folder.toString()), folder, new AtomicInteger(1), new AtomicReference<>());
         CLEANER.register(this, database::release);
     }
 
@@ -56,6 +76,7 @@ final class RocksMap implements DiskMap {
     public void write(Consumer<Writer> changes) {
         Path file = maps.nextFolder();
         hold("write", this, () -> {
+            database.setSpare(null);
             awaitCompaction();
             if (writeFile(file, changes)) {
                 try (IngestExternalFileOptions moving = new IngestExternalFileOptions().setMoveFiles(true)) {
@@ -150,6 +171,7 @@ final class RocksMap implements DiskMap {
 
         private static Runnable releasing(Database database, org.rocksdb.Snapshot snapshot, ReadOptions lookups) {
             return () -> {
+                database.setSpare(null);
                 lookups.close();
                 database.rocks.releaseSnapshot(snapshot);
                 database.release();
@@ -190,12 +212,19 @@ final class RocksMap implements DiskMap {
         private void walk(
                 ReadOptions options, Consumer<RocksIterator> start, Consumer<RocksIterator> step, Visitor visitor) {
             hold("read", this, () -> {
-                try (RocksIterator entries = database.rocks.newIterator(options)) {
+                RocksIterator entries = database.iterator(options);
+                try {
                     start.accept(entries);
                     while (entries.isValid() && visitor.visit(entries.key(), entries.value())) {
                         step.accept(entries);
                     }
                     entries.status();
+                } finally {
+                    if (options.equals(lookups)) {
+                        database.setSpare(new Spare(options, entries));
+                    } else {
+                        entries.close();
+                    }
                 }
                 return visitor;
             });

@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
-import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
@@ -38,7 +37,7 @@ final class RocksMaps {
     private static final long MIN_CACHE_BYTES = 16 << 20;
     private static final int HEAP_PER_CACHE_BYTE = 8;
     private static final int BLOOM_BITS_PER_KEY = 10;
-    private static final int MAX_OPEN_FILES = 512;
+
     private static final int RECLAIM_DELAY_SECONDS = 5;
 
     private final Path scratch;
@@ -168,23 +167,21 @@ final class RocksMaps {
         return isTable(name) ? 0 : Hashing.hash(Files.readAllBytes(file));
     }
 
-    /** Changes arrive as whole sorted files, so there is no write buffer and no log to tune. */
+    /**
+     * Changes arrive as whole sorted files, so there is no write buffer and no log to tune. Filters and indexes stay in memory
+     * beside the cache, at about two bytes an entry, which makes looking for a missing key three times cheaper.
+     */
     private static Options newOptions() {
         long cacheBytes = Math.max(MIN_CACHE_BYTES, Heap.BYTES / HEAP_PER_CACHE_BYTE);
         BlockBasedTableConfig tables = new BlockBasedTableConfig()
                 .setBlockCache(new LRUCache(cacheBytes, 2))
-                .setFilterPolicy(new BloomFilter(BLOOM_BITS_PER_KEY))
-                .setIndexType(IndexType.kTwoLevelIndexSearch)
-                .setPartitionFilters(true)
-                .setPinL0FilterAndIndexBlocksInCache(true)
-                .setCacheIndexAndFilterBlocks(true);
+                .setFilterPolicy(new BloomFilter(BLOOM_BITS_PER_KEY));
         Options options = new Options()
                 .setCreateIfMissing(true)
                 .setTableFormatConfig(tables)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setMaxBytesForLevelMultiplier(6)
                 .setMaxBackgroundJobs(2)
-                .setMaxOpenFiles(MAX_OPEN_FILES)
                 .setMaxFileOpeningThreads(1)
                 .setBytesPerSync(1 << 20)
                 .setAllowFAllocate(false)

@@ -44,7 +44,7 @@ public final class NetChanges {
     private long writeOverlay(Table table, Overlay overlay, Changes.Visitor visitor) {
         long end = overlay.entries().pageEnd(place);
         overlay.entries().scan(place, end, (key, value) -> {
-            Slice oldRow = overlay.hidesTable() ? null : table.get(key);
+            Slice oldRow = overlay.hidesTable() || overlay.onlyInserts() ? null : table.get(key);
             Slice newRow = Overlay.rowOf(value);
             if (!Objects.equals(oldRow, newRow)) {
                 visitor.visit(table.id(), key, oldRow, newRow);

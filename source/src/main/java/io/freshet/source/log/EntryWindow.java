@@ -139,7 +139,8 @@ public final class EntryWindow {
 
     private boolean isDroppable(long ageNanos) {
         return ageNanos > MIN_AGE_NANOS
-                && (bytes > maxBytes || (pins == 0 && bytes > MIN_BYTES && ageNanos > MAX_AGE_NANOS));
+                && (bytes - held(first).entry().byteSize() >= maxBytes
+                        || (pins == 0 && bytes > MIN_BYTES && ageNanos > MAX_AGE_NANOS));
     }
 
     private CommittedEntry entryAt(long sequence) {

@@ -68,6 +68,11 @@ public final class Overlay {
         return addedRows;
     }
 
+    /** Whether none of its keys has a row in the table, so that there is no need to look. */
+    public boolean onlyInserts() {
+        return addedRows == entries.size();
+    }
+
     /** The changed keys. Read a value through {@link #rowOf}. */
     public SpillingMap entries() {
         return entries;

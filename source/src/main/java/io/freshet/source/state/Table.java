@@ -9,8 +9,10 @@ import io.freshet.source.log.LogEntry;
 import io.freshet.storage.MapOwner;
 import io.freshet.storage.SpillingMap;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,9 @@ public final class Table implements MapOwner {
     private final long id;
     /** The oldest first. */
     private final List<SpillingMap> unmerged = new ArrayList<>(0);
+    /** Those of them that are known to replace no row. */
+    private final Set<SpillingMap> ofNewRows = new HashSet<>();
+
     /** They cover the base alone. */
     private final List<ColumnIndex> indexes = new ArrayList<>(0);
 
@@ -176,10 +181,13 @@ public final class Table implements MapOwner {
     /** Merges a page of a big transaction, or else adds one to an index. Returns false if nothing was left to do. */
     public boolean tidy() {
         if (!unmerged.isEmpty()) {
+            boolean isNew = ofNewRows.contains(unmerged.getFirst());
             mergedUpTo = unmerged.getFirst()
-                    .drainPage(mergedUpTo, (key, value) -> writeBase(key, base.get(key), Overlay.rowOf(value)));
+                    .drainPage(
+                            mergedUpTo,
+                            (key, value) -> writeBase(key, isNew ? null : base.get(key), Overlay.rowOf(value)));
             if (mergedUpTo == RowMapView.END) {
-                unmerged.removeFirst();
+                ofNewRows.remove(unmerged.removeFirst());
                 mergedUpTo = 0;
             }
             return true;
@@ -210,6 +218,7 @@ public final class Table implements MapOwner {
     void restore(SpillingMap newBase, List<SpillingMap> newUnmerged, long rows) {
         base = newBase;
         unmerged.clear();
+        ofNewRows.clear();
         unmerged.addAll(newUnmerged);
         mergedUpTo = 0;
         rowCount = rows;
@@ -226,6 +235,9 @@ public final class Table implements MapOwner {
             indexes.replaceAll(index -> new ColumnIndex(index.column()));
         } else {
             unmerged.add(overlay.entries);
+            if (overlay.onlyInserts()) {
+                ofNewRows.add(overlay.entries);
+            }
             rowCount += overlay.addedRows();
         }
     }
