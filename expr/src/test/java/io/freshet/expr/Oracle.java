@@ -1,5 +1,7 @@
 package io.freshet.expr;
 
+import io.freshet.expr.resolve.Conventions;
+import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.core.SqlError;
@@ -31,7 +33,7 @@ final class Oracle implements AutoCloseable {
         }
 
         static Answer of(SqlType type, Datum value) {
-            ValueType forms = ValueType.of(type);
+            ValueType forms = ValueType.of(type.inZone(ZONE));
             if (value instanceof Datum.Failure(SqlError error)) {
                 return failure(error.state().code());
             }
@@ -72,13 +74,15 @@ final class Oracle implements AutoCloseable {
     }
 
     private static final Codec<Expr> CODEC = Codec.of(Expr.class);
-    private static final int RECORD_HEADER = 12;
+    /** {@code -Dfreshet.zone=Europe/Paris} asks in another zone than UTC. */
+ private static final @Nullable String ZONE = System.getProperty("freshet.zone");
+ private static final int RECORD_HEADER = 12;
 
     private final Connection connection = PostgresServer.shared().connect();
     private final List<String> differences = new ArrayList<>();
     private int compared;
 
-    Oracle() throws SQLException {}
+    Oracle() throws SQLException { try (Statement statement = connection.createStatement()) { statement.execute("SET TIME ZONE '" + Objects.requireNonNullElse(ZONE, "UTC") + "'"); } }
 
     void check(Term term) {
         check(term, Answer::equals);
@@ -99,7 +103,7 @@ final class Oracle implements AutoCloseable {
 
     static Answer ours(Term term) {
         try {
-            Term.Scope scope = new Term.Scope(new Resolver(), new ArrayList<>());
+            Term.Scope scope = new Term.Scope(new Resolver(List.of(), Conventions.inZone(ZONE)), new ArrayList<>());
             Expr expr = scope.resolver().settle(term.build(scope));
             assertThat(CODEC.decode(CODEC.encode(expr))).isEqualTo(expr);
             // The row goes last in a batch, after one of NULLs, to catch kernels that confuse their rows.
