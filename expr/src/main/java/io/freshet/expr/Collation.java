@@ -30,6 +30,8 @@ public record Collation(String name, Order order, Letters letters, boolean deter
     }
 
     /**
+     * The rules of the order.
+     *
      * @param locale ICU's name for it, or the name of one of the C library's tables
      * @param rules ICU's further rules, or none
      * @param unicode the version of Unicode that the server's ICU knows, times ten; 0 for the newest
@@ -52,7 +54,11 @@ public record Collation(String name, Order order, Letters letters, boolean deter
         }
     }
 
-    /** @param unicode the version of Unicode that the server knows, times ten; 0 for the newest */
+    /**
+     * The rules of letters and their cases.
+     *
+     * @param unicode the version of Unicode that the server knows, times ten; 0 for the newest
+     */
     public record Letters(Provider provider, String locale, int unicode) {
         public static final Letters ASCII = of(Provider.C);
         public static final Letters UNKNOWN = of(Provider.UNKNOWN);

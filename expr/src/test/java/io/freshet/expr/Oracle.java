@@ -1,7 +1,5 @@
 package io.freshet.expr;
 
-import io.freshet.expr.resolve.Conventions;
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.core.SqlError;
@@ -10,6 +8,7 @@ import io.freshet.core.SqlState;
 import io.freshet.core.codec.Codec;
 import io.freshet.core.row.Vector;
 import io.freshet.expr.eval.Evaluator;
+import io.freshet.expr.resolve.Conventions;
 import io.freshet.expr.resolve.Resolver;
 import io.freshet.expr.value.ValueType;
 import io.freshet.testkit.PostgresServer;
@@ -21,6 +20,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -75,14 +75,19 @@ final class Oracle implements AutoCloseable {
 
     private static final Codec<Expr> CODEC = Codec.of(Expr.class);
     /** {@code -Dfreshet.zone=Europe/Paris} asks in another zone than UTC. */
- private static final @Nullable String ZONE = System.getProperty("freshet.zone");
- private static final int RECORD_HEADER = 12;
+    private static final @Nullable String ZONE = System.getProperty("freshet.zone");
+
+    private static final int RECORD_HEADER = 12;
 
     private final Connection connection = PostgresServer.shared().connect();
     private final List<String> differences = new ArrayList<>();
     private int compared;
 
-    Oracle() throws SQLException { try (Statement statement = connection.createStatement()) { statement.execute("SET TIME ZONE '" + Objects.requireNonNullElse(ZONE, "UTC") + "'"); } }
+    Oracle() throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("SET TIME ZONE '" + Objects.requireNonNullElse(ZONE, "UTC") + "'");
+        }
+    }
 
     void check(Term term) {
         check(term, Answer::equals);

@@ -1,5 +1,6 @@
 package io.freshet.expr.locale;
 
+import io.freshet.core.row.Allowance;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.io.IOException;
@@ -28,6 +29,9 @@ public final class GlibcOrder implements TextOrder {
     private static final byte END_OF_LEVEL = 2;
     private static final byte END_OF_ELEMENT = 3;
     private static final int LEAST_WEIGHT = 4;
+
+    /** The key, its copy, and the lists of elements that it is made from. */
+    private static final long KEY_BYTES_PER_BYTE = 32;
 
     private final GlibcTable table;
 
@@ -99,6 +103,7 @@ public final class GlibcOrder implements TextOrder {
 
     @Override
     public byte[] key(byte[] text) {
+        Allowance.require(KEY_BYTES_PER_BYTE * text.length);
         List<GlibcTable.Element> elements = new ArrayList<>(text.length);
         for (int at = 0; at < text.length; at += GlibcTable.length(elements.getLast())) {
             elements.add(table.at(text, at));
@@ -161,9 +166,9 @@ public final class GlibcOrder implements TextOrder {
         int value = number + LEAST_WEIGHT;
         int following = value < 0x80 ? 0 : value < 1 << 13 ? 1 : value < 1 << 19 ? 2 : 4;
         int marker = following == 0 ? 0 : following == 1 ? 0x80 : following == 2 ? 0xC0 : 0xE0;
-        key.add((byte) (marker | value >> 7 * following));
+        key.add((byte) (marker | (value >> (7 * following))));
         for (int i = following - 1; i >= 0; i--) {
-            key.add((byte) (0x80 | value >> 7 * i));
+            key.add((byte) (0x80 | (value >> (7 * i))));
         }
     }
 }

@@ -23,11 +23,9 @@ import io.freshet.expr.function.SetFunctions;
 import io.freshet.expr.value.ArrayValues;
 import io.freshet.expr.value.Ascii;
 import io.freshet.expr.value.Integers;
-import io.freshet.expr.value.Times;
 import io.freshet.expr.value.ValueType;
 import java.math.BigInteger;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 public final class Resolver {
     private final Coercion coercion;
     private final Conventions conventions;
+    private final Predicates predicates;
 
     /** For a statement whose client declared no parameter types. */
     public Resolver() {
@@ -51,6 +50,7 @@ public final class Resolver {
     public Resolver(List<SqlType> declared, Conventions conventions) {
         this.conventions = conventions;
         this.coercion = new Coercion(declared, conventions);
+        this.predicates = new Predicates(coercion, conventions);
     }
 
     /** The parameter at {@code index} (0 for {@code $1}), with the type that it has so far. */
@@ -89,7 +89,7 @@ public final class Resolver {
         Expr special = switch (arguments.size()) {
             case 0 -> clock(name);
             case 1 -> unarySpecial(name, arguments.getFirst());
-            case 2 -> name.equals("nullif") ? nullIf(arguments.get(0), arguments.get(1)) : null;
+            case 2 -> name.equals("nullif") ? predicates.nullIf(arguments.get(0), arguments.get(1)) : null;
             default -> null;
         };
         if (special != null) {
@@ -118,7 +118,7 @@ public final class Resolver {
     /** A binary operator, comparisons included. LIKE is {@code ~~}, ILIKE {@code ~~*}, NOT LIKE {@code !~~}. */
     public Expr operator(String symbol, Expr left, Expr right) {
         Comparison comparison = Comparison.ofSymbol(symbol);
-        return comparison != null ? compare(comparison, left, right) : call(symbol, List.of(left, right));
+        return comparison != null ? predicates.compare(comparison, left, right) : call(symbol, List.of(left, right));
     }
 
     /** A prefix operator. */
@@ -131,38 +131,17 @@ public final class Resolver {
         if (left.equals(Exprs.nullOf(SqlType.UNKNOWN)) || right.equals(Exprs.nullOf(SqlType.UNKNOWN))) {
             return Exprs.not(new Expr.IsNull(settle(left.equals(Exprs.nullOf(SqlType.UNKNOWN)) ? right : left)));
         }
-        return compare(Comparison.DISTINCT, left, right);
+        return predicates.compare(Comparison.DISTINCT, left, right);
     }
 
     /** {@code operand IN (items)}. */
     public Expr in(Expr operand, List<Expr> items) {
-        // As in PostgreSQL, several items that read no column are first given one type, if they have one.
-        Predicate<Expr> readsNoColumn = item -> Exprs.columns(item).isEmpty();
-        List<Expr> pooled = Stream.concat(Stream.of(operand), items.stream().filter(readsNoColumn))
-                .toList();
-        SqlType common = pooled.size() > 2 ? CastRules.commonType(types(pooled)) : null;
-        return Exprs.or(items.stream()
-                .map(item -> common != null && readsNoColumn.test(item)
-                        ? coercion.argument(item, conventions.withDetailOf(common.withoutModifier(), pooled))
-                        : item)
-                .map(item -> compare(Comparison.EQUAL, operand, item))
-                .toList());
+        return predicates.in(operand, items);
     }
 
     /** {@code left symbol ANY (array)}, or {@code ALL}. */
     public Expr quantified(String symbol, boolean all, Expr left, Expr array) {
-        if (!array.type().isArray() && array.type().kind() != TypeKind.UNKNOWN) {
-            throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side");
-        }
-        SqlType element = array.type().isArray() ? array.type().elementType() : SqlType.UNKNOWN;
-        String test = CitextCalls.operator(symbol, left.type());
-        List<SqlType> types = testOperandTypes(test, left.type(), element);
-        List<Expr> operands = Exactness.checked(
-                test,
-                coercion.arguments(
-                        List.of(left, array), List.of(types.get(0), types.get(1).array())));
-        List<Expr> arguments = List.of(Exprs.text(test), operands.get(0), operands.get(1));
-        return Evaluator.foldNode(new Expr.Call(all ? Builtins.ALL : Builtins.ANY, arguments, SqlType.BOOLEAN));
+        return predicates.quantified(symbol, all, left, array);
     }
 
     /** {@code operand COLLATE collation}, where null is the default. */
@@ -357,65 +336,6 @@ public final class Resolver {
                 conventions.zone(),
                 new Expr.Call(
                         name, operands, conventions.complete(choice.result().with(null), arguments)));
-    }
-
-    private Expr compare(Comparison operator, Expr left, Expr right) {
-        String symbol = operator.isStrict() ? operator.symbol() : "=";
-        List<SqlType> types = Comparisons.operandTypes(symbol, left.type(), right.type());
-        SqlType leftType = conventions.withDetailOf(types.get(0), List.of(left, right));
-        SqlType rightType = conventions.withDetailOf(types.get(1), List.of(left, right));
-        List<Expr> plain = List.of(comparand(left, leftType, rightType), comparand(right, rightType, leftType));
-        List<Expr> aligned = Exactness.checked(symbol, conventions.align(plain));
-        // Deterministic collations agree on what is equal, and a bare column is what planners look for.
-        boolean bare = !operator.isInequality()
-                && Stream.concat(plain.stream(), aligned.stream())
-                        .allMatch(operand -> operand.type().collation().deterministic()
-                                && operand.type().scalar().detail() == null);
-        List<Expr> operands = bare ? plain : aligned;
-        return Evaluator.foldNode(new Expr.Compare(operator, operands.get(0), operands.get(1)));
-    }
-
-    private Expr comparand(Expr operand, SqlType own, SqlType other) {
-        if (operand instanceof Expr.Literal(Datum.Word(long day), SqlType type)
-                && type.kind() == TypeKind.DATE
-                && other.kind() != TypeKind.DATE
-                && Times.isFinite(day)
-                && day >= Times.END_OF_TIMESTAMPS) {
-            // Dates go on for longer than timestamps do, but not for ever.
-            return new Expr.Literal(Datum.of(Times.INFINITY - 1), other);
-        }
-        // A varchar already has the representation of text, and a bare column is what planners look for.
-        boolean isText = operand.type().kind() == TypeKind.VARCHAR && own.kind() == TypeKind.TEXT;
-        return isText
-                ? operand
-                : coercion.argument(coercion.argument(operand, own), Comparisons.meetingType(own, other));
-    }
-
-    /** The operands' types for an operator under ANY or ALL. */
-    private static List<SqlType> testOperandTypes(String symbol, SqlType left, SqlType element) {
-        if (left.isArray()) {
-            throw ArrayValues.multidimensional();
-        }
-        if (Comparison.ofSymbol(symbol) != null) {
-            List<SqlType> types = Comparisons.operandTypes(symbol, left, element);
-            return List.of(
-                    Comparisons.meetingType(types.get(0), types.get(1)),
-                    Comparisons.meetingType(types.get(1), types.get(0)));
-        }
-        Overloads.Choice choice = Overloads.choose(symbol, Builtins.signatures(symbol), List.of(left, element));
-        if (!choice.result().equals(SqlType.BOOLEAN)) {
-            throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires operator to yield boolean");
-        }
-        return choice.parameters();
-    }
-
-    private Expr nullIf(Expr value, Expr other) {
-        List<SqlType> types = Comparisons.operandTypes("=", value.type(), other.type());
-        List<Expr> operands = coercion.arguments(List.of(value, other), types);
-        Expr result = operands.getFirst();
-        Expr.When equal =
-                new Expr.When(compare(Comparison.EQUAL, result, operands.getLast()), Exprs.nullOf(result.type()));
-        return Evaluator.foldNode(new Expr.Case(List.of(equal), result, result.type()));
     }
 
     private @Nullable Expr clock(String name) {

@@ -48,7 +48,10 @@ public final class Zoning {
             return node.mapChildren(
                     operand -> Conventions.relabel(operand, operand.type().inZone(zone)));
         }
-        return Conventions.relabel(Evaluator.foldNode(withType(node, node.type().inZone(zone))), node.type());
+        return node.type().holdsInstants()
+                ? Conventions.relabel(
+                        Evaluator.foldNode(withType(node, node.type().inZone(zone))), node.type())
+                : node;
     }
 
     private static Expr withType(Expr node, SqlType type) {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 public record Range(Bound lower, Bound upper) {
     public static final Datum EMPTY = Datum.of(new byte[0]);
 
-    /** @param value NULL if the range has no end on this side */
+    /** One end, whose value is NULL if the range has none on that side. */
     public record Bound(Datum value, boolean inclusive, boolean isLower) {
         /** The bound of what lies on the other side of this one. */
         public Bound opposite() {

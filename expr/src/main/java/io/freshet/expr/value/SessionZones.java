@@ -23,7 +23,7 @@ public final class SessionZones {
         ZoneId region = ZoneDatabase.find(Ascii.lower(setting));
         String name = region == null ? Ascii.upper(setting) : ZoneDatabase.nameOf(region);
         if (HOURS.matcher(setting).matches()) {
-            name = ofOffset((long) (Double.parseDouble(setting) * 3600) * Times.MICROS_PER_SECOND);
+            name = ofOffset(((long) (Double.parseDouble(setting) * 3600)) * Times.MICROS_PER_SECOND);
         } else if (interval.matches()) {
             Interval span = Interval.of(ValueType.of(SqlType.INTERVAL).parse(interval.group(1)));
             name = span.months() == 0 && span.days() == 0 ? ofOffset(span.micros()) : name;
