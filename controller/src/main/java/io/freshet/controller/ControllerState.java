@@ -12,6 +12,7 @@ import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.codec.Codec;
+import io.freshet.core.codec.Tag;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.runtime.config.Membership;
@@ -27,24 +28,32 @@ final class ControllerState {
     sealed interface Command {
         Codec<Command> CODEC = Codec.of(Command.class);
 
+        @Tag(1)
         record AddMoment(Frontier frontier, long timeMicros, long tickMicros) implements Command {}
 
+        @Tag(2)
         record ChangeCatalog(List<CatalogChange> changes) implements Command {}
 
         /** A client's change, which is made at most once however often it is logged. */
+        @Tag(3)
         record WriteCatalog(long writer, CatalogWrites.Change change) implements Command {}
 
+        @Tag(4)
         record Decide(TransactionId transaction) implements Command {}
 
         /** Gives out the next series of transaction ids, which is {@code first} if none has been given out. */
+        @Tag(5)
         record NewSeries(long first) implements Command {}
 
+        @Tag(6)
         record Place(Placement.Change change) implements Command {}
 
         /** Gives closing drafts their names, from the next moment in this log on. */
+        @Tag(7)
         record SwitchViews(List<Long> drafts) implements Command {}
 
         /** Does nothing unless the epoch is later than the logged one. */
+        @Tag(8)
         record SetMembership(Membership membership) implements Command {}
     }
 
@@ -70,6 +79,7 @@ final class ControllerState {
     private sealed interface Image {
         Codec<Image> CODEC = Codec.of(Image.class);
 
+        @Tag(1)
         record V1(
                 Catalog.Snapshot catalog,
                 MomentLog.Image moments,

@@ -2,6 +2,7 @@ package io.freshet.expr;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.core.codec.Tag;
 import org.jspecify.annotations.Nullable;
 
 /** A string's collation, and how firmly it has it when it meets a string with another. */
@@ -9,10 +10,13 @@ public record Collated(Collation collation, Strength strength) {
     /** Weakest first. A string without any is weaker still, and has the collation C. */
     public enum Strength {
         /** That of a followed database. */
+        @Tag(1)
         DEFAULT,
         /** A column's own. */
+        @Tag(2)
         IMPLICIT,
         /** From a COLLATE clause. */
+        @Tag(3)
         EXPLICIT
     }
 

@@ -2,6 +2,7 @@ package io.freshet.expr;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.core.codec.Tag;
 
 /**
  * How text is ordered, and which of its characters are letters of which case. It says all that a node needs to follow
@@ -16,16 +17,23 @@ public record Collation(String name, Order order, Letters letters, boolean deter
     /** Whose rules they are. */
     public enum Provider {
         /** The order of code points, and letters only in ASCII. */
+        @Tag(1)
         C,
         /** PostgreSQL's own, with one letter for one. */
+        @Tag(2)
         BUILTIN,
         /** PostgreSQL's own, with Unicode's full case mappings. */
+        @Tag(3)
         BUILTIN_FULL,
+        @Tag(4)
         ICU,
+        @Tag(5)
         GLIBC,
         /** Rules that Freshet could not reproduce. Whatever depends on them is refused. */
+        @Tag(6)
         UNKNOWN,
         /** None, because operands with different collations met. */
+        @Tag(7)
         CONFLICT
     }
 

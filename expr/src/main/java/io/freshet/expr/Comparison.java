@@ -1,16 +1,25 @@
 package io.freshet.expr;
 
+import io.freshet.core.codec.Tag;
 import org.jspecify.annotations.Nullable;
 
 /** The operator of an {@link Expr.Compare}. The last two treat NULL as a value and never give NULL. */
 public enum Comparison {
+    @Tag(1)
     EQUAL("="),
+    @Tag(2)
     NOT_EQUAL("<>"),
+    @Tag(3)
     LESS("<"),
+    @Tag(4)
     LESS_OR_EQUAL("<="),
+    @Tag(5)
     GREATER(">"),
+    @Tag(6)
     GREATER_OR_EQUAL(">="),
+    @Tag(7)
     NOT_DISTINCT("IS NOT DISTINCT FROM"),
+    @Tag(8)
     DISTINCT("IS DISTINCT FROM");
 
     private final String symbol;

@@ -3,6 +3,7 @@ package io.freshet.expr;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.core.SqlError;
+import io.freshet.core.codec.Tag;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowFormat;
 import io.freshet.core.row.RowReader;
@@ -85,6 +86,7 @@ public sealed interface Datum extends Contents {
         return row.toBytes();
     }
 
+    @Tag(1)
     record Null() implements Datum {
         @Override
         public boolean isNull() {
@@ -102,6 +104,7 @@ public sealed interface Datum extends Contents {
         }
     }
 
+    @Tag(2)
     record Word(long word) implements Datum {
 
         @Override
@@ -115,6 +118,7 @@ public sealed interface Datum extends Contents {
         }
     }
 
+    @Tag(3)
     record Bytes(byte[] bytes) implements Datum {
 
         @Override
@@ -144,6 +148,7 @@ public sealed interface Datum extends Contents {
     }
 
     /** An ERROR value. Reading its contents throws the error. */
+    @Tag(4)
     record Failure(SqlError error) implements Datum {
 
         @Override

@@ -1,5 +1,6 @@
 package io.freshet.expr;
 
+import io.freshet.core.codec.Tag;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -15,14 +16,18 @@ public sealed interface Expr {
     SqlType type();
 
     /** The input row's column at {@code index}, counted from 0. */
+    @Tag(1)
     record Column(int index, SqlType type) implements Expr {}
 
+    @Tag(2)
     record Literal(Datum value, SqlType type) implements Expr {}
 
     /** A statement's parameter; {@code $1} has index 0. */
+    @Tag(3)
     record Param(int index, SqlType type) implements Expr {}
 
     /** {@code now()}: the time of the transaction or moment. */
+    @Tag(4)
     record Now() implements Expr {
         @Override
         public SqlType type() {
@@ -31,15 +36,18 @@ public sealed interface Expr {
     }
 
     /** A function or operator. The name and the arguments' types select the overload; no cast is left to apply. */
+    @Tag(5)
     record Call(String name, List<Expr> arguments, SqlType type) implements Expr {}
 
     /** A conversion. An explicit one cuts a string that is too long for the type, where an assignment fails. */
+    @Tag(6)
     record Cast(Expr operand, SqlType type, boolean explicit) implements Expr {}
 
     /**
      * Both operands have one representation (the same kind, or two integer kinds, or two of text, varchar and name), so
      * they are equal exactly when their {@link Exprs#key keys} have the same encoding.
      */
+    @Tag(7)
     record Compare(Comparison operator, Expr left, Expr right) implements Expr {
         @Override
         public SqlType type() {
@@ -48,6 +56,7 @@ public sealed interface Expr {
     }
 
     /** False if any operand is, even beside an ERROR, so that the operands' order doesn't matter. */
+    @Tag(8)
     record And(List<Expr> operands) implements Expr {
         @Override
         public SqlType type() {
@@ -56,6 +65,7 @@ public sealed interface Expr {
     }
 
     /** True if any operand is, even beside an ERROR. {@code IN (...)} is an Or, which the evaluator hashes. */
+    @Tag(9)
     record Or(List<Expr> operands) implements Expr {
         @Override
         public SqlType type() {
@@ -63,6 +73,7 @@ public sealed interface Expr {
         }
     }
 
+    @Tag(10)
     record Not(Expr operand) implements Expr {
         @Override
         public SqlType type() {
@@ -70,6 +81,7 @@ public sealed interface Expr {
         }
     }
 
+    @Tag(11)
     record IsNull(Expr operand) implements Expr {
         @Override
         public SqlType type() {
@@ -77,8 +89,10 @@ public sealed interface Expr {
         }
     }
 
+    @Tag(12)
     record Case(List<When> branches, Expr otherwise, SqlType type) implements Expr {}
 
+    @Tag(13)
     record Coalesce(List<Expr> operands, SqlType type) implements Expr {}
 
     /** One branch of a {@link Case}. */

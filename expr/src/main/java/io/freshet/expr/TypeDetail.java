@@ -1,5 +1,6 @@
 package io.freshet.expr;
 
+import io.freshet.core.codec.Tag;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -20,6 +21,7 @@ public sealed interface TypeDetail {
      * @param labels in their order
      * @param ids of the labels in their database, which outlast their renaming
      */
+    @Tag(1)
     record Enumeration(String schema, String name, List<String> labels, List<Long> ids) implements Named {
         public Enumeration {
             labels = List.copyOf(labels);
@@ -56,6 +58,7 @@ public sealed interface TypeDetail {
      *
      * @param exactEquality whether two values are equal exactly when their texts are
      */
+    @Tag(2)
     record Opaque(String schema, String name, boolean composite, boolean exactEquality) implements Named {}
 
     /**
@@ -65,6 +68,7 @@ public sealed interface TypeDetail {
      * @param grouping how many digits stand between separators
      * @param positive an amount as it is written, with {@code #} for its number
      */
+    @Tag(3)
     record Currency(int digits, String point, String separator, int grouping, String positive, String negative)
             implements TypeDetail {
         /** That of the C locale, which money has unless it says otherwise. */
@@ -74,11 +78,13 @@ public sealed interface TypeDetail {
     }
 
     /** The default collation of a followed database, by which {@code citext} ignores case and {@code jsonb} orders strings. */
+    @Tag(4)
     record DatabaseCollation(Collation collation) implements TypeDetail {}
 
     /**
      * The time zone in which a {@code timestamptz} is read, written and taken apart. Only an operand has one, for the
      * operation that needs it, and no column does.
      */
+    @Tag(5)
     record Zone(String name) implements TypeDetail {}
 }

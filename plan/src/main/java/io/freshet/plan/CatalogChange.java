@@ -2,25 +2,32 @@ package io.freshet.plan;
 
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlError;
+import io.freshet.core.codec.Tag;
 import io.freshet.plan.access.RoleChange;
 import java.util.List;
 import java.util.Map;
 
 /** One step of DDL. A statement's steps are applied together or not at all. */
 public sealed interface CatalogChange {
+    @Tag(1)
     record CreateSource(SourceDef source) implements CatalogChange {}
 
     /** Makes this the definition of the source with its id. */
+    @Tag(2)
     record AlterSource(SourceDef source) implements CatalogChange {}
 
     /** Drops a PostgreSQL source with its tables. */
+    @Tag(3)
     record DropSource(long id) implements CatalogChange {}
 
+    @Tag(4)
     record CreateTable(TableDef table) implements CatalogChange {}
 
     /** Makes this the table's definition. It must have been derived from the present one. */
+    @Tag(5)
     record AlterTable(TableDef table) implements CatalogChange {}
 
+    @Tag(6)
     record DropTable(long id) implements CatalogChange {}
 
     /**
@@ -29,36 +36,46 @@ public sealed interface CatalogChange {
      *
      * @param revision rises with each change to the tables, so that a deposed capture leader can't bring old ones back
      */
+    @Tag(7)
     record FollowTables(long source, long revision, List<TableDef> tables, List<Replanned> views)
             implements CatalogChange {}
 
     /** A new definition, made from the one with the id {@code predecessor}. */
     record Replanned(long predecessor, ViewDef view) {}
 
+    @Tag(8)
     record CreateView(ViewDef view) implements CatalogChange {}
 
     /** Drops the view with this {@link ViewDef#relation}. */
+    @Tag(9)
     record DropView(long id) implements CatalogChange {}
 
+    @Tag(10)
     record CreateIndex(IndexDef index) implements CatalogChange {}
 
+    @Tag(11)
     record DropIndex(long id) implements CatalogChange {}
 
+    @Tag(12)
     record ChangeRole(RoleChange change) implements CatalogChange {}
 
     /** The steps of replacing views, in their order. See {@link Replacements}. */
     sealed interface Replacing extends CatalogChange {}
 
     /** Asks for a new definition of the view with the same relation. Its id names the request. */
+    @Tag(13)
     record ReplaceView(ViewDef view) implements Replacing {}
 
     /** Asks for this build's plan of a view, unless the definition that it was made from is gone or being replaced. */
+    @Tag(14)
     record RenewView(Replanned renewed) implements Replacing {}
 
     /** Gives up the replacement that this request or draft is part of, unless it is closing. */
+    @Tag(15)
     record AbandonDrafts(long id, SqlError reason) implements Replacing {}
 
     /** Tells the stores to show no more of the definitions that these drafts replace, if they are one whole switch. */
+    @Tag(16)
     record CloseViews(List<Long> drafts) implements Replacing {}
 
     /**
@@ -67,8 +84,10 @@ public sealed interface CatalogChange {
      * @param seq the last logged moment
      * @param frontiers for each draft's id, the furthest frontier that its predecessor can have reached
      */
+    @Tag(17)
     record SwitchViews(long seq, Map<Long, Frontier> frontiers) implements Replacing {}
 
     /** Stops computing a definition that has been replaced. */
+    @Tag(18)
     record ForgetRetired(long id) implements Replacing {}
 }

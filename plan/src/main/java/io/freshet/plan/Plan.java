@@ -1,5 +1,6 @@
 package io.freshet.plan;
 
+import io.freshet.core.codec.Tag;
 import io.freshet.expr.Expr;
 import io.freshet.expr.SqlType;
 import java.util.ArrayList;
@@ -103,6 +104,7 @@ public sealed interface Plan {
         };
     }
 
+    @Tag(1)
     record TableScan(TableDef table) implements Plan {
         @Override
         public List<SqlType> types() {
@@ -111,6 +113,7 @@ public sealed interface Plan {
     }
 
     /** A view, with the columns that it had when the plan was made. */
+    @Tag(2)
     record ViewScan(long viewId, long relation, String name, List<ColumnDef> columns) implements Plan {
         @Override
         public List<SqlType> types() {
@@ -122,12 +125,15 @@ public sealed interface Plan {
      * Rows that a gateway supplies: one of its own relations, or a table function with arguments that read no column.
      * Never part of a view.
      */
+    @Tag(3)
     record SystemScan(String schema, String name, List<Expr> arguments, List<SqlType> types) implements Plan {}
 
     /** Fixed rows, of expressions that read no column. One empty row is the input of a SELECT without FROM. */
+    @Tag(4)
     record Values(List<SqlType> types, List<List<Expr>> rows) implements Plan {}
 
     /** The rows for which the predicate is true. */
+    @Tag(5)
     record Filter(Plan input, Expr predicate) implements Plan {
         @Override
         public List<SqlType> types() {
@@ -135,6 +141,7 @@ public sealed interface Plan {
         }
     }
 
+    @Tag(6)
     record Project(Plan input, List<Expr> outputs) implements Plan {
         @Override
         public List<SqlType> types() {
@@ -147,6 +154,7 @@ public sealed interface Plan {
      * true. Conjuncts that compare the two sides with {@code =} or {@code IS NOT DISTINCT FROM} are its keys; it may
      * have none.
      */
+    @Tag(7)
     record Join(JoinKind kind, Plan left, Plan right, Expr condition) implements Plan {
         @Override
         public List<SqlType> types() {
@@ -158,6 +166,7 @@ public sealed interface Plan {
      * One row for each group: the keys, then the calls' results. With no keys there is exactly one row, even for an
      * empty input. With no calls it is DISTINCT.
      */
+    @Tag(8)
     record Aggregate(Plan input, List<Expr> keys, List<AggregateCall> calls) implements Plan {
         @Override
         public List<SqlType> types() {
@@ -168,6 +177,7 @@ public sealed interface Plan {
     }
 
     /** All rows of two or more branches, whose columns have the same types but for their modifiers. */
+    @Tag(9)
     record UnionAll(List<Plan> branches) implements Plan {
         @Override
         public List<SqlType> types() {
@@ -192,6 +202,7 @@ public sealed interface Plan {
      * @param numbered whether each row gets a last, bigint column with its place in the partition, from 1 and counting
      *     the rows that the offset skips
      */
+    @Tag(10)
     record TopK(Plan input, List<Integer> partition, List<SortKey> order, long offset, long limit, boolean numbered)
             implements Plan {
         public static final long NO_LIMIT = Long.MAX_VALUE;
@@ -203,6 +214,7 @@ public sealed interface Plan {
     }
 
     /** Each row, followed by each call's result for it. Within a partition, ties break by the whole row. */
+    @Tag(11)
     record Window(Plan input, List<Integer> partition, List<SortKey> order, List<WindowCall> calls) implements Plan {
         @Override
         public List<SqlType> types() {
@@ -214,6 +226,7 @@ public sealed interface Plan {
      * Each row once for each place in the longest of the arrays, followed by each array's element there, or NULL, and by the
      * place as a bigint from 1. Every set-returning function is an array that is expanded like this.
      */
+    @Tag(12)
     record Expand(Plan input, List<Expr> arrays) implements Plan {
         @Override
         public List<SqlType> types() {
@@ -231,6 +244,7 @@ public sealed interface Plan {
      * @param rounds null in plans of release 0.1.0. Otherwise the recursion stops after so many rounds, and its rows have
      *     two columns more than the step's: the last of the base row that they stem from, and the first round that gave them.
      */
+    @Tag(13)
     record Recursive(
             Plan base,
             Plan step,
@@ -245,6 +259,7 @@ public sealed interface Plan {
     }
 
     /** The rows of the nearest {@link Recursive} whose step this is in. */
+    @Tag(14)
     record RecursiveScan(List<SqlType> types) implements Plan {}
 
     private static List<SqlType> concat(List<SqlType> first, List<SqlType> second) {

@@ -1,5 +1,6 @@
 package io.freshet.plan;
 
+import io.freshet.core.codec.Tag;
 import io.freshet.expr.Expr;
 import io.freshet.expr.SqlType;
 import java.util.function.UnaryOperator;
@@ -11,6 +12,7 @@ import java.util.function.UnaryOperator;
 public sealed interface WindowCall {
     SqlType type();
 
+    @Tag(1)
     record Rank(Ranking ranking) implements WindowCall {
         @Override
         public SqlType type() {
@@ -19,8 +21,11 @@ public sealed interface WindowCall {
     }
 
     enum Ranking {
+        @Tag(1)
         ROW_NUMBER,
+        @Tag(2)
         RANK,
+        @Tag(3)
         DENSE_RANK
     }
 
@@ -29,6 +34,7 @@ public sealed interface WindowCall {
      *
      * @param place from 1, or {@link #LAST}
      */
+    @Tag(2)
     record Pick(Expr value, long place, Frame frame) implements WindowCall {
         public static final long LAST = -1;
 
@@ -39,6 +45,7 @@ public sealed interface WindowCall {
     }
 
     /** An aggregate of the frame's rows, taken in the window's order. It has no DISTINCT and no order of its own. */
+    @Tag(3)
     record Aggregated(AggregateCall call, Frame frame) implements WindowCall {
         @Override
         public SqlType type() {
@@ -61,25 +68,33 @@ public sealed interface WindowCall {
 
     /** The rows that a frame leaves out: none, the current one, it and its peers, or its peers alone. */
     enum Exclusion {
+        @Tag(1)
         NO_OTHERS,
+        @Tag(2)
         CURRENT_ROW,
+        @Tag(3)
         GROUP,
+        @Tag(4)
         TIES
     }
 
     /** An edge of a frame. A negative offset lies before the current row. */
     sealed interface Edge {
+        @Tag(1)
         record Unbounded() implements Edge {}
 
+        @Tag(2)
         record Rows(long offset) implements Edge {}
 
         /** A whole group of rows that tie in the order. Offset 0 is RANGE's CURRENT ROW. */
+        @Tag(3)
         record Peers(long offset) implements Edge {}
 
         /**
          * The place where this value, computed from the current row, would sort in the window's one order column, ties
          * included. It has that column's type, and is NULL only where the column is.
          */
+        @Tag(4)
         record AtValue(Expr value) implements Edge {}
     }
 

@@ -2,6 +2,7 @@ package io.freshet.plan;
 
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
+import io.freshet.core.codec.Tag;
 import io.freshet.expr.Expr;
 import java.util.List;
 
@@ -15,12 +16,14 @@ public sealed interface Write {
     TableDef table();
 
     /** Adds rows, each with one expression for every column of the table. The expressions read no column. */
+    @Tag(1)
     record Insert(TableDef table, List<List<Expr>> rows) implements Write {}
 
     /**
      * INSERT ... ON CONFLICT. Where a row's key is taken, the existing row is updated if {@code where} is true, or with no
      * assignments left alone. The expressions read the existing row followed by the proposed one.
      */
+    @Tag(2)
     record Upsert(Insert insert, List<Assignment> assignments, Expr where) implements Write {
         public static final SqlError SECOND_TIME = new SqlError(
                 SqlState.CARDINALITY_VIOLATION, "ON CONFLICT DO UPDATE command cannot affect row a second time");
@@ -32,6 +35,7 @@ public sealed interface Write {
     }
 
     /** A write that gives these outputs for each row that it stores or deletes. */
+    @Tag(3)
     record Returning(Write write, List<Expr> outputs) implements Write {
         @Override
         public TableDef table() {
@@ -40,11 +44,14 @@ public sealed interface Write {
     }
 
     /** Changes the rows for which {@code where} is true. All assignments read the old row. The key may change. */
+    @Tag(4)
     record Update(TableDef table, List<Assignment> assignments, Expr where) implements Write {}
 
     /** Removes the rows for which {@code where} is true. */
+    @Tag(5)
     record Delete(TableDef table, Expr where) implements Write {}
 
+    @Tag(6)
     record Truncate(TableDef table) implements Write {}
 
     record Assignment(int column, Expr value) {}

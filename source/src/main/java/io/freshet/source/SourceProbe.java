@@ -1,5 +1,6 @@
 package io.freshet.source;
 
+import io.freshet.core.codec.Tag;
 import io.freshet.runtime.Env;
 import io.freshet.source.client.PrimaryProbe;
 import java.time.Duration;
@@ -68,12 +69,15 @@ public interface SourceProbe {
     /** The answer to round two. */
     sealed interface Verdict {
         /** Nothing later had been acknowledged when round two arrived, and the primary had not been deposed. */
+        @Tag(1)
         record Stood() implements Verdict {}
 
         /** The source may have moved. */
+        @Tag(2)
         record Moved() implements Verdict {}
 
         /** The source has moved. The position holds all that it had acknowledged, and is a moment of it alone. */
+        @Tag(3)
         record MovedTo(long position) implements Verdict {}
 
         /**
@@ -82,6 +86,7 @@ public interface SourceProbe {
          * @param held whether the attempt delayed its commits
          * @param doubtful whether it has probably moved
          */
+        @Tag(4)
         record Deferred(boolean held, boolean doubtful) implements Verdict {}
 
         static Verdict of(boolean stood) {

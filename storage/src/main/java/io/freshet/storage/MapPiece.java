@@ -1,8 +1,11 @@
 package io.freshet.storage;
 
+import io.freshet.core.codec.Tag;
+
 /** Part of a map in a checkpoint: all its entries, or else a map on disk and then the changes to that. */
 public sealed interface MapPiece {
     /** Keys and values in turn, as byte strings. */
+    @Tag(1)
     record Entries(byte[] packed) implements MapPiece {}
 
     /**
@@ -10,9 +13,11 @@ public sealed interface MapPiece {
      *
      * @param size with the changes that follow, like {@code byteSize}
      */
+    @Tag(2)
     record OnDisk(int index, long size, long byteSize) implements MapPiece {}
 
     /** Like {@link Entries}, with NULL for the value of a key that is removed. The disk may have some of them already. */
+    @Tag(3)
     record Changes(byte[] packed) implements MapPiece {}
 
     default int packedBytes() {

@@ -1,5 +1,6 @@
 package io.freshet.consensus.client;
 
+import io.freshet.core.codec.Tag;
 import io.freshet.runtime.net.Protocol;
 import java.time.Duration;
 
@@ -9,24 +10,31 @@ sealed interface SessionFrame {
     Duration HEARTBEAT = Duration.ofMillis(75);
 
     /** The member leads in this term, and the session has begun. A member that does not lead yet sends nothing. */
+    @Tag(1)
     record Welcome(long term) implements SessionFrame {}
 
     /** One message of the protocol that the session carries. */
+    @Tag(2)
     record Data(byte[] body) implements SessionFrame {}
 
     /** The sender is still there. */
+    @Tag(3)
     record Heartbeat() implements SessionFrame {}
 
     /** The client needs only one heartbeat in this many. */
+    @Tag(4)
     record Relax(int slowness) implements SessionFrame {}
 
     /** Starts a writer's session, and ends its earlier ones, so that nothing still on its way in them can run later. */
+    @Tag(5)
     record Identify(long writer, long session) implements SessionFrame {}
 
     /** The leader's monotonic clock, which a writer gets with every beat. */
+    @Tag(6)
     record Reading(long nanos) implements SessionFrame {}
 
     /** The writer has had this {@link Reading}, and still wants every commit that it has not taken back. */
+    @Tag(7)
     record Renew(long nanos) implements SessionFrame {}
 
     /** The protocol of the links that carry sessions of another. */

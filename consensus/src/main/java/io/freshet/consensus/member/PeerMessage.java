@@ -2,13 +2,16 @@ package io.freshet.consensus.member;
 
 import io.freshet.consensus.raft.RaftMessage;
 import io.freshet.consensus.storage.LogPosition;
+import io.freshet.core.codec.Tag;
 
 /** What one member of a group sends another. */
 sealed interface PeerMessage {
     /** A message between the engines. */
+    @Tag(1)
     record Raft(RaftMessage message) implements PeerMessage {}
 
     /** The leader is alive and asks whether it still leads. Unlike Raft's heartbeats, this never waits for a disk. */
+    @Tag(2)
     record Pulse(int term, long round) implements PeerMessage {}
 
     /**
@@ -16,11 +19,14 @@ sealed interface PeerMessage {
      *
      * @param neglected whether it is waiting to hear from the leader's engine
      */
+    @Tag(3)
     record Echo(int term, long round, boolean neglected, boolean hasDiskRoom) implements PeerMessage {}
 
     /** A member that has restarted asks where the others are. */
+    @Tag(4)
     record Survey(long id) implements PeerMessage {}
 
     /** The term and the last entry that the member had on disk at some time after the survey arrived. */
+    @Tag(5)
     record Report(long id, int term, LogPosition last) implements PeerMessage {}
 }

@@ -2,6 +2,7 @@ package io.freshet.consensus.raft;
 
 import io.freshet.consensus.storage.LogEntry;
 import io.freshet.consensus.storage.LogPosition;
+import io.freshet.core.codec.Tag;
 import java.util.List;
 
 /** What the members' engines send each other. Each carries its sender's term, or the term that it asks about. */
@@ -11,16 +12,20 @@ public sealed interface RaftMessage {
      *
      * @param sequence echoed in the answer, which releases the leader's next message
      */
+    @Tag(1)
     record Append(int term, LogPosition previous, List<LogEntry> entries, long committed, long sequence)
             implements RaftMessage {}
 
     /** The follower's log durably matches the leader's up to this index. */
+    @Tag(2)
     record Accepted(int term, long index, long sequence) implements RaftMessage {}
 
     /** The follower cannot use what it was sent, and the leader should go on from its commit index. */
+    @Tag(3)
     record Rejected(int term, long committed) implements RaftMessage {}
 
     /** The leader no longer has the entries up to this index in memory, so the follower must fetch what it lacks. */
+    @Tag(4)
     record Behind(int term, long index) implements RaftMessage {}
 
     /**
@@ -28,8 +33,10 @@ public sealed interface RaftMessage {
      *
      * @param trial whether this only asks if the vote would be given, so that a hopeless candidate raises no term
      */
+    @Tag(5)
     record Canvass(int term, LogPosition last, boolean trial) implements RaftMessage {}
 
     /** The answer to a {@link Canvass}. */
+    @Tag(6)
     record Vote(int term, boolean granted, boolean trial) implements RaftMessage {}
 }

@@ -1,6 +1,7 @@
 package io.freshet.consensus.storage;
 
 import io.freshet.core.codec.Codec;
+import io.freshet.core.codec.Tag;
 import io.freshet.core.storage.DiskMap;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.disk.SegmentLog;
@@ -27,6 +28,7 @@ public final class CheckpointLog {
     sealed interface Part permits Piece, Manifest {}
 
     /** The {@code number}th piece of its checkpoint, counted from 0. */
+    @Tag(1)
     record Piece(long number, byte[] bytes) implements Part {}
 
     /**
@@ -37,6 +39,7 @@ public final class CheckpointLog {
      * @param bytes of the pieces alone
      * @param maps the files of each map on disk that the pieces refer to; null in format 2
      */
+    @Tag(2)
     public record Manifest(
             long id,
             LogPosition position,

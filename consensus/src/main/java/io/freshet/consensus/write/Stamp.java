@@ -1,5 +1,7 @@
 package io.freshet.consensus.write;
 
+import io.freshet.core.codec.Tag;
+
 /**
  * Names one of a writer's requests, and says what its arrival means.
  *
@@ -9,12 +11,16 @@ public record Stamp(long id, long answeredBelow, Attempt attempt) {
     /** Why a request was sent. */
     public enum Attempt {
         /** It commits nothing, so it may run at any time, and any number of times. */
+        @Tag(1)
         HARMLESS,
         /** It commits, and has not been sent before. */
+        @Tag(2)
         FIRST,
         /** It was sent in an earlier session. It runs only if it has no receipt. */
+        @Tag(3)
         REPEAT,
         /** The writer has taken it back, and only asks for its receipt. It must never run from now on. */
+        @Tag(4)
         INQUIRY
     }
 

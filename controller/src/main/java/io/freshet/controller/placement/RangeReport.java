@@ -1,5 +1,6 @@
 package io.freshet.controller.placement;
 
+import io.freshet.core.codec.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,14 +27,19 @@ public record RangeReport(
     /** How far a run has come. */
     public enum Phase {
         /** It is loading its snapshot. */
+        @Tag(1)
         FILLING,
         /** It is filled, and steps through the moments that passed meanwhile. */
+        @Tag(2)
         CATCHING_UP,
         /** It has been level with the view stores, so it can publish. */
+        @Tag(3)
         READY,
         /** It has stopped, having lost a peer or its place in a log. */
+        @Tag(4)
         FAILED,
         /** It has stopped because its views can't be computed, as when they need too much memory. */
+        @Tag(5)
         BROKEN;
 
         public boolean hasStopped() {

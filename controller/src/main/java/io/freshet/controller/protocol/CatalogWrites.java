@@ -4,6 +4,7 @@ import io.freshet.consensus.client.LeaderWriter;
 import io.freshet.consensus.write.Stamp;
 import io.freshet.consensus.write.TransactionId;
 import io.freshet.core.SqlError;
+import io.freshet.core.codec.Tag;
 import io.freshet.plan.CatalogChange;
 import io.freshet.runtime.net.Protocol;
 import java.util.List;
@@ -29,11 +30,14 @@ public final class CatalogWrites {
     public sealed interface Reply extends LeaderWriter.Reply {}
 
     /** The catalog has had the changes since this version. */
+    @Tag(1)
     public record Changed(long id, long version) implements Reply {}
 
+    @Tag(2)
     public record Refused(long id, SqlError error) implements Reply {}
 
     /** The change was taken back in time, or came without its writer's lease. */
+    @Tag(3)
     public record NotCommitted(long id) implements Reply {
         @Override
         public Kind kind() {

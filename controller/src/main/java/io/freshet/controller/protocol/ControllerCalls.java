@@ -5,6 +5,7 @@ import io.freshet.consensus.write.TransactionId;
 import io.freshet.controller.load.RunLoad;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
+import io.freshet.core.codec.Tag;
 import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.net.Protocol;
 import java.util.List;
@@ -18,41 +19,54 @@ public final class ControllerCalls {
     public sealed interface Request {}
 
     /** Asks for a {@link Series} of transaction ids that nobody else has had. */
+    @Tag(1)
     public record NewSeries() implements Request {}
 
     /** Asks for the {@link Decided} fate of a transaction, which can't change the catalog afterwards if it has not yet. */
+    @Tag(2)
     public record Decide(TransactionId transaction) implements Request {}
 
     /** Asks for a {@link CatalogVersion} that is confirmed with the quorum. */
+    @Tag(3)
     public record GetCatalogVersion() implements Request {}
 
     /** Asks for a {@link FreshMoment}. */
+    @Tag(4)
     public record TakeMoment() implements Request {}
 
     /** Answered with {@link Members} or {@link Rejected}. A change of nothing asks for the current membership. */
+    @Tag(5)
     public record ChangeMembership(Membership.Change change) implements Request {}
 
     /** Asks for the {@link Load}. */
+    @Tag(6)
     public record GetLoad() implements Request {}
 
     public sealed interface Reply {}
 
     /** Every run, with the oldest groups first. */
+    @Tag(1)
     public record Load(List<RunLoad> runs) implements Reply {}
 
+    @Tag(2)
     public record Series(long number) implements Reply {}
 
+    @Tag(3)
     public record Decided(Fate fate) implements Reply {}
 
+    @Tag(4)
     public record Members(Membership membership) implements Reply {}
 
+    @Tag(5)
     public record CatalogVersion(long version) implements Reply {}
 
+    @Tag(6)
     public record Rejected(SqlError error) implements Reply {}
 
     /** A moment that was taken after the request, over as many sources as answered.
      *
      * @param catalogVersion the catalog that tells which definitions of the views count at it
      */
+    @Tag(7)
     public record FreshMoment(Moment moment, long catalogVersion) implements Reply {}
 }

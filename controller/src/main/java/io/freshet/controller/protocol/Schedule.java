@@ -1,6 +1,7 @@
 package io.freshet.controller.protocol;
 
 import io.freshet.core.Moment;
+import io.freshet.core.codec.Tag;
 import io.freshet.runtime.net.Protocol;
 import java.util.List;
 
@@ -17,6 +18,7 @@ public final class Schedule {
     public sealed interface Event {}
 
     /** The next moments. */
+    @Tag(1)
     public record Moments(List<Entry> entries) implements Event {}
 
     /**
@@ -27,5 +29,6 @@ public final class Schedule {
     public record Entry(Moment moment, boolean awaited) {}
 
     /** The log no longer reaches back to the follower. */
+    @Tag(2)
     public record NotKept() implements Event {}
 }

@@ -1,6 +1,7 @@
 package io.freshet.controller.protocol;
 
 import io.freshet.core.Frontier;
+import io.freshet.core.codec.Tag;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.runtime.config.Membership;
@@ -21,26 +22,33 @@ public final class Watch {
     public sealed interface Request {}
 
     /** Starts the stream. */
+    @Tag(1)
     public record Start() implements Request {}
 
     /** Asks for nothing: the gateway plans with this version of the catalog from now on. */
+    @Tag(2)
     public record Seen(long version) implements Request {}
 
     public sealed interface Event {}
 
     /** The first event of a session. */
+    @Tag(1)
     public record WholeCatalog(Catalog.Snapshot catalog) implements Event {}
 
     /** The changes that make the catalog's next version. */
+    @Tag(2)
     public record CatalogChanged(List<CatalogChange> changes) implements Event {}
 
     /** Gateways get each membership at first hand, since a view that has moved stalls until they know. */
+    @Tag(3)
     public record Members(Membership membership) implements Event {}
 
     /** The controller's monotonic clock, and the furthest logged position of each source. */
+    @Tag(4)
     public record Pulse(long tickMicros, Frontier heads) implements Event {}
 
     /** Every group, with those that speak for a view after those that don't. Sent when any of it changes. */
+    @Tag(5)
     public record Groups(List<Group> groups) implements Event {}
 
     /**

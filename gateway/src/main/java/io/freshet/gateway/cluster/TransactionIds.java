@@ -3,6 +3,7 @@ package io.freshet.gateway.cluster;
 import io.freshet.consensus.write.Fate;
 import io.freshet.consensus.write.TransactionId;
 import io.freshet.controller.client.ControllerClient;
+import io.freshet.core.codec.Tag;
 import io.freshet.gateway.async.Job;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.Role;
@@ -33,15 +34,19 @@ public final class TransactionIds {
 
     /** What a gateway knows of a transaction. */
     public sealed interface Standing {
+        @Tag(1)
         record Known(Fate fate) implements Standing {}
 
         /** Its commit was sent to this source, and not answered. */
+        @Tag(2)
         record AtSource(String source) implements Standing {}
 
         /** Its commit was sent to the controller. */
+        @Tag(3)
         record AtController() implements Standing {}
 
         /** It is another gateway's, or too old to be remembered. */
+        @Tag(4)
         record Unheard() implements Standing {}
     }
 

@@ -1,22 +1,29 @@
 package io.freshet.plan.access;
 
+import io.freshet.core.codec.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One change to the roles. Each says only what changes, so two that race never undo each other. */
 public sealed interface RoleChange {
+    @Tag(1)
     record Create(RoleDef role) implements RoleChange {}
 
+    @Tag(2)
     record Drop(long role) implements RoleChange {}
 
     /** Sets the attributes that are not null. */
+    @Tag(3)
     record Alter(
             long role, @Nullable Boolean login, @Nullable Boolean superuser) implements RoleChange {}
 
+    @Tag(4)
     record SetPassword(long role, @Nullable ScramVerifier password) implements RoleChange {}
 
+    @Tag(5)
     record SetPrivileges(long role, List<Long> relations, List<Privilege> privileges, boolean granted)
             implements RoleChange {}
 
+    @Tag(6)
     record SetMembership(long role, long group, boolean member) implements RoleChange {}
 }

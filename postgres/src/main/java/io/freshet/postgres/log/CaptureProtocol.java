@@ -1,6 +1,7 @@
 package io.freshet.postgres.log;
 
 import io.freshet.consensus.client.LeaderLink;
+import io.freshet.core.codec.Tag;
 import io.freshet.plan.SourceDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.ForwardingEnv;
@@ -43,17 +44,22 @@ public final class CaptureProtocol {
      * @param visibility what had ended in round two
      * @param second the end of its log after that
      */
+    @Tag(1)
     public record Readings(long id, Timeline timeline, long first, Visibility visibility, long second)
             implements Request {}
 
+    @Tag(2)
     record Summarize(long id) implements Request {}
 
     public sealed interface Reply {}
 
+    @Tag(1)
     record Judged(long id, SourceProbe.Verdict verdict) implements Reply {}
 
+    @Tag(2)
     record Summarized(long id, SourceProbe.Summary summary) implements Reply {}
 
     /** Sent first in each session, and whenever it changes. */
+    @Tag(3)
     record Reported(SourceStatus status) implements Reply {}
 }

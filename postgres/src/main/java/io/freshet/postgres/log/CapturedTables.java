@@ -4,6 +4,7 @@ import io.freshet.consensus.Checkpoint;
 import io.freshet.consensus.Restore;
 import io.freshet.core.Check;
 import io.freshet.core.codec.Codec;
+import io.freshet.core.codec.Tag;
 import io.freshet.core.storage.DiskMap;
 import io.freshet.runtime.Env;
 import io.freshet.source.log.CommittedEntry;
@@ -29,6 +30,7 @@ final class CapturedTables {
     private sealed interface Preface {
         Codec<Preface> CODEC = Codec.of(Preface.class);
 
+        @Tag(1)
         record V1(Standing standing) implements Preface {}
     }
 

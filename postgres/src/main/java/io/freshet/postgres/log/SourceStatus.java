@@ -1,5 +1,6 @@
 package io.freshet.postgres.log;
 
+import io.freshet.core.codec.Tag;
 import io.freshet.plan.SourceDef;
 import java.util.List;
 import java.util.Locale;
@@ -30,10 +31,14 @@ public record SourceStatus(
             new SourceStatus(State.WAITING, "capture is starting", null, null, 0, 0, 0, 0, List.of());
 
     public enum State {
+        @Tag(1)
         WAITING,
+        @Tag(2)
         SNAPSHOTTING,
+        @Tag(3)
         STREAMING,
         /** It will not go on until an operator acts. */
+        @Tag(4)
         STOPPED;
 
         public String label() {

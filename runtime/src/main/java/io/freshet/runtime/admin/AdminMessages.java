@@ -1,5 +1,6 @@
 package io.freshet.runtime.admin;
 
+import io.freshet.core.codec.Tag;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.net.Protocol;
@@ -13,34 +14,47 @@ final class AdminMessages {
 
     sealed interface Request {}
 
+    @Tag(1)
     record GetStatus() implements Request {}
 
+    @Tag(2)
     record GetReadings() implements Request {}
 
+    @Tag(3)
     record Adopt(Membership membership) implements Request {}
 
+    @Tag(4)
     record Restart() implements Request {}
 
     sealed interface Fault extends Request {}
 
+    @Tag(5)
     record MergeCuts(Cuts cuts) implements Fault {}
 
+    @Tag(6)
     record SetReplayLag(long millis) implements Fault {}
 
     /** With 0 seconds, only SIGCONT wakes it. */
+    @Tag(7)
     record Freeze(int seconds) implements Fault {}
 
+    @Tag(8)
     record Crash(int secondsDown) implements Fault {}
 
+    @Tag(9)
     record Pause(int seconds, boolean thenDie) implements Fault {}
 
     sealed interface Reply {}
 
+    @Tag(1)
     record Status(long pid, NodeStatus status) implements Reply {}
 
+    @Tag(2)
     record KnownCuts(Cuts cuts) implements Reply {}
 
+    @Tag(3)
     record Counted(Readings readings) implements Reply {}
 
+    @Tag(4)
     record Obeyed() implements Reply {}
 }

@@ -2,6 +2,7 @@ package io.freshet.runtime.config;
 
 import io.freshet.core.Check;
 import io.freshet.core.Hashing;
+import io.freshet.core.codec.Tag;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.Stream;
@@ -18,9 +19,12 @@ public record ShardMap(long version, Phase phase, List<Integer> from, List<Integ
     /** The stages of a move, in order. */
     public enum Phase {
         /** The old homes serve. The new ones are filled beside them, and show nothing. */
+        @Tag(1)
         COPYING,
         /** The old homes stop serving, and tell the new ones how far they had got. */
+        @Tag(2)
         HANDING_OVER,
+        @Tag(3)
         SETTLED
     }
 

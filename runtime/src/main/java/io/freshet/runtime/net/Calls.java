@@ -1,5 +1,6 @@
 package io.freshet.runtime.net;
 
+import io.freshet.core.codec.Tag;
 import java.util.function.Consumer;
 
 /** Request and reply over a link. Many calls share one link, and may be answered in any order. */
@@ -16,9 +17,11 @@ public final class Calls {
     }
 
     /** The request was executed. */
+    @Tag(1)
     public record Reply(long id, byte[] body) implements Response {}
 
     /** The request was not executed. */
+    @Tag(2)
     public record Refusal(long id, String reason) implements Response {}
 
     /** Answers requests, at once or later. A request that is never answered times out at the caller. */

@@ -3,6 +3,7 @@ package io.freshet.runtime.real;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.core.codec.Codec;
+import io.freshet.core.codec.Tag;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -31,10 +32,13 @@ final class Handshake {
 
     sealed interface Message {}
 
+    @Tag(1)
     record Challenge(int version, byte[] nonce) implements Message {}
 
+    @Tag(2)
     record Hello(Intent intent, byte[] proof) implements Message {}
 
+    @Tag(3)
     record Welcome(byte[] proof) implements Message {}
 
     /**
@@ -42,13 +46,16 @@ final class Handshake {
      *
      * @param routine whether that is to be expected, as while a node is starting
      */
+    @Tag(4)
     record Refusal(String reason, boolean routine) implements Message {}
 
     /** Who is calling whom, and what for. */
     record Intent(String from, String fromAddress, String to, String protocol, byte[] nonce) {}
 
     enum Side {
+        @Tag(1)
         CALLER,
+        @Tag(2)
         LISTENER
     }
 

@@ -1,5 +1,6 @@
 package io.freshet.runtime.roll;
 
+import io.freshet.core.codec.Tag;
 import io.freshet.runtime.net.Protocol;
 import java.util.List;
 
@@ -12,8 +13,10 @@ final class RollCall {
     sealed interface Request {}
 
     /** The caller's heartbeat. */
+    @Tag(1)
     record Present(Vitals vitals) implements Request {}
 
+    @Tag(2)
     record GetRoll() implements Request {}
 
     /** @param entries none in the answer to a heartbeat */

@@ -1,6 +1,7 @@
 package io.freshet.source.log;
 
 import io.freshet.consensus.write.TransactionId;
+import io.freshet.core.codec.Tag;
 import io.freshet.expr.SqlType;
 import io.freshet.plan.Padding;
 import io.freshet.plan.TableDef;
@@ -14,6 +15,7 @@ public sealed interface LogEntry {
      * @param ends where each transaction's changes end
      * @param changes in the format of {@link Changes}; a transaction changes a key once, unless it empties the table
      */
+    @Tag(1)
     record Commits(int[] ends, byte[] changes, List<Receipt> receipts) implements LogEntry {}
 
     /**
@@ -22,6 +24,7 @@ public sealed interface LogEntry {
      *
      * @param emptiedTables tables that the transaction empties; their rows follow as deletes, for readers of the log
      */
+    @Tag(2)
     record Piece(long[] emptiedTables, byte[] changes) implements LogEntry {}
 
     /**
@@ -29,6 +32,7 @@ public sealed interface LogEntry {
      *
      * @param firstPiece the first one's sequence number
      */
+    @Tag(3)
     record Seal(long firstPiece, List<Receipt> receipts) implements LogEntry {}
 
     /**
@@ -37,36 +41,47 @@ public sealed interface LogEntry {
      * @param positions one for each transaction, ascending
      * @param head there is no other transaction up to this position
      */
+    @Tag(4)
     record SparseCommits(long[] positions, int[] ends, byte[] changes, long head) implements LogEntry {}
 
     /** A {@link Seal} of a source whose positions are sparse. */
+    @Tag(5)
     record SparseSeal(long firstPiece, long position) implements LogEntry {}
 
     /** Forgets the pieces since the last seal or discard. */
+    @Tag(6)
     record Discard() implements LogEntry {}
 
     /** Comes before a table's first change, and again for each later revision that the source hears of. */
+    @Tag(7)
     record Define(TableDef table) implements LogEntry {}
 
     /** The table takes no more writes. */
+    @Tag(8)
     record Retire(long tableId) implements LogEntry {}
 
     /** Frees the rows of a retired table, where deleting them would take too much log or has been interrupted. */
+    @Tag(9)
     record Purge(long tableId) implements LogEntry {}
 
     /** Writes rows, with no position, into a captured table that nobody reads yet. */
+    @Tag(10)
     record Fill(byte[] changes) implements LogEntry {}
 
     /** Removes a captured table. Its id may be defined again. */
+    @Tag(11)
     record Forget(long tableId) implements LogEntry {}
 
     /** Every voter keeps this index from now on, so that the next primary has it too. */
+    @Tag(12)
     record Index(long tableId, IndexedColumn column) implements LogEntry {}
 
     /** Commits a transaction that has an id and changed nothing, so it takes no position. */
+    @Tag(13)
     record EmptyCommit(Receipt receipt) implements LogEntry {}
 
     /** The transaction with this id can't commit from now on, unless it has. */
+    @Tag(14)
     record Bar(TransactionId transaction) implements LogEntry {}
 
     /** A column that has an index. */

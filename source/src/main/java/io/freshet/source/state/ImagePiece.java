@@ -2,6 +2,7 @@ package io.freshet.source.state;
 
 import io.freshet.consensus.write.Fates;
 import io.freshet.core.codec.Codec;
+import io.freshet.core.codec.Tag;
 import io.freshet.plan.TableDef;
 import io.freshet.source.log.EntryWindow;
 import io.freshet.source.log.LogEntry;
@@ -19,6 +20,7 @@ sealed interface ImagePiece {
 
     int OLDEST_VERSION = 2;
 
+    @Tag(1)
     record Header(
             int version,
             LogPoint point,
@@ -30,21 +32,27 @@ sealed interface ImagePiece {
             implements ImagePiece {}
 
     /** Some of the entries that led up to the image, and the point before the first of them all. */
+    @Tag(2)
     record Recent(EntryWindow.Tail part) implements ImagePiece {}
 
+    @Tag(3)
     record OfMap(MapName map, MapPiece piece) implements ImagePiece {}
 
     /** One of a table's maps. */
     sealed interface MapName {}
 
     /** The base at depth 0, or a big transaction that is yet to be merged into it. The oldest comes first. */
+    @Tag(1)
     record Layer(long tableId, int depth) implements MapName {}
 
+    @Tag(2)
     record Staged(long tableId) implements MapName {}
 
+    @Tag(3)
     record Index(long tableId, int column) implements MapName {}
 
     /** Version 2's entries of a table, or of the overlay that is staged for it. */
+    @Tag(4)
     record Rows(long tableId, boolean staged, byte[] entries) implements ImagePiece {}
 
     /** @param rowCount null in version 2, whose tables have one layer */

@@ -1,5 +1,6 @@
 package io.freshet.source.wire;
 
+import io.freshet.core.codec.Tag;
 import io.freshet.runtime.net.Protocol;
 import io.freshet.source.log.CommittedEntry;
 import io.freshet.source.log.LogPoint;
@@ -18,27 +19,34 @@ public final class FeedProtocol {
     public sealed interface Request {}
 
     /** Asks for the entries after this point. The primary sends them for ever, and a replica until it has no more. */
+    @Tag(1)
     public record Follow(LogPoint from) implements Request {}
 
     /**
      * Asks a replica for the entries after this point, for ever. While it has none to send, and is itself being fed, it
      * sends empty {@link Entries} as a sign of life.
      */
+    @Tag(2)
     public record Tail(LogPoint from) implements Request {}
 
     /** Asks the primary for an image of its state, and then the entries after that. */
+    @Tag(3)
     public record Copy() implements Request {}
 
     /** What a feeder sends. */
     public sealed interface Reply {}
 
     /** The next entries. From the primary, even none say that the replica's log is of the current history. */
+    @Tag(1)
     public record Entries(List<CommittedEntry> entries) implements Reply {}
 
     /** The feeder does not have what follows: it is too old, too new, or of another history. */
+    @Tag(2)
     public record Unavailable() implements Reply {}
 
+    @Tag(3)
     public record ImagePart(byte[] piece) implements Reply {}
 
+    @Tag(4)
     public record ImageEnd() implements Reply {}
 }

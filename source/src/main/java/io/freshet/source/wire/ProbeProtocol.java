@@ -1,5 +1,6 @@
 package io.freshet.source.wire;
 
+import io.freshet.core.codec.Tag;
 import io.freshet.runtime.net.Protocol;
 import io.freshet.source.SourceProbe;
 
@@ -13,22 +14,29 @@ public final class ProbeProtocol {
     public sealed interface Request {}
 
     /** Round one. */
+    @Tag(1)
     public record Hold(long id, long nanos) implements Request {}
 
     /** Round two. */
+    @Tag(2)
     public record Confirm(long id, long position) implements Request {}
 
     /** Ends a hold without a round two. */
+    @Tag(3)
     public record Release(long id) implements Request {}
 
+    @Tag(4)
     public record Summarize(long id) implements Request {}
 
     /** What the primary sends. */
     public sealed interface Reply {}
 
+    @Tag(1)
     public record Held(long id, long position) implements Reply {}
 
+    @Tag(2)
     public record Verdict(long id, boolean stillTheHead) implements Reply {}
 
+    @Tag(3)
     public record Summarized(long id, SourceProbe.Summary summary) implements Reply {}
 }

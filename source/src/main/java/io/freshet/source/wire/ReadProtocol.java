@@ -1,5 +1,6 @@
 package io.freshet.source.wire;
 
+import io.freshet.core.codec.Tag;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.net.Protocol;
 import io.freshet.source.Selection;
@@ -24,9 +25,11 @@ public final class ReadProtocol {
     public sealed interface Request {}
 
     /** Sets what the link's snapshots and changes are about. */
+    @Tag(1)
     public record Select(Selection selection) implements Request {}
 
     /** Asks for {@link Progress} until this position has been replayed. It replaces an earlier watch. */
+    @Tag(2)
     public record Watch(long position) implements Request {}
 
     /** A read, or what is left of one. */
@@ -36,9 +39,11 @@ public final class ReadProtocol {
     }
 
     /** The rows at a position, from this place in this table of the selection on. */
+    @Tag(3)
     public record ReadSnapshot(long upto, int table, long place) implements Read {}
 
     /** The selected changes in a range. */
+    @Tag(4)
     public record ReadChanges(LogRange range) implements Read {
         @Override
         public long upto() {
@@ -47,6 +52,7 @@ public final class ReadProtocol {
     }
 
     /** The whole rows that changed in a range. */
+    @Tag(5)
     public record ReadLog(LogRange range) implements Read {
         @Override
         public long upto() {
@@ -64,6 +70,7 @@ public final class ReadProtocol {
     /** What a replica sends. */
     public sealed interface Reply {}
 
+    @Tag(1)
     public record Progress(long replayed) implements Reply {}
 
     /** Part of the oldest unfinished read. */
@@ -73,10 +80,12 @@ public final class ReadProtocol {
         Read rest();
     }
 
+    @Tag(2)
     public record RowChunk(
             List<SourceReader.TableRows> rows, @Nullable Read rest) implements Chunk {}
 
     /** Changes, with the definitions of their tables. */
+    @Tag(3)
     public record LogChunk(
             List<TableDef> tables,
             List<Logged> transactions,
@@ -86,5 +95,6 @@ public final class ReadProtocol {
     public record Logged(long position, byte[] changes) {}
 
     /** The oldest unfinished read needs entries that this replica doesn't have. It answers no later read. */
+    @Tag(4)
     public record NotKept() implements Reply {}
 }

@@ -6,6 +6,7 @@ import io.freshet.consensus.write.Stamp;
 import io.freshet.consensus.write.TransactionId;
 import io.freshet.core.Hashing;
 import io.freshet.core.SqlError;
+import io.freshet.core.codec.Tag;
 import io.freshet.core.row.RowBatch;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Write;
@@ -36,6 +37,7 @@ public final class WriterProtocol {
      *
      * @param known the id that the client knows the transaction by, if this commits it and the client has asked for one
      */
+    @Tag(1)
     public record Run(
             Stamp stamp,
             long transaction,
@@ -49,16 +51,21 @@ public final class WriterProtocol {
     }
 
     /** Asks for the {@link Decided} fate of a transaction, which with {@code bars} can't commit here afterwards. */
+    @Tag(2)
     public record Decide(long id, TransactionId transaction, boolean bars) implements Request {}
 
     /** Stops the transaction if that is still possible, and frees what is kept for it. */
+    @Tag(3)
     public record Forget(long transaction) implements Request {}
 
     /** What becomes of the workspace after a {@link Run}'s steps. */
     public enum Then {
+        @Tag(1)
         COMMIT,
+        @Tag(2)
         KEEP,
         /** The writer will send the steps again, which for a short transaction is cheaper than watching its reads. */
+        @Tag(3)
         DISCARD
     }
 
@@ -93,20 +100,26 @@ public final class WriterProtocol {
     /** An operation without its arguments. */
     public sealed interface Template {}
 
+    @Tag(1)
     public record WriteTemplate(Write write) implements Template {}
 
+    @Tag(2)
     public record ScanTemplate(Operation.Scan scan) implements Template {}
 
+    @Tag(3)
     public record LoadTemplate(TableDef table) implements Template {}
 
+    @Tag(4)
     public record DropTemplate(TableDef table) implements Template {}
 
+    @Tag(5)
     public record AlterTemplate(TableDef table) implements Template {}
 
     /** What the primary sends about a {@link Run}: any number of {@link Rows}, and then one of the others. */
     public sealed interface Reply extends LeaderWriter.Reply {}
 
     /** Rows of an effect that was too big for one message. The effect itself then has none. */
+    @Tag(1)
     public record Rows(long id, int effect, RowBatch rows) implements Reply {
         @Override
         public Kind kind() {
@@ -120,12 +133,15 @@ public final class WriterProtocol {
      * @param effects those of the steps that had no expectation
      * @param kept whether the primary keeps the workspace
      */
+    @Tag(2)
     public record Done(long id, List<TransactionResult.Effect> effects, long position, boolean kept) implements Reply {}
 
     /** The transaction has ended. The effects are those before the step that failed. */
+    @Tag(3)
     public record Failed(long id, List<TransactionResult.Effect> effects, SqlError error) implements Reply {}
 
     /** Nothing ran, because the workspace is gone. The error is for a writer that can't send the steps again. */
+    @Tag(4)
     public record Lost(long id, SqlError error) implements Reply {
         @Override
         public Kind kind() {
@@ -134,6 +150,7 @@ public final class WriterProtocol {
     }
 
     /** The commit was taken back in time, or came without its writer's lease. */
+    @Tag(5)
     public record NotCommitted(long id) implements Reply {
         @Override
         public Kind kind() {
@@ -141,6 +158,7 @@ public final class WriterProtocol {
         }
     }
 
+    @Tag(6)
     public record Decided(long id, Fate fate) implements Reply {}
 
     /** A hash of an error's SQLSTATE, which is what a program acts on. */

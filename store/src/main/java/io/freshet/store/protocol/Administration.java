@@ -1,5 +1,6 @@
 package io.freshet.store.protocol;
 
+import io.freshet.core.codec.Tag;
 import io.freshet.runtime.net.Protocol;
 import io.freshet.store.ViewStatus;
 import java.util.List;
@@ -18,6 +19,7 @@ public final class Administration {
     public sealed interface Notice {}
 
     /** The shard is new or was restored, and serves nothing until it is reopened with these marks. */
+    @Tag(1)
     public record AwaitingReopen(List<String> marks) implements Notice {}
 
     /**
@@ -26,9 +28,11 @@ public final class Administration {
      * @param legacy the views that left under this map, and every tombstone
      * @param floor the shard may have forgotten what it published before this version
      */
+    @Tag(2)
     public record Mapped(long mapVersion, Legacy legacy, long floor) implements Notice {}
 
     /** The shard has applied an {@link Command.Inherit}. */
+    @Tag(3)
     public record Inherited(long mapVersion) implements Notice {}
 
     public record Describe() {}

@@ -1,6 +1,7 @@
 package io.freshet.store.protocol;
 
 import io.freshet.core.Moment;
+import io.freshet.core.codec.Tag;
 import io.freshet.store.ViewRef;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,7 @@ public sealed interface Command {
      *
      * @param closed the views that have been, or are about to be, replaced. They still take steps.
      */
+    @Tag(1)
     record Declare(long catalogVersion, List<ViewRef> views, List<Long> closed, Moves moves) implements Command {}
 
     /**
@@ -24,9 +26,11 @@ public sealed interface Command {
     }
 
     /** Takes on the past of the arriving views, so that none of them goes back when it is shown. */
+    @Tag(2)
     record Inherit(long mapVersion, Legacy legacy) implements Command {}
 
     /** Puts the claimed views under one new lease, if every claim still holds. */
+    @Tag(3)
     record Acquire(long run, long rank, List<Claim> claims) implements Command {}
 
     /**
@@ -54,6 +58,7 @@ public sealed interface Command {
      * @param count how many pieces the step has
      * @param repeats whether a row may come more than once, so that the store must add them up; null in format 2
      */
+    @Tag(4)
     record Apply(
             FencingToken token,
             long from,
@@ -85,14 +90,18 @@ public sealed interface Command {
     }
 
     /** Keeps a lease that has had no step for a while from expiring. */
+    @Tag(5)
     record Renew(FencingToken token) implements Leased {}
 
+    @Tag(6)
     record Release(FencingToken token) implements Leased {}
 
     /** Frees one view that the holder no longer computes, lest later steps move its frontier without its rows. */
+    @Tag(7)
     record Abandon(FencingToken token, long view) implements Leased {}
 
     /** The leader has seen no use of the lease for its whole term, since its count of uses was this. */
+    @Tag(8)
     record Expire(FencingToken token, long uses) implements Command {}
 
     /**
@@ -101,5 +110,6 @@ public sealed interface Command {
      * @param marks the restores that this accounts for
      * @param lastSeq nothing later than this moment can have been published before them
      */
+    @Tag(9)
     record Reopen(List<String> marks, long lastSeq) implements Command {}
 }

@@ -3,6 +3,7 @@ package io.freshet.store.protocol;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.Tombstones;
+import io.freshet.core.codec.Tag;
 import io.freshet.core.row.RowBatch;
 import io.freshet.runtime.net.Protocol;
 import java.util.List;
@@ -28,29 +29,38 @@ public final class Feed {
      * @param handle names the view in later messages; never reused, so that those of an ended follow are recognised
      * @param version what the mirror already has, or 0
      */
+    @Tag(1)
     public record Follow(int handle, long view, long version) implements Request {}
 
+    @Tag(2)
     public record Unfollow(int handle) implements Request {}
 
     /** Asks for the steps between two frontiers of the view, newest first. */
+    @Tag(3)
     public record Recall(int handle, Frontier from, Frontier to) implements Request {}
 
     /** Asks the leader to confirm with its quorum that it still leads. */
+    @Tag(4)
     public record Confirm() implements Request {}
 
     /** One {@link Bulk} has been dealt with. */
+    @Tag(5)
     public record Consumed() implements Request {}
 
     public sealed interface Event {}
 
     /** Every view that is live under this token is now at this moment. Only those that changed are listed. */
+    @Tag(1)
     public record Step(FencingToken token, Moment moment, List<Piece> changes) implements Event {}
 
     /** These views are no longer live. */
+    @Tag(2)
     public record Paused(int[] handles) implements Event {}
 
+    @Tag(3)
     public record Confirmed() implements Event {}
 
+    @Tag(4)
     public record Bulk(List<Item> items) implements Event {}
 
     public sealed interface Item {
@@ -63,26 +73,35 @@ public final class Feed {
      * @param byteSize about how big they are
      * @param tombstones the last frontiers of earlier views of the same name
      */
+    @Tag(1)
     public record Reset(int handle, long byteSize, Tombstones tombstones) implements Item {}
 
+    @Tag(2)
     public record Piece(int handle, RowBatch rows) implements Item {}
 
     /** The pieces since the last advance lead to this moment. */
+    @Tag(3)
     public record Advance(int handle, Moment moment) implements Item {}
 
     /** The view is current, and moves with the steps of this token, or with none if it is null. */
+    @Tag(4)
     public record Live(int handle, @Nullable FencingToken token) implements Item {}
 
+    @Tag(5)
     public record Dropped(int handle) implements Item {}
 
     /** What follows of this view is not its latest: another definition takes over. It is said once a session. */
+    @Tag(6)
     public record Closed(int handle) implements Item {}
 
+    @Tag(7)
     public record EarlierPiece(int handle, RowBatch rows) implements Item {}
 
     /** The earlier pieces since the last such item lead from this frontier to this moment. */
+    @Tag(8)
     public record Earlier(int handle, Frontier from, Moment to) implements Item {}
 
     /** Ends the answer to a {@link Recall}. It had no steps if one of its frontiers is not in the kept history. */
+    @Tag(9)
     public record Recalled(int handle, boolean kept) implements Item {}
 }

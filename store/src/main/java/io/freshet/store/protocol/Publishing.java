@@ -1,5 +1,6 @@
 package io.freshet.store.protocol;
 
+import io.freshet.core.codec.Tag;
 import io.freshet.runtime.net.Protocol;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,13 +14,16 @@ public final class Publishing {
     public sealed interface Request {}
 
     /** Asks for reports on these views. */
+    @Tag(1)
     public record Watch(long[] views) implements Request {}
 
+    @Tag(2)
     public record Submit(long id, Command command) implements Request {}
 
     public sealed interface Reply {}
 
     /** Answers come in the order of submission, and in order with reports. A report follows each Acquire's. */
+    @Tag(1)
     public record Answer(long id, Result result) implements Reply {}
 
     /**
@@ -28,6 +32,7 @@ public final class Publishing {
      * @param cohorts each cohort's views, or null if they are as last reported
      * @param standings one for each cohort
      */
+    @Tag(2)
     public record Report(@Nullable List<long[]> cohorts, List<Standing> standings) implements Reply {}
 
     /** A cohort's version, and its lease unless it is free. */

@@ -2,6 +2,7 @@ package io.freshet.store.shard;
 
 import io.freshet.core.Moment;
 import io.freshet.core.codec.Codec;
+import io.freshet.core.codec.Tag;
 import io.freshet.storage.MapPiece;
 import io.freshet.store.ViewRef;
 import io.freshet.store.protocol.FencingToken;
@@ -19,19 +20,25 @@ sealed interface CheckpointPart {
 
     record Piece(int format, List<CheckpointPart> parts) {}
 
+    @Tag(1)
     record Header(ViewDirectory.Saved directory, long lastToken, Shard.Opening opening) implements CheckpointPart {}
 
+    @Tag(2)
     record SavedTimeline(FencingToken token, @Nullable Moment evicted) implements CheckpointPart {}
 
     /** In format 2 it has no digest, and the rows are added up as they are read. */
+    @Tag(3)
     record SavedView(
             ViewRef ref, @Nullable Moment moment, @Nullable RowDigest digest) implements CheckpointPart {}
 
+    @Tag(4)
     record Contents(long view, MapPiece piece) implements CheckpointPart {}
 
     /** Format 2's form of {@link Contents}. */
+    @Tag(5)
     record Rows(ViewDelta rows) implements CheckpointPart {}
 
+    @Tag(6)
     record SavedLease(
             Publishing.Holder holder,
             long uses,
@@ -41,14 +48,18 @@ sealed interface CheckpointPart {
             int stagedPieces)
             implements CheckpointPart {}
 
+    @Tag(7)
     record StagedRows(FencingToken token, ViewDelta rows) implements CheckpointPart {}
 
+    @Tag(8)
     record SavedLineage(long view, List<SavedStretch> stretches) implements CheckpointPart {}
 
     record SavedStretch(FencingToken token, Moment start, long end) {}
 
     /** Belongs to the next {@link SavedStep}. */
+    @Tag(9)
     record StepRows(ViewDelta rows) implements CheckpointPart {}
 
+    @Tag(10)
     record SavedStep(FencingToken token, Moment moment) implements CheckpointPart {}
 }

@@ -1,6 +1,7 @@
 package io.freshet.worker.exchange;
 
 import io.freshet.core.Moment;
+import io.freshet.core.codec.Tag;
 import io.freshet.runtime.net.Protocol;
 import io.freshet.store.publish.RangeOutput;
 import java.util.List;
@@ -10,9 +11,11 @@ sealed interface Message {
     Protocol<Message, Message> PROTOCOL = Protocol.of("exchange", 3, Message.class, Message.class);
 
     /** The first message each way. */
+    @Tag(1)
     record Hello(int range, Routing routing) implements Message {}
 
     /** From a parent: the steps that range 0 has released, and whether the run then held its leases. */
+    @Tag(2)
     record Steps(List<Moment> moments, boolean leased) implements Message {}
 
     /**
@@ -20,8 +23,10 @@ sealed interface Message {
      *
      * @param rows for the receiver, and then for each range that its later hops reach, nearest first
      */
+    @Tag(3)
     record Hop(List<byte[]> rows) implements Message {}
 
     /** From a child: output of its own and of the ranges below it. */
+    @Tag(4)
     record Output(RangeOutput piece) implements Message {}
 }

@@ -1,0 +1,73 @@
+package io.freshet.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaCodeUnit;
+import com.tngtech.archunit.core.domain.ReferencedClassObject;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import io.freshet.core.codec.Codec;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.util.Comparator;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+
+/** A codec looks at a field's type only when it first meets one, so a missing or repeated tag could otherwise wait for production. */
+class FormatsTest {
+    private static final Set<String> MAKERS = Set.of("Codec", "Protocol", "RecordFile");
+
+    private final Set<Class<?>> encoded = new TreeSet<>(Comparator.comparing(Class::getName));
+
+    @Test
+    void everyCaseOnDiskOrOnTheWireHasATagOfItsOwn() {
+        JavaClasses product = new ClassFileImporter()
+                .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+                .importPackages("io.freshet");
+        product.stream()
+                .flatMap(type -> type.getCodeUnits().stream())
+                .filter(FormatsTest::makesACodec)
+                .flatMap(code -> code.getReferencedClassObjects().stream())
+                .map(ReferencedClassObject::getValue)
+                .map(JavaClass::reflect)
+                .forEach(this::reach);
+
+        assertThat(encoded).extracting(Class::getSimpleName).contains("PeerMessage", "ImagePiece", "Expr", "SqlState");
+        encoded.forEach(Codec::of);
+    }
+
+    private static boolean makesACodec(JavaCodeUnit code) {
+        return code.getCallsFromSelf().stream()
+                .anyMatch(call -> MAKERS.contains(call.getTargetOwner().getSimpleName())
+                        && call.getTarget().getRawParameterTypes().stream()
+                                .anyMatch(type -> type.isEquivalentTo(Class.class)));
+    }
+
+    private void reach(Type type) {
+        if (type instanceof ParameterizedType generic) {
+            for (Type argument : generic.getActualTypeArguments()) {
+                reach(argument);
+            }
+        } else if (type instanceof Class<?> plain
+                && (plain.isRecord() || plain.isEnum() || plain.isSealed())
+                && encoded.add(plain)) {
+            reachParts(plain);
+        }
+    }
+
+    private void reachParts(Class<?> type) {
+        if (type.isRecord()) {
+            for (RecordComponent component : type.getRecordComponents()) {
+                reach(component.getGenericType());
+            }
+        } else if (!type.isEnum()) {
+            for (Class<?> subtype : type.getPermittedSubclasses()) {
+                reach(subtype);
+            }
+        }
+    }
+}
