@@ -11,11 +11,13 @@ import io.freshet.e2e.Program;
 import io.freshet.e2e.TestCluster;
 import io.freshet.plan.access.ScramVerifier;
 import io.freshet.postgres.server.Slot;
+import io.freshet.testkit.Relay;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -141,6 +143,33 @@ class PostgresHarmTest {
             removal.join();
             assertThat(source.query(source.primary, "SELECT FROM pg_namespace WHERE nspname = '" + schema + "'"))
                     .isEmpty();
+        }
+    }
+
+    @Test
+    void aCopyGivesWayToDdlOnItsTable() {
+        String totals = "SELECT count(*), sum(n) FROM $.late";
+        try (Following source = Following.start(
+                "yielding",
+                Following.shared(2),
+                TABLE,
+                "DROP PUBLICATION freshet; CREATE PUBLICATION freshet FOR TABLE t",
+                "CREATE TABLE late (id int PRIMARY KEY, n int); INSERT INTO late SELECT i, i FROM generate_series(1, 500000) i")) {
+            source.read("TABLE yielding.t");
+            Relay relay = source.servers.relay(source.servers.standby());
+            try {
+                relay.setDelay(Duration.ofMillis(40));
+                source.write("ALTER PUBLICATION freshet ADD TABLE late");
+                source.awaitStatus("snapshot_rows > 0", "t");
+                source.write("ALTER TABLE late ADD note text", "UPDATE late SET n = 0 WHERE id < 9");
+                TestCluster.await(
+                        "the copy gives way",
+                        () -> Following.logs()
+                                .anyMatch(line -> line.contains("yielding must start again: it gave way")));
+            } finally {
+                relay.setDelay(Duration.ZERO);
+            }
+            source.assertSame("(" + totals.replace("$", "yielding") + ") totals", totals);
         }
     }
 

@@ -48,7 +48,8 @@ class PostgresSequencesTest {
         REPLAY_PAUSED,
         STANDBY_DOWN,
         PRIMARY_CRASHED,
-        SLOT_LOST
+        SLOT_LOST,
+        CAPTURE_NODE_KILLED
     }
 
     private interface Work {
@@ -139,7 +140,7 @@ class PostgresSequencesTest {
             case CUT_OFF, SLOT_LOST -> servers.cut();
             case REPLAY_PAUSED -> servers.standby().execute("postgres", "SELECT pg_wal_replay_pause()");
             case STANDBY_DOWN -> servers.standby().stop("immediate");
-            case NONE, CONNECTIONS_ENDED, PRIMARY_CRASHED -> {}
+            case NONE, CONNECTIONS_ENDED, PRIMARY_CRASHED, CAPTURE_NODE_KILLED -> {}
         }
         changes.run();
         switch (outage) {
@@ -155,9 +156,17 @@ class PostgresSequencesTest {
                         source.name,
                         endSessions,
                         "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE database = current_database()");
+            case CAPTURE_NODE_KILLED -> killLeader(source);
             case NONE, CUT_OFF -> {}
         }
         servers.heal();
+    }
+
+    /** One at a time, since the capture nodes are those of every round. */
+    private static synchronized void killLeader(Following source) {
+        String leader = source.leader();
+        Following.freshet().kill(leader);
+        Following.freshet().restart(leader);
     }
 
     /** A sequence that fails goes no further. */

@@ -6,6 +6,7 @@ import io.freshet.plan.SourceDef;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.decode.TableCopier;
 import io.freshet.postgres.log.Command;
+import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.runtime.disk.Disk;
 import io.freshet.source.log.Changes;
@@ -37,8 +38,16 @@ final class Copies implements AutoCloseable {
     private static final Duration LONGEST_REST = Duration.ofMinutes(1);
     private static final String NO_FREE_SLOT = "53400";
 
-    /** Why a table's last copy failed, and how long the next waits. */
-    private record Setback(String reason, Duration rest, long atNanos) {}
+    /** After this many setbacks a table's copy no longer gives way to DDL, or it might never end. */
+    private static final int MOST_YIELDS = 8;
+
+    /** Why a table's last copy ended early, and how many have. */
+    private record Setback(String reason, int count, long atNanos) {
+        Duration rest() {
+            return Collections.min(
+                    List.of(FIRST_REST.multipliedBy(1L << Math.min(count - 1, Short.SIZE)), LONGEST_REST));
+        }
+    }
 
     private final Workbench bench;
     private final SourceDef.Server server;
@@ -114,11 +123,13 @@ final class Copies implements AutoCloseable {
     }
 
     /** Starts what can be started, and gives the tables that are now whole in a log that has come this far. */
-    List<Long> advance(long head) throws InterruptedException {
+    List<Long> advance(long head, Session control) throws SQLException, InterruptedException {
         List<Long> whole = new ArrayList<>();
         for (CopyJob job : List.copyOf(jobs)) {
             if (job.stage() == CopyJob.Stage.FAILED) {
                 fail(job);
+            } else if (idsOf(job).stream().allMatch(id -> setbacksOf(id) < MOST_YIELDS) && job.isInTheWay(control)) {
+                giveUp(job, "it gave way to DDL");
             } else if (job.stage() == CopyJob.Stage.COPIED && verified.contains(job) && head >= job.position()) {
                 finish(job, whole);
             }
@@ -172,22 +183,25 @@ final class Copies implements AutoCloseable {
     }
 
     private void fail(CopyJob job) throws InterruptedException {
-        end(job);
-        String reason = job.failure() instanceof SQLException e
-                ? Sessions.describe(e)
-                : String.valueOf(Check.notNull(job.failure(), "the failure").getMessage());
-        LOG.warn("Copying tables of source {} failed: {}", bench.source().name(), reason);
-        if (job.failure() instanceof SQLException e && NO_FREE_SLOT.equals(e.getSQLState())) {
+        Exception failure = Check.notNull(job.failure(), "the failure");
+        if (failure instanceof SQLException e
+                && NO_FREE_SLOT.equals(e.getSQLState())
+                && idsOf(job).stream().anyMatch(this::isTroublesome)) {
             bench.log()
                     .append(new Command.Invalidate(
                             "a table must be copied, and the server has no free slot to do that beside the stream"));
         }
+        giveUp(job, failure instanceof SQLException e ? Sessions.describe(e) : String.valueOf(failure.getMessage()));
+    }
+
+    private void giveUp(CopyJob job, String reason) throws InterruptedException {
+        LOG.warn(
+                "Copying tables of source {} must start again: {}",
+                bench.source().name(),
+                reason);
+        end(job);
         for (long id : idsOf(job)) {
-            Setback last = setbacks.get(id);
-            Duration rest = last == null
-                    ? FIRST_REST
-                    : Collections.min(List.of(last.rest().multipliedBy(2), LONGEST_REST));
-            setbacks.put(id, new Setback(reason, rest, System.nanoTime()));
+            setbacks.put(id, new Setback(reason, setbacksOf(id) + 1, System.nanoTime()));
             empty(Check.notNull(tables.get(id), "the table"));
         }
     }
@@ -198,8 +212,12 @@ final class Copies implements AutoCloseable {
     }
 
     private boolean isTroublesome(long tableId) {
+        return setbacksOf(tableId) > 1;
+    }
+
+    private int setbacksOf(long tableId) {
         Setback last = setbacks.get(tableId);
-        return last != null && last.rest().compareTo(FIRST_REST) > 0;
+        return last == null ? 0 : last.count();
     }
 
     /** A later snapshot sees all that was drained from the backlog, so that can stay as it is. */

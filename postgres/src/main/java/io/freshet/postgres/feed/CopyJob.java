@@ -3,6 +3,7 @@ package io.freshet.postgres.feed;
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.decode.TableCopier;
+import io.freshet.postgres.server.Layout;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Slot;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +22,8 @@ final class CopyJob implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CopyJob.class);
     /** A table of more pages is copied by itself, so that no other waits for it. */
     private static final long SMALL_PAGES = 1024;
+
+    private static final Duration LOOK_PERIOD = Duration.ofMillis(100);
 
     enum Stage {
         STARTING,
@@ -35,6 +39,7 @@ final class CopyJob implements AutoCloseable {
     private final Map<Long, Backlog> backlogs;
     private final Semaphore slotTurn;
     private final Thread thread;
+    private long lookedAtNanos = System.nanoTime();
     private volatile List<Followed> tables;
     private volatile Stage stage = Stage.STARTING;
     private volatile long position;
@@ -89,10 +94,32 @@ final class CopyJob implements AutoCloseable {
         return failure;
     }
 
+    /**
+     * Whether DDL is waiting for one of its locks. On a standby that stops all replay, and on a primary it makes the table's
+     * other users queue.
+     */
+    boolean isInTheWay(Session control) throws SQLException {
+        if (stage != Stage.LOCKED || System.nanoTime() - lookedAtNanos < LOOK_PERIOD.toNanos()) {
+            return false;
+        }
+        lookedAtNanos = System.nanoTime();
+        List<Long> oids = tables.stream()
+                .map(Followed::published)
+                .flatMap(table -> Stream.concat(
+                        Stream.of(table.oid()), table.leaves().stream().map(Layout.Leaf::oid)))
+                .toList();
+        return !control.all(
+                        "SELECT FROM pg_locks JOIN pg_database d ON d.oid = database AND datname = current_database()"
+                                + " WHERE NOT granted AND mode = 'AccessExclusiveLock' AND waitstart < clock_timestamp() - interval '100 ms' AND relation = ANY ("
+                                + Session.oids(oids) + ")",
+                        _ -> true)
+                .isEmpty();
+    }
+
     /** Returns once it will log nothing more, unless this thread is interrupted. */
     @Override
     public void close() {
-        sessions.close();
+        sessions.cancel();
         thread.interrupt();
         try {
             thread.join();
@@ -115,17 +142,16 @@ final class CopyJob implements AutoCloseable {
     private void copy() throws SQLException, Stall, InterruptedException {
         Export export;
         TableCopier prepared;
+        try (Session sizing = sessions.open(server, Duration.ZERO)) {
+            tables = choose(TableCopier.pagesOf(tables, sizing));
+        }
+        slotTurn.acquire();
         try (Session exporter = sessions.openForReplication(server, Duration.ZERO)) {
-            tables = choose(TableCopier.pagesOf(tables, exporter));
-            slotTurn.acquire();
-            try {
-                export = new Export(
-                        bench, sessions, server, bench.hastener().create(() -> Slot.createTemporary(exporter)));
-                prepared = export.prepare(tables);
-                Slot.dropTemporary(exporter);
-            } finally {
-                slotTurn.release();
-            }
+            export = new Export(bench, sessions, server, bench.hastener().create(() -> Slot.createTemporary(exporter)));
+            prepared = export.prepare(tables);
+            Slot.dropTemporary(exporter);
+        } finally {
+            slotTurn.release();
         }
         position = export.position();
         copier = prepared;

@@ -117,11 +117,11 @@ final class TableKeeper {
      *
      * @return false if the log has stopped
      */
-    boolean advance(long head) throws Stall, InterruptedException {
+    boolean advance(long head) throws SQLException, Stall, InterruptedException {
         if (System.nanoTime() - tidiedAtNanos >= TIDY_PERIOD.toNanos()) {
             forgetUnused(KEPT);
         }
-        List<Long> whole = copies.isEmpty() ? List.of() : copies.advance(head);
+        List<Long> whole = copies.isEmpty() ? List.of() : copies.advance(head, control);
         // A replica that has reached the head may not yet have the last of the rows, which took no position.
         return whole.isEmpty()
                 || record(

@@ -18,6 +18,7 @@ import org.postgresql.copy.CopyManager;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.Encoding;
 import org.postgresql.core.PGStream;
+import org.postgresql.core.QueryExecutor;
 import org.postgresql.core.QueryExecutorBase;
 import org.postgresql.replication.LogSequenceNumber;
 
@@ -134,6 +135,22 @@ public final class Session implements AutoCloseable {
      */
     public void setTimeout(Duration timeout) throws SQLException {
         connection.setNetworkTimeout(Runnable::run, Math.toIntExact(timeout.toMillis()));
+    }
+
+    /** Asks the server to end the statement that is running. One that waits for a lock would not notice a broken connection. */
+    void cancel() {
+        try {
+            QueryExecutor executor = connection.unwrap(BaseConnection.class).getQueryExecutor();
+            Thread.startVirtualThread(() -> {
+                try {
+                    executor.sendQueryCancel();
+                } catch (SQLException e) {
+                    // The statement then ends when its wait does.
+                }
+            });
+        } catch (SQLException e) {
+            // It has been closed already.
+        }
     }
 
     /** Breaks the connection without waiting for the thread that uses it, which may be blocked in the driver. */

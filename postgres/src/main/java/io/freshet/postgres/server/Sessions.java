@@ -58,6 +58,12 @@ public final class Sessions implements AutoCloseable {
                 .replaceFirst(" Check that the hostname.*", "");
     }
 
+    /** Closes them, and has the server give up whatever they are waiting for. */
+    public void cancel() {
+        open.forEach(Session::cancel);
+        close();
+    }
+
     @Override
     public void close() {
         closed = true;
