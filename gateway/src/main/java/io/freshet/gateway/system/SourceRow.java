@@ -90,6 +90,8 @@ record SourceRow(
     }
 
     private <T> @Nullable T ofSnapshot(Function<SourceStatus, T> part) {
-        return status == null || status.state() != SourceStatus.State.SNAPSHOTTING ? null : part.apply(status);
+        return status == null || (status.state() != SourceStatus.State.SNAPSHOTTING && status.snapshotRows() == 0)
+                ? null
+                : part.apply(status);
     }
 }

@@ -7,7 +7,6 @@ import io.freshet.runtime.disk.Disk;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.copy.CopyDual;
@@ -27,14 +26,12 @@ public final class ChangeStream implements AutoCloseable {
     private static final int REPLY_WANTED_AT = 17;
 
     /**
-     * What to decode, and where to put it.
+     * Where to start, and where to put what is decoded.
      *
-     * @param describedAt how far the server had come when it described the tables
      * @param outbox restarted at the log's head
      * @param log gives where the committed log stands
      */
-    public record Job(
-            List<Followed> tables, long describedAt, Overlap overlap, Outbox outbox, Supplier<Standing> log) {}
+    public record Job(Overlap overlap, Outbox outbox, Supplier<Standing> log) {}
 
     private final Session session;
     private final CopyDual copy;

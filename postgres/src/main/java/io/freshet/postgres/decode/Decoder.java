@@ -10,18 +10,18 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Reads version 2 of {@code pgoutput}'s protocol, and puts each committed transaction into the outbox. */
 final class Decoder implements AutoCloseable, Senders.Findings {
     private static final int PIECE_BYTES = 128 << 10;
 
-    /** Waits until the outbox has room. */
+    /** Waits until the outbox has room, and no look at the catalog is outstanding. */
     interface Room {
         void await() throws SQLException, InterruptedException;
     }
 
     private final Senders senders;
-    private final long describedAt;
     private final Overlap overlap;
     private final Outbox outbox;
     private final Spools spools;
@@ -47,8 +47,7 @@ final class Decoder implements AutoCloseable, Senders.Findings {
         this.log = job.log();
         this.outbox = job.outbox();
         this.overlap = job.overlap();
-        this.describedAt = job.describedAt();
-        this.senders = new Senders(job.tables(), this);
+        this.senders = new Senders(outbox, this);
         this.spools = new Spools(disk);
         this.room = room;
     }
@@ -104,6 +103,14 @@ final class Decoder implements AutoCloseable, Senders.Findings {
     }
 
     @Override
+    public void lookAgain() throws SQLException, InterruptedException {
+        if (!taken) {
+            outbox.askForLook();
+            room.await();
+        }
+    }
+
+    @Override
     public void close() {
         spools.close();
     }
@@ -149,7 +156,7 @@ final class Decoder implements AutoCloseable, Senders.Findings {
         if (type == 'R') {
             // The server counts a description as sent even if its subtransaction is rolled back.
             outbox.add(new Outbox.Description(xid), 0);
-            senders.describe(message, commitStart < describedAt);
+            senders.describe(message, commitStart);
             return;
         }
         changed |= !rolledBack;
@@ -164,31 +171,31 @@ final class Decoder implements AutoCloseable, Senders.Findings {
     }
 
     private void onChange(byte type, ByteBuffer message) throws SQLException, InterruptedException {
-        Senders.Sender sender = senders.next(message);
+        long oid = Integer.toUnsignedLong(message.getInt());
+        Senders.Sender sender = senders.of(oid);
         if (sender == null) {
             return;
         }
-        EditEncoder encoder = sender.encoder();
-        if (encoder == null) {
-            doubt(sender.table(), "it had other columns, types or keys for a while");
-            return;
-        }
         Fields old = message.get() == 'N' ? null : oldFields.readTuple(message);
-        if (type == 'D') {
-            encoder.delete(oldFields, edits);
-        } else if (type == 'I') {
-            encoder.insert(newFields.readTuple(message), edits);
-        } else {
+        if (type != 'D') {
             message.position(message.position() + (old == null ? 0 : 1));
-            encoder.update(old, newFields.readTuple(message), edits);
+            newFields.readTuple(message);
         }
-        if (encoder.wasSurprised()) {
-            doubt(sender.table(), "a change to it does not suit its description");
+        if (!encode(type, old, sender.encoder(), edits)
+                && !doubted.contains(sender.table().id())) {
+            // A new label of an enum brings no Relation message. The edit is the same under either description.
+            if (!senders.isDescribedAfter(commitStart)) {
+                lookAgain();
+            }
+            Senders.Sender now = senders.of(oid);
+            if (sender.encoder() == null || now == null || !encode(type, old, now.encoder(), new RowBuilder())) {
+                doubt(sender.table(), "a change to it does not suit its description");
+            }
         }
-        if (type != 'I') {
+        if (type != 'I' && sender.encoder() != null) {
             oldRowBytes += 2L
                     * Math.max(
-                            encoder.widestRow(),
+                            sender.encoder().widestRow(),
                             log.get().widestRow(sender.table().id()));
         }
         if (edits.length() >= PIECE_BYTES || oldRowBytes >= Standing.MOST_CHANGE_BYTES) {
@@ -196,11 +203,24 @@ final class Decoder implements AutoCloseable, Senders.Findings {
         }
     }
 
+    /** Returns false if the change could not have been made to the table as the encoder knows it. */
+    private boolean encode(byte type, @Nullable Fields old, @Nullable EditEncoder encoder, RowBuilder out) {
+        if (encoder == null) {
+            return false;
+        }
+        switch (type) {
+            case 'D' -> encoder.delete(oldFields, out);
+            case 'I' -> encoder.insert(newFields, out);
+            default -> encoder.update(old, newFields, out);
+        }
+        return !encoder.wasSurprised();
+    }
+
     private void onTruncate(ByteBuffer message) throws SQLException, InterruptedException {
         int count = message.getInt();
         message.get();
         for (int i = 0; i < count; i++) {
-            Senders.Sender sender = senders.next(message);
+            Senders.Sender sender = senders.of(Integer.toUnsignedLong(message.getInt()));
             if (sender != null && sender.table().published().partitioned()) {
                 doubt(sender.table(), "partitions of it were truncated");
             } else if (sender != null) {

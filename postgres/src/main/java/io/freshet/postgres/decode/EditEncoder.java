@@ -26,7 +26,9 @@ public final class EditEncoder {
     private final int fieldCount;
     private final int[] fieldOfPlace;
     private final int[] keyPlaces;
+    /** Without their modifiers, which the server has applied, and may have widened since. */
     private final ValueType[] types;
+
     /** For the columns that hold enums, whose labels are stored as text. */
     private final @Nullable ValueType[] labelChecks;
 
@@ -46,7 +48,7 @@ public final class EditEncoder {
                 .toArray();
         this.keyPlaces = table.primaryKey().stream().mapToInt(Integer::intValue).toArray();
         this.types = table.types().stream()
-                .map(type -> ValueType.of(type.storedAs()))
+                .map(type -> ValueType.of(type.storedAs().withoutModifier()))
                 .toArray(ValueType[]::new);
         this.labelChecks = table.types().stream()
                 .map(type -> type.scalar().kind() == TypeKind.ENUM ? ValueType.of(type) : null)

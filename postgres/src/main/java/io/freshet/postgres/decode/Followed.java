@@ -35,14 +35,4 @@ public record Followed(Layout.Table published, TableDef table, Layout.@Nullable 
     public Followed with(Upstream other) {
         return new Followed(published, table.with(other), earlier);
     }
-
-    /** All of it that a decoder depends on. */
-    public List<?> shape() {
-        return List.of(
-                id(),
-                table.columns(),
-                published.senders(),
-                published.columns().stream().map(Layout.Column::typeOid).toList(),
-                published.leaves().stream().map(Layout.Leaf::oid).toList());
-    }
 }

@@ -48,8 +48,19 @@ public final class Outbox {
      *
      * @param upto with these items the log is complete up to here
      * @param ticket the latest that had been given out when they were taken
+     * @param awaitsLook whether decoding waits for {@link #looked}
      */
-    public record Batch(List<Item> items, long upto, long ticket) {}
+    public record Batch(List<Item> items, long upto, long ticket, boolean awaitsLook) {}
+
+    /**
+     * The tables to decode for. They can change at any time, since to start the stream again would have the server read up
+     * to half a minute of its log again, and the whole of any transaction that is open.
+     *
+     * @param describedAt how far the server had come when it described them
+     */
+    public record Tables(List<Followed> followed, long describedAt) {
+        static final Tables NONE = new Tables(List.of(), 0);
+    }
 
     private final List<Item> items = new ArrayList<>();
     private final LongArrayList positions = new LongArrayList();
@@ -66,6 +77,8 @@ public final class Outbox {
     private long oldRowBytes;
     private @Nullable Mark mark;
     private boolean woken;
+    private boolean awaitsLook;
+    private volatile Tables tables = Tables.NONE;
 
     /** Forgets what was decoded. Decoding starts again after this position. */
     public synchronized void restart(long head) {
@@ -74,6 +87,17 @@ public final class Outbox {
         bytes = 0;
         decoded = head;
         itemised = head;
+        awaitsLook = false;
+    }
+
+    public void decodeFor(Tables latest) {
+        tables = latest;
+    }
+
+    /** The server's catalog has been looked at since the batch that waited for that, and its tables are known here. */
+    public synchronized void looked() {
+        awaitsLook = false;
+        notifyAll();
     }
 
     public synchronized void want(long latestTicket, long position) {
@@ -97,19 +121,28 @@ public final class Outbox {
         closeCommits();
         wanted.removeIf(position -> position <= decoded);
         woken = false;
-        Batch batch = new Batch(List.copyOf(items), decoded, ticket);
+        Batch batch = new Batch(List.copyOf(items), decoded, ticket, awaitsLook);
         items.clear();
         bytes = 0;
         notifyAll();
         return batch;
     }
 
-    /** Returns false if there is still no room after this long. */
+    Tables tables() {
+        return tables;
+    }
+
+    synchronized void askForLook() {
+        awaitsLook = true;
+        wake();
+    }
+
+    /** Returns false if decoding still can't go on after this long. */
     synchronized boolean awaitRoom(Duration patience) throws InterruptedException {
-        if (bytes >= MOST_BYTES) {
+        if (awaitsLook || bytes >= MOST_BYTES) {
             TimeUnit.NANOSECONDS.timedWait(this, patience.toNanos());
         }
-        return bytes < MOST_BYTES;
+        return !awaitsLook && bytes < MOST_BYTES;
     }
 
     synchronized long decoded() {

@@ -2,6 +2,7 @@ package io.freshet.postgres.decode;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.freshet.core.Check;
 import io.freshet.postgres.server.Layout;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -10,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,53 +34,67 @@ final class Senders {
 
         /** A relation that is not described has been written. */
         void stranger();
+
+        /** Returns once the tables have been described again, if they have been altered. */
+        void lookAgain() throws SQLException, InterruptedException;
     }
 
     private record Relation(long oid, boolean logsWholeRows, List<String> names, LongList types, IntList identity) {}
 
+    private final Outbox outbox;
+    private final Findings findings;
+    private final Long2ObjectMap<Relation> relations = new Long2ObjectOpenHashMap<>();
+    // These follow from the description.
     private final Long2ObjectMap<Followed> tables = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<List<String>> fields = new Long2ObjectOpenHashMap<>();
     private final Long2ObjectMap<Sender> senders = new Long2ObjectOpenHashMap<>();
-    private final Findings findings;
-    /** The table whose partition the next message must describe. */
-    private @Nullable Followed awaitingPartition;
+    private Outbox.Tables described = Outbox.Tables.NONE;
+    /** The partitioned table whose partition the next message must describe, or 0. */
+    private long awaitingPartition;
 
-    Senders(List<Followed> followed, Findings findings) {
+    Senders(Outbox outbox, Findings findings) {
+        this.outbox = outbox;
         this.findings = findings;
-        for (Followed table : followed) {
-            table.published().leaves().forEach(leaf -> tables.put(leaf.oid(), table));
-            for (Layout.Sender sender : table.published().senders()) {
-                tables.put(sender.oid(), table);
-                fields.put(sender.oid(), sender.fields());
-            }
-        }
     }
 
-    /** The sender that the message names next, unless it is no part of a followed table. */
+    /** Whether the description is known to be newer than a commit. */
+    boolean isDescribedAfter(long commitStart) {
+        return commitStart < described.describedAt();
+    }
+
+    /** Null if the relation is no part of a followed table. */
     @Nullable
-    Sender next(ByteBuffer message) {
-        awaitingPartition = null;
-        return senders.get(Integer.toUnsignedLong(message.getInt()));
+    Sender of(long oid) {
+        awaitingPartition = 0;
+        adoptDescription();
+        Sender known = senders.get(oid);
+        return known != null || !fields.containsKey(oid) ? known : senders.computeIfAbsent(oid, _ -> senderOf(oid));
     }
 
-    /** @param beforeDescription whether its transaction had committed when the tables were described */
-    void describe(ByteBuffer message, boolean beforeDescription) {
+    void describe(ByteBuffer message, long commitStart) throws SQLException, InterruptedException {
         Relation relation = read(message);
-        Followed table = tables.get(relation.oid());
-        Followed parent = awaitingPartition;
-        awaitingPartition = null;
+        long oid = relation.oid();
+        relations.put(oid, relation);
+        senders.remove(oid);
+        adoptDescription();
+        if (!tables.containsKey(oid)) {
+            findings.stranger();
+        }
+        if (!tables.containsKey(oid) || (fields.containsKey(oid) && !isAsDescribed(relation))) {
+            findings.lookAgain();
+            adoptDescription();
+        }
+        Followed table = tables.get(oid);
+        Followed parent = tables.get(awaitingPartition);
         if (parent != null && (table == null || table.id() != parent.id())) {
             findings.doubt(parent, "it had a partition for a while");
         }
-        if (table == null) {
-            findings.stranger();
-            return;
-        }
-        boolean isLeaf = table.published().leaf(relation.oid()).isPresent();
+        boolean isLeaf = table != null && table.published().leaf(oid).isPresent();
+        awaitingPartition = table == null || isLeaf ? 0 : oid;
         if (isLeaf
-                && beforeDescription
+                && isDescribedAfter(commitStart)
                 && table.earlier() != null
-                && table.earlier().leaf(relation.oid()).isEmpty()) {
+                && table.earlier().leaf(oid).isEmpty()) {
             findings.doubt(table, "a partition that seemed new and empty had been written");
         }
         if (isLeaf
@@ -87,17 +103,39 @@ final class Senders {
                 && !relation.identity().isEmpty()) {
             findings.doubt(table, "it had a key for a while");
         }
-        List<String> described = fields.get(relation.oid());
-        if (described != null) {
-            awaitingPartition = isLeaf ? null : table;
-            List<String> names = namesNow(relation.names(), described);
-            boolean fits = names != null
-                    && hasTypes(table.published(), names, relation.types())
-                    && (!isLeaf || logsKey(table, names, relation));
-            senders.put(
-                    relation.oid(),
-                    new Sender(table, fits && names != null ? new EditEncoder(table.table(), names) : null));
+    }
+
+    @SuppressWarnings("ReferenceEquality") // This is asked for every change.
+    private void adoptDescription() {
+        Outbox.Tables latest = outbox.tables();
+        if (latest != described) {
+            described = latest;
+            tables.clear();
+            fields.clear();
+            senders.clear();
+            for (Followed table : latest.followed()) {
+                table.published().leaves().forEach(leaf -> tables.put(leaf.oid(), table));
+                for (Layout.Sender sender : table.published().senders()) {
+                    tables.put(sender.oid(), table);
+                    fields.put(sender.oid(), sender.fields());
+                }
+            }
         }
+    }
+
+    private boolean isAsDescribed(Relation relation) {
+        return relation.names().size() == fields.get(relation.oid()).size()
+                && senderOf(relation.oid()).encoder() != null;
+    }
+
+    private Sender senderOf(long oid) {
+        Followed table = tables.get(oid);
+        Relation relation = Check.notNull(relations.get(oid), "the relation's description");
+        List<String> names = namesNow(relation.names(), fields.get(oid));
+        boolean fits = names != null
+                && hasTypes(table.published(), names, relation.types())
+                && (table.published().leaf(oid).isEmpty() || logsKey(table, names, relation));
+        return new Sender(table, fits && names != null ? new EditEncoder(table.table(), names) : null);
     }
 
     /**

@@ -1,7 +1,6 @@
 package io.freshet.postgres.feed;
 
 import io.freshet.core.Check;
-import io.freshet.core.row.RowBuilder;
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.decode.TableCopier;
@@ -74,7 +73,7 @@ final class Copies implements AutoCloseable {
         return tables.containsKey(tableId);
     }
 
-    /** Makes these the tables that are being copied. The stream must be about to start, unless they are among the last. */
+    /** Makes the ledger's unfinished tables the ones that are being copied. */
     void follow(Ledger ledger) throws InterruptedException {
         tables.clear();
         ledger.tables().stream().filter(Followed::isCopying).forEach(table -> tables.put(table.id(), table));
@@ -105,17 +104,9 @@ final class Copies implements AutoCloseable {
         return has(tableId) && verified.stream().noneMatch(job -> idsOf(job).contains(tableId));
     }
 
-    /** The edits without those of these tables, which go to their backlogs. */
-    RowBuilder divert(Changes edits, long committed, RowBuilder others) {
-        while (edits.next()) {
-            Backlog backlog = backlogs.get(edits.tableId());
-            if (backlog == null) {
-                Changes.append(others, edits.tableId(), edits.key(), edits.oldRow(), edits.newRow());
-            } else {
-                backlog.add(committed, edits);
-            }
-        }
-        return others;
+    /** Holds back an edit of one of these tables. */
+    void add(long committed, Changes edit) {
+        Check.notNull(backlogs.get(edit.tableId()), "the backlog").add(committed, edit);
     }
 
     void doubt(long tableId, long committed) {
@@ -162,7 +153,6 @@ final class Copies implements AutoCloseable {
                 .toList();
     }
 
-    /** Gives up every copy. The next {@link #follow} starts them afresh. */
     @Override
     public void close() {
         List.copyOf(jobs).forEach(this::end);

@@ -13,7 +13,6 @@ import io.freshet.postgres.server.Slot;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,30 +58,19 @@ final class Follower {
                     && !keeper.follow(watch.refresh(true), Map.of(log.misfitTable(), String.valueOf(log.invalid())))) {
                 return "its log has stopped";
             }
-            Pump pump = new Pump(bench, server, control, watch, keeper, copies, beforeVerdicts);
-            Optional<String> end = Optional.empty();
-            while (end.isEmpty()) {
-                keeper.resume();
-                end = stream(control, keeper, pump);
-            }
-            return end.get();
+            keeper.resume();
+            return stream(control, keeper, new Pump(bench, server, control, watch, keeper, copies, beforeVerdicts));
         }
     }
 
-    /** Returns nothing if decoding is only to start again, for tables that have changed. */
-    private Optional<String> stream(Session control, TableKeeper keeper, Pump pump)
+    private String stream(Session control, TableKeeper keeper, Pump pump)
             throws SQLException, Stall, InterruptedException {
         Standing log = bench.log().flush();
         Overlap overlap = new Overlap(log);
         bench.outbox().restart(log.head());
         Session reading = sessions.openForReplication(server, TIMEOUT);
         bench.slot().release(control);
-        ChangeStream.Job job = new ChangeStream.Job(
-                keeper.ledger().tables(),
-                keeper.origin().describedAt(),
-                overlap,
-                bench.outbox(),
-                bench.log()::standing);
+        ChangeStream.Job job = new ChangeStream.Job(overlap, bench.outbox(), bench.log()::standing);
         try (ChangeStream stream = new ChangeStream(
                 reading, bench.slot(), source.publication(), job, bench.env().disk())) {
             // A stream silently starts at its slot if that is ahead. Now that it has the slot, nobody else can move it.
@@ -91,19 +79,19 @@ final class Follower {
                     .filter(state -> state.reaches(log.head()))
                     .orElse(null);
             if (slot == null) {
-                return Optional.of("its slot has moved");
+                return "its slot has moved";
             }
             while (!overlap.await(POLL)) {
                 Pump.check(stream, source);
                 if (!bench.servers().within(TIMEOUT).survives(keeper.origin().timeline(), log.head())) {
-                    return Optional.of("its history has forked");
+                    return "its history has forked";
                 }
             }
             return switch (overlap.finding(slot.confirmed())) {
                 case ERASED -> throw Survey.erased(source, log);
                 case UNPROVEN -> {
                     bench.log().append(new Command.Invalidate("the server's log may not be the one that was followed"));
-                    yield Optional.of("its history is in doubt");
+                    yield "its history is in doubt";
                 }
                 case SAME -> {
                     LOG.info("Decoding source {} from {}, after position {}", source.name(), server, log.head());

@@ -8,7 +8,6 @@ import io.freshet.postgres.log.Standing;
 import io.freshet.postgres.server.Layout;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * Which of the log's tables stands for each published one, and what the server's catalog last said of it. It is kept in the
@@ -40,22 +39,6 @@ record Ledger(long revision, String stamp, List<Followed> tables) {
     Ledger with(List<Followed> others) {
         boolean same = others.stream().map(Followed::table).toList().equals(definitions());
         return new Ledger(revision + (same ? 0 : 1), stamp, others);
-    }
-
-    /** The ids of the tables that a later layout does not have as they are here. */
-    List<Long> alteredIn(Layout later) {
-        Set<Layout.Table> present = Set.copyOf(later.tables());
-        return tables.stream()
-                .filter(table -> !present.contains(table.published()))
-                .map(Followed::id)
-                .toList();
-    }
-
-    boolean decodesAlike(Ledger other) {
-        return tables.stream()
-                .map(Followed::shape)
-                .toList()
-                .equals(other.tables.stream().map(Followed::shape).toList());
     }
 
     /** The position that the log must reach before every table that has been copied can be read. */

@@ -20,7 +20,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +39,6 @@ final class Pump {
 
     private enum Outcome {
         GO_ON,
-        /** The batch was decoded for other tables than there are now. */
-        DECODE_AGAIN,
         PUBLICATION_ALTERED,
         LOG_STOPPED,
         FORKED
@@ -57,6 +54,8 @@ final class Pump {
     private final ServerChoice choice;
     private long appended;
     private long witnessed;
+    /** Commits up to here may have been decoded for copies that have since been replaced. */
+    private long outdatedUntil;
     /** Whether the log has some pieces of a big transaction, and not yet its seal. */
     private boolean inPieces;
 
@@ -91,26 +90,26 @@ final class Pump {
         }
     }
 
-    /** Returns why the source must be looked at afresh, or nothing if only the stream must start again. */
-    Optional<String> run(ChangeStream stream, long head) throws SQLException, Stall, InterruptedException {
+    /** Returns why the source must be looked at afresh. */
+    String run(ChangeStream stream, long head) throws SQLException, Stall, InterruptedException {
         appended = head;
         for (boolean first = true; ; first = false) {
             bench.progress().accept(Progress.streaming(server, copies.copier()));
             Outbox.Batch batch = bench.outbox().take(first ? Duration.ZERO : PATIENCE);
             checkRoom();
-            boolean due = first || !batch.items().isEmpty() || batch.ticket() > witnessed || !copies.isEmpty();
+            boolean due = first
+                    || batch.awaitsLook()
+                    || !batch.items().isEmpty()
+                    || batch.ticket() > witnessed
+                    || !copies.isEmpty();
             Outcome outcome = due ? pass(batch) : Outcome.GO_ON;
-            if (outcome == Outcome.DECODE_AGAIN) {
-                abandonPieces();
-                return Optional.empty();
-            }
             String end = switch (outcome) {
                 case FORKED -> "its history has forked";
                 case PUBLICATION_ALTERED -> "its publication was altered";
-                case GO_ON, LOG_STOPPED, DECODE_AGAIN -> reasonToLeave();
+                case GO_ON, LOG_STOPPED -> reasonToLeave();
             };
             if (end != null) {
-                return Optional.of(end);
+                return end;
             }
             check(stream, bench.source());
             if (appended < keeper.ledger().copiedAt()) {
@@ -123,6 +122,9 @@ final class Pump {
         Outcome outcome = followTables(batch.items());
         if (outcome != Outcome.GO_ON) {
             return outcome;
+        }
+        if (batch.awaitsLook()) {
+            bench.outbox().looked();
         }
         if (!continuesHistory(control.timeline(), batch)) {
             return Outcome.FORKED;
@@ -144,7 +146,7 @@ final class Pump {
         Set<Integer> describing = new HashSet<>();
         boolean strangers = false;
         for (Outbox.Item item : items) {
-            if (item instanceof Outbox.Doubt doubt && !copies.has(doubt.tableId())) {
+            if (item instanceof Outbox.Doubt doubt && keeper.has(doubt.tableId()) && !copies.has(doubt.tableId())) {
                 doubts.put(doubt.tableId(), doubt.reason());
             } else if (item instanceof Outbox.Description(int xid)) {
                 describing.add(xid);
@@ -160,21 +162,18 @@ final class Pump {
                                 ? watch.publication().leftOut()
                                 : Stream.concat(watch.publication().leftOut().stream(), copies.troubles().stream())
                                         .toList());
-        Ledger before = keeper.ledger();
-        if (!layout.stamp().equals(before.stamp())) {
+        if (!layout.stamp().equals(keeper.ledger().stamp())) {
             return Outcome.PUBLICATION_ALTERED;
         }
         // A stranger that has gone again may have been a partition or a child, so no frontier may fall within its life.
-        boolean changed = strangers || !doubts.isEmpty() || !keeper.agreesWith(layout);
-        // What did not suit a table's old description may suit its new one.
-        boolean doubtsAreStale = changed && doubts.keySet().removeAll(before.alteredIn(layout));
-        if (changed && !keeper.follow(layout, doubts)) {
-            return Outcome.LOG_STOPPED;
+        if (strangers || !doubts.isEmpty() || !keeper.agreesWith(layout)) {
+            if (!keeper.follow(layout, doubts)) {
+                return Outcome.LOG_STOPPED;
+            }
+            outdatedUntil = control.position();
         }
         copies.verify(locked);
-        return changed && (doubtsAreStale || !before.decodesAlike(keeper.ledger()))
-                ? Outcome.DECODE_AGAIN
-                : Outcome.GO_ON;
+        return Outcome.GO_ON;
     }
 
     /** A primary sends a commit before its catalog shows it, and for as long as a synchronous standby keeps it waiting. */
@@ -189,16 +188,16 @@ final class Pump {
     }
 
     private void append(Outbox.Item item) throws InterruptedException {
+        boolean asItIs = copies.isEmpty() && appended >= outdatedUntil;
         switch (item) {
-            case Outbox.Whole(Command.Commits commits) ->
-                bench.log().append(copies.isEmpty() ? commits : divert(commits));
+            case Outbox.Whole(Command.Commits commits) -> bench.log().append(asItIs ? commits : divert(commits));
             case Outbox.Piece(byte[] edits, long committed) -> {
                 inPieces = true;
                 bench.log()
                         .append(new Command.Piece(
-                                copies.isEmpty()
+                                asItIs
                                         ? edits
-                                        : copies.divert(Changes.of(edits), committed, new RowBuilder())
+                                        : divert(Changes.of(edits), committed, new RowBuilder())
                                                 .toBytes()));
             }
             case Outbox.Seal(Mark mark) -> {
@@ -207,9 +206,11 @@ final class Pump {
             }
             case Outbox.Truncation(long tableId, long committed)
             when copies.has(tableId) -> copies.doubt(tableId, committed);
-            case Outbox.Truncation truncation -> bench.log().sweep(truncation.tableId(), false);
-            case Outbox.Doubt doubt -> copies.doubt(doubt.tableId(), doubt.committed());
-            case Outbox.Stranger _, Outbox.Description _ -> {}
+            case Outbox.Truncation(long tableId, long _)
+            when keeper.has(tableId) -> bench.log().sweep(tableId, false);
+            case Outbox.Doubt doubt
+            when copies.has(doubt.tableId()) -> copies.doubt(doubt.tableId(), doubt.committed());
+            case Outbox.Truncation _, Outbox.Doubt _, Outbox.Stranger _, Outbox.Description _ -> {}
         }
     }
 
@@ -218,19 +219,22 @@ final class Pump {
         int[] ends = new int[commits.ends().length];
         for (int i = 0; i < ends.length; i++) {
             Changes edits = new Changes(commits.edits(), i == 0 ? 0 : commits.ends()[i - 1], commits.ends()[i]);
-            ends[i] = copies.divert(edits, commits.positions()[i] - 1, others).length();
+            ends[i] = divert(edits, commits.positions()[i] - 1, others).length();
         }
         return new Command.Commits(
                 commits.positions(), commits.xids(), ends, others.toBytes(), commits.upto(), commits.mark());
     }
 
-    /** The transaction will come again, and some of it is in the backlogs. */
-    private void abandonPieces() throws InterruptedException {
-        if (inPieces) {
-            inPieces = false;
-            bench.log().append(new Command.Discard());
-            copies.close();
+    /** Adds the edits that are for the log. Those of a table that is being copied go to its backlog. */
+    private RowBuilder divert(Changes edits, long committed, RowBuilder others) {
+        while (edits.next()) {
+            if (copies.has(edits.tableId())) {
+                copies.add(committed, edits);
+            } else if (keeper.has(edits.tableId())) {
+                Changes.append(others, edits.tableId(), edits.key(), edits.oldRow(), edits.newRow());
+            }
         }
+        return others;
     }
 
     private void checkRoom() throws Stall, InterruptedException {

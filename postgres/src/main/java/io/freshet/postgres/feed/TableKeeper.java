@@ -3,12 +3,15 @@ package io.freshet.postgres.feed;
 import io.freshet.core.Check;
 import io.freshet.plan.Catalog;
 import io.freshet.postgres.decode.Followed;
+import io.freshet.postgres.decode.Outbox;
 import io.freshet.postgres.log.Command;
 import io.freshet.postgres.log.Origin;
 import io.freshet.postgres.log.Standing;
 import io.freshet.postgres.log.Timeline;
 import io.freshet.postgres.server.Layout;
 import io.freshet.postgres.server.Session;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -41,6 +44,7 @@ final class TableKeeper {
     private long tidiedAtNanos = System.nanoTime();
     private Origin origin;
     private Ledger ledger;
+    private LongSet ids = LongSet.of();
     /** The very object that the ledger was last found to agree with. */
     private @Nullable Layout agreed;
 
@@ -61,8 +65,15 @@ final class TableKeeper {
         return ledger;
     }
 
+    /** Whether this is the present copy of a table. */
+    boolean has(long tableId) {
+        return ids.contains(tableId);
+    }
+
     /** Carries on with whatever an earlier try had logged. */
     void resume() throws Stall, InterruptedException {
+        ids = LongOpenHashSet.toSet(ledger.tables().stream().mapToLong(Followed::id));
+        bench.outbox().decodeFor(new Outbox.Tables(ledger.tables(), origin.describedAt()));
         copies.follow(ledger);
         bench.catalog().publish(ledger);
     }
