@@ -45,3 +45,12 @@ calls that depend on it. A plan for UTC is exactly what it was.
 
 The default collation is `C`, but `ORDER BY doc ->> 'name'` upstream uses the database's. So a statement that reads only one kind of database takes
 that default, at the price of being bound twice: which tables it reads is known only after the first time.
+
+## What the random queries found
+
+The differential generator, run with ICU columns beside `C` ones, agreed in 11,936 cases. With an ICU default and a disputed character it failed 8 of
+the first 300: a subquery with `ORDER BY` and `LIMIT` lost its checked sort key. The hand-written queries had all kept the sorted column in their results. After the
+fix, 14,917 cases agreed.
+
+On 300,000 rows of 12 letters, on a busy machine, `ORDER BY name OFFSET 299999` took 0.5 to 0.9 s under `C`, 2.3 to 3.2 s under glibc and 3.2 to 3.9 s under ICU.
+The gateway compares the strings each time. Making each row's key once would be faster, and would take ten times the memory.

@@ -172,7 +172,7 @@ final class ClientTargets {
         private record Form(ValueType type, boolean array, boolean binary) {}
 
         private final List<Form> forms = Stream.of(TypeKind.values())
-                .filter(kind -> kind.arrayOid() != 0)
+                .filter(kind -> kind.isComplete() && kind.arrayOid() != 0)
                 .map(SqlType::of)
                 .flatMap(type -> Stream.of(type, type.array()))
                 .flatMap(type ->

@@ -34,7 +34,7 @@ final class TypeCatalog {
     }
 
     private static long oid(String name) {
-        return PgCatalog.FIRST_FREE_OID + Math.floorMod(name.hashCode(), 1 << 28);
+        return PgCatalog.FIRST_FREE_OID + Math.floorMod(name.hashCode(), 1L << 28);
     }
 
     private static SystemRelation.Builder<SqlType> types() {

@@ -105,9 +105,13 @@ final class ServerCollations {
                 server.encoding().matches("UTF8|LATIN1|SQL_ASCII") ? Collation.Order.BYTES : Collation.Order.UNKNOWN;
         String name = !server.name().equals("default") ? server.name() : libc ? server.collate() : server.locale();
         if ((bytewise && ascii) || !server.encoding().equals("UTF8")) {
+            Collation.Order order = bytewise ? bytes : Collation.Order.UNKNOWN;
             return new Collation(
-                    server.name().equals("default") && bytewise && ascii ? "C" : name,
-                    bytewise ? bytes : Collation.Order.UNKNOWN,
+                    // The name keeps the server's C apart from Freshet's, which is the way out.
+                    !order.equals(Collation.Order.BYTES)
+                            ? name + " in " + server.encoding()
+                            : server.name().equals("default") && ascii ? "C" : name,
+                    order,
                     ascii ? Collation.Letters.ASCII : Collation.Letters.UNKNOWN,
                     server.deterministic());
         }

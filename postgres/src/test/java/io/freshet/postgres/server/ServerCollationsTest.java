@@ -14,6 +14,7 @@ import io.freshet.testkit.Locales;
 import io.freshet.testkit.PostgresServer;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.Arrays;
@@ -147,6 +148,16 @@ class ServerCollationsTest {
         assertThatThrownBy(collation::requireOrder).hasMessageContaining("COLLATE \"C\"");
         collation.requireEquality();
         assertThat(Alphabet.of(collation).upper("őz")).isEqualTo("ŐZ");
+    }
+
+    @Test
+    void anotherEncodingsOrderOfBytesIsNotTakenForOurs() throws SQLException {
+        session.execute("CREATE DATABASE windows TEMPLATE template0 ENCODING WIN1252");
+        try (Session other =
+                new Session(DriverManager.getConnection(PostgresServer.shared().jdbcUrl("windows")), _ -> {})) {
+            assertThatThrownBy(new ServerCollations(other).ofDatabase()::requireOrder)
+                    .hasMessageContaining("\"C in WIN1252\"");
+        }
     }
 
     private Collation create(String definition) throws SQLException {

@@ -135,7 +135,7 @@ final class AggregateBinder {
             SqlType type = value.type().kind() == TypeKind.TIME && asFloat
                     ? SqlType.INTERVAL
                     : asFloat ? SqlType.FLOAT8 : value.type().withoutModifier();
-            return implicitly(name, value, type);
+            return Exprs.ordered(implicitly(name, value, type));
         });
         List<Expr> fractions = Lists.map(expressions.bindAll(call.arguments()), fraction -> fraction(name, fraction));
         SqlType type = order.value().type();
