@@ -1,5 +1,8 @@
 package io.freshet.controller;
 
+import io.freshet.controller.placement.SavedRange;
+import java.util.stream.Collectors;
+import io.freshet.controller.placement.SavedRuns;
 import io.freshet.controller.placement.Group;
 import io.freshet.controller.placement.RangeReport;
 import io.freshet.controller.placement.Run;
@@ -26,12 +29,14 @@ final class Dispatcher {
 
     private final Workers workers;
     private final Succession succession;
+ private final SavedRuns saved;
     private final LongSupplier epoch;
     private final Set<Session> sessions = new LinkedHashSet<>();
     /** The definitions that one round of orders needs, by the views of a run. */
     private final Map<List<Long>, PackedViews> packed = new HashMap<>();
 
-    Dispatcher(Workers workers, Succession succession, LongSupplier epoch) {
+    Dispatcher(Workers workers, Succession succession, SavedRuns saved, LongSupplier epoch) {
+ this.saved = saved;
         this.succession = succession;
         this.epoch = epoch;
         this.workers = workers;
@@ -58,9 +63,10 @@ final class Dispatcher {
                 }
             }
         }
-        for (Session session : sessions) {
+        Set<Long> groupIds = groups.stream().map(Group::id).collect(Collectors.toSet());
+ for (Session session : sessions) {
             if (session.worker != null && session.link.isWritable()) {
-                session.order(duties.getOrDefault(session.worker, List.of()), catalog);
+                session.order(duties.getOrDefault(session.worker, List.of()), saved.useless(session.worker, groupIds), catalog);
             }
         }
         packed.clear();
@@ -86,6 +92,7 @@ final class Dispatcher {
         private final Set<Long> built = new HashSet<>();
         private @Nullable WorkerId worker;
         private @Nullable List<Work.Standing> ordered;
+ private List<SavedRange.Id> discarded = List.of();
 
         Session(Link<Work.Orders> link) {
             this.link = link;
@@ -98,6 +105,9 @@ final class Dispatcher {
             }
             worker = report.worker();
             workers.heard(worker, report.rangeLimitBytes(), report.ranges(), report.loads());
+ if (report.saved() != null) {
+ saved.heard(worker, report.saved());
+}
         }
 
         @Override
@@ -108,9 +118,9 @@ final class Dispatcher {
             }
         }
 
-        void order(List<Duty> duties, Catalog catalog) {
+        void order(List<Duty> duties, List<SavedRange.Id> useless, Catalog catalog) {
             List<Work.Standing> standings = duties.stream().map(Duty::standing).toList();
-            if (standings.equals(ordered)) {
+            if (standings.equals(ordered) && useless.equals(discarded)) {
                 return;
             }
             List<Work.Build> builds = new ArrayList<>();
@@ -122,7 +132,8 @@ final class Dispatcher {
             built.clear();
             standings.forEach(standing -> built.add(standing.run()));
             ordered = standings;
-            link.send(new Work.Orders(epoch.getAsLong(), builds, standings));
+ discarded = useless;
+            link.send(new Work.Orders(epoch.getAsLong(), builds, standings, useless));
         }
     }
 }

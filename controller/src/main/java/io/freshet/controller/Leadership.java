@@ -115,7 +115,7 @@ final class Leadership {
                 Cadence.of(env.config()).grace());
         sizes = new TableSizes(env, probes);
         planner = new Planner(state.moments(), 1 + standbys, env.random());
-        dispatcher = new Dispatcher(workers, succession, () -> env.config().epoch());
+        dispatcher = new Dispatcher(workers, succession, planner.saved(), () -> env.config().epoch());
         watchers = new Watchers(env, state, finder, tick);
         stores = new StoreAdmin(env, this::confirmLastSeq);
         admissions = new Admissions(
@@ -317,12 +317,12 @@ final class Leadership {
             change.stopped().forEach(run -> LOG.info("Stopping run {}", run));
             change.started()
                     .forEach(run -> LOG.info(
-                            "Starting run {} of group {}: {} views at {} on {}",
+                            "Starting run {} of group {}: {} views at {} on {}{}",
                             run.id(),
                             run.group(),
                             run.views().size(),
                             run.start().frontier(),
-                            run.workerNames()));
+                            run.workerNames(), run.resumes() == null ? "" : ", from a checkpoint"));
             placing = true;
             propose(new Command.Place(change), _ -> {});
         }

@@ -1,5 +1,7 @@
 package io.freshet.dataflow;
 
+import io.freshet.dataflow.state.Tape;
+import io.freshet.core.Check;
 import io.freshet.dataflow.graph.Op;
 import io.freshet.dataflow.operator.Operator;
 import java.util.ArrayList;
@@ -41,6 +43,11 @@ final class Evictions {
     /** What the program's next operator runs with each chunk that it makes. */
     Runnable nextCheckpoint(Op op) {
         return op instanceof Op.Join || op instanceof Op.Expand ? new Watch(operators.size()) : () -> {};
+    }
+
+    void transfer(Tape tape) {
+        Check.that(evicted.isEmpty(), "an operator that was stopped has no state to save");
+        step = tape.word(step);
     }
 
     void fed(int rows) {

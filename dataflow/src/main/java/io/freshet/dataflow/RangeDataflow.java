@@ -1,5 +1,6 @@
 package io.freshet.dataflow;
 
+import io.freshet.dataflow.state.Tape;
 import io.freshet.core.row.RowBatch;
 import java.util.List;
 
@@ -75,4 +76,10 @@ public interface RangeDataflow {
 
     /** The views that it has given up on, because of {@link Limits#joinRows}. Other ranges may still give some of their rows. */
     List<Long> evicted();
+
+    /** Saves its state, once a step's output has been taken, unless it has evicted a view. Any thread may, while its own waits. */
+    void save(Tape.Sink sink);
+
+    /** Takes the place of a first fill: loads what the same range of the same dataflow saved, in the same build. */
+    void load(Tape.Source source);
 }

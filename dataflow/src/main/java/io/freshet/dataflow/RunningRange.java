@@ -1,5 +1,6 @@
 package io.freshet.dataflow;
 
+import io.freshet.dataflow.state.Tape;
 import io.freshet.core.Check;
 import io.freshet.core.KeyRange;
 import io.freshet.core.SqlException;
@@ -48,6 +49,7 @@ final class RunningRange implements RangeDataflow {
         this.results = new Results(store, viewIds.size());
         this.evictions = new Evictions(new Profiler(program, viewIds), viewIds.size(), here.count(), limits.joinRows());
         this.circuit = new Circuit(program, here, new Workspace(store, results, this::checkpoint), evictions);
+ store.keep(evictions::transfer);
     }
 
     @Override
@@ -145,6 +147,17 @@ final class RunningRange implements RangeDataflow {
     @Override
     public Usage usage() {
         return circuit.usage();
+    }
+
+    @Override
+    public void save(Tape.Sink sink) {
+        Check.that(stepComplete(), "a range was saved in the middle of a step");
+        store.save(sink);
+    }
+
+    @Override
+    public void load(Tape.Source source) {
+        store.load(source);
     }
 
     private List<byte[]> finishStage() {

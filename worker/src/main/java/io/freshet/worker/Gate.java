@@ -1,5 +1,6 @@
 package io.freshet.worker;
 
+import io.freshet.controller.placement.Run;
 import io.freshet.core.KeyRange;
 import io.freshet.core.Moment;
 import io.freshet.core.row.RowBatch;
@@ -22,7 +23,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A range's input, step by step: first its slice of the snapshot at the run's start, then the changes from each moment
+ * A range's input, step by step: first its slice of the snapshot at the run's start, unless it has a checkpoint of that, then the changes from each moment
  * to the next. A step ends only when a replica of every source has proved that it replayed the step's position.
  */
 final class Gate {
@@ -74,7 +75,8 @@ final class Gate {
     private @Nullable Feed snapshotFeed;
     private Moment last;
 
-    Gate(Env env, List<TableInput> inputs, KeyRange range, Moment start, Listener listener) {
+    Gate(Env env, List<TableInput> inputs, KeyRange range, Run run, Listener listener) {
+ Moment start = run.start();
         this.env = env;
         this.inputs = inputs;
         this.range = range;
@@ -90,7 +92,9 @@ final class Gate {
         }
         Step fill = new Step(start, false);
         steps.add(fill);
-        readSnapshot(fill, 0);
+        if (run.resumes() == null) {
+ readSnapshot(fill, 0);
+}
     }
 
     /** Starts to read the step that ends at this moment. */

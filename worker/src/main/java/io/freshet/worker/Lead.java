@@ -1,5 +1,8 @@
 package io.freshet.worker;
 
+import java.util.Map;
+import io.freshet.store.rows.RowDigest;
+import java.util.function.Consumer;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.controller.placement.RangeReport.Phase;
 import io.freshet.controller.placement.Run;
@@ -69,6 +72,16 @@ final class Lead {
         this.start = run.start();
 
         this.schedule = new LeaderLink<>(env, env.config().names(Role.CONTROLLER), Schedule.PROTOCOL, new Follower());
+    }
+
+    /** The run goes on from a checkpoint at which its views had these digests. */
+    void resume(Map<Long, RowDigest> digests) {
+        publisher.resume(digests);
+    }
+
+    /** Gives the views' digests once every range has delivered the step to this moment. */
+    void whenComputed(Moment moment, Consumer<Map<Long, RowDigest>> callback) {
+        publisher.whenComputed(moment.seq(), callback);
     }
 
     /** The steps that the ranges may now start on. */

@@ -1,5 +1,6 @@
 package io.freshet.worker;
 
+import io.freshet.worker.checkpoint.Checkpoints;
 import io.freshet.controller.load.RangeLoad;
 import io.freshet.controller.placement.RangeReport;
 import io.freshet.controller.placement.RangeReport.Phase;
@@ -39,14 +40,21 @@ final class RangeTask implements Refresh.Ending {
     private @Nullable Refresh refresh;
 
     /** {@code onChange} is called on the worker's loop when the {@link #report} is another. */
-    RangeTask(Env worker, StateBudget budget, Work.Build build, int index, Runnable onChange) {
+    RangeTask(Env worker, StateBudget budget, Checkpoints saved, Work.Build build, int index, Runnable onChange) {
         this.onChange = () -> worker.execute(onChange);
         this.memory = budget.open();
         this.run = build.run();
         this.range = new KeyRange(index, run.workers().size());
         this.report = RangeReport.of(run.id(), Phase.FILLING, null);
         this.loop = worker.fork("group-" + run.group() + "-range-" + index);
-        loop.execute(() -> start(build.definitions().unpack()));
+        loop.execute(() -> {
+            try {
+                start(new RangeCheckpoints(loop, saved, build));
+            } catch (RangeCheckpoints.Unusable e) {
+                failed(String.valueOf(e.getMessage()));
+                RangeCheckpoints.checkpointOf(run).ifPresent(saved::discard);
+            }
+        });
     }
 
     RangeReport report() {
@@ -97,7 +105,8 @@ final class RangeTask implements Refresh.Ending {
         });
     }
 
-    private void start(List<ViewDef> definitions) {
+    private void start(RangeCheckpoints checkpoints) {
+ List<ViewDef> definitions = checkpoints.definitions();
         Set<Long> wanted = new HashSet<>(run.views());
         List<ViewDef> views =
                 definitions.stream().filter(view -> wanted.contains(view.id())).toList();
@@ -113,7 +122,7 @@ final class RangeTask implements Refresh.Ending {
             broken(e);
             return;
         }
-        refresh = new Refresh(loop, run, range, views, dataflow, this);
+        refresh = new Refresh(loop, run, range, views, dataflow, checkpoints, this);
         operators = refresh.operators();
         loop.every(Cadence.of(loop.config()).look(range.index()), this::takeStock);
         loop.every(Work.LOAD_PERIOD, this::measure);

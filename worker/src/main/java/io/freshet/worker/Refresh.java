@@ -1,5 +1,9 @@
 package io.freshet.worker;
 
+import java.util.Map;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import io.freshet.store.rows.RowDigest;
 import io.freshet.controller.load.RangeLoad;
 import io.freshet.controller.load.ViewShares;
 import io.freshet.controller.placement.RangeReport;
@@ -61,6 +65,8 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
         HELPING,
         /** Handing over the step's output. */
         DELIVERING,
+ /** Standing still for a checkpoint. */
+ SAVING,
         CLOSED
     }
 
@@ -77,7 +83,13 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
     private final OperatorMeter operators;
     private final boolean reportsShares;
     private final Counter leasedSteps;
-    private State state = State.READING;
+    private final RangeCheckpoints checkpoints;
+ private final CheckpointPace pace;
+ /** The versions after which the state is to be saved. */
+ private final LongSet saveAt = new LongOpenHashSet();
+ 
+ private @Nullable Map<Long, RowDigest> digestsToSave;
+ private State state = State.READING;
     private Moment step;
     private boolean idle;
     private boolean leased;
@@ -85,7 +97,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
     private boolean turnScheduled;
     private long computed;
 
-    Refresh(Env env, Run run, KeyRange range, List<ViewDef> views, Dataflow group, Ending ending) {
+    Refresh(Env env, Run run, KeyRange range, List<ViewDef> views, Dataflow group, RangeCheckpoints checkpoints, Ending ending) {
         this.env = env;
         this.run = run;
         this.ending = ending;
@@ -98,13 +110,19 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
         Limits limits = new Limits(
                 stateLimitBytes(env), ending::checkpoint, env.config().get(ClusterSetting.WORKER_JOIN_ROWS), overflow);
         this.dataflow = group.open(range.index(), limits);
-        this.meter = new LoadMeter(env, group.newKeySampler(), limits.stateBytes());
+        checkpoints.load(dataflow, ending::checkpoint);
+ this.checkpoints = checkpoints;
+ this.pace = new CheckpointPace(env, run.resumes() != null);
+ this.meter = new LoadMeter(env, group.newKeySampler(), limits.stateBytes());
         this.operators = new OperatorMeter(env, group, dataflow, views);
         this.reportsShares = range.index() < ViewShares.REPORTING_RANGES;
-        this.gate = new Gate(env, group.inputs(), range, run.start(), this);
+        this.gate = new Gate(env, group.inputs(), range, run, this);
         this.exchange = new Exchange(env, run, range, group, this);
         this.lead = range.index() == 0 ? new Lead(env, run, views, exchange.branches(), this::onProgress) : null;
-        onProgress();
+ if (lead != null) {
+ checkpoints.digests().ifPresent(lead::resume);
+}
+ onProgress();
     }
 
     /** A join that explodes must fail its own run before it takes the worker, and every other run there, with it. */
@@ -133,6 +151,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
             return new RangeReport(run.id(), phase(), false, waitingFor, peer, List.of());
         }
         leased = lead.holdsLeases();
+ pace.review();
         return new RangeReport(run.id(), lead.phase(), leased, lead.waitingFor(waitingFor), peer, lead.dropped());
     }
 
@@ -196,8 +215,11 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
     }
 
     @Override
-    public void onSteps(List<Moment> moments, boolean nowLeased) {
-        leased = nowLeased;
+    public void onSteps(List<Moment> moments, boolean nowLeased, boolean saves) {
+ leased = nowLeased;
+ if (saves) {
+ saveAt.add(moments.getLast().seq());
+}
         moments.forEach(gate::add);
         onProgress();
     }
@@ -252,7 +274,14 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
         if (lead != null) {
             List<Moment> released = lead.release();
             if (!released.isEmpty()) {
-                exchange.releaseSteps(released, leased);
+                boolean saves = lead.phase() == Phase.READY && pace.begin(lead.holdsLeases());
+                if (saves) {
+                    lead.whenComputed(released.getLast(), digests -> {
+                        digestsToSave = digests;
+                        onProgress();
+                    });
+                }
+                exchange.releaseSteps(released, leased, saves);
             }
         }
     }
@@ -264,7 +293,8 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
             case EXCHANGING -> nextStage();
             case HELPING -> afterStage(dataflow.beginPass(false));
             case DELIVERING -> deliver();
-            case CLOSED -> false;
+            case SAVING -> save();
+ case CLOSED -> false;
         };
     }
 
@@ -286,6 +316,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
         }
         for (Gate.Chunk chunk : portion.chunks()) {
             meter.fed(chunk.input(), chunk.rows(), computed == 0);
+ pace.fed(chunk.rows().size());
             dataflow.feed(chunk.input(), chunk.rows());
         }
         moreInput = portion.more();
@@ -330,8 +361,23 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
             times.endStep(computed > 0 && !idle);
             leasedSteps.increment(leased && !idle ? 1 : 0);
             computed = step.seq();
-            state = State.READING;
+            state = saveAt.contains(computed) && dataflow.evicted().isEmpty() ? State.SAVING : State.READING;
         }
         return true;
+    }
+
+    /** Range 0 first waits for the other ranges' output, which the digests have to include. */
+    private boolean save() {
+        Map<Long, RowDigest> digests = lead == null ? Map.of() : digestsToSave;
+        if (digests != null && saveAt.remove(computed)) {
+            digestsToSave = null;
+            pace.paused();
+            checkpoints.save(dataflow, step, digests, () -> {
+                pace.wentOn();
+                state = state == State.CLOSED ? state : State.READING;
+                onProgress();
+            });
+        }
+        return false;
     }
 }

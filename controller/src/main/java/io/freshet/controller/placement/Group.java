@@ -191,6 +191,16 @@ public record Group(long id, List<Long> views, List<Long> evicted, List<Member> 
         return !any(health -> health.phase() == Phase.CATCHING_UP || health.phase() == Phase.READY);
     }
 
+    /** Whether no run that works has been filled. */
+    boolean needsState() {
+        return !any(health -> health.isSound() && health.phase() != Phase.FILLING);
+    }
+
+    /** Whether a run is on its way from a checkpoint. A fill beside it would only take its processors. */
+    boolean isResuming() {
+        return !isPublishing() && members.stream().anyMatch(member -> member.run().resumes() != null && member.health().isSound() && !member.health().isReady());
+    }
+
     List<Run> runs(Predicate<RunHealth> test) {
         return members.stream()
                 .filter(member -> test.test(member.health()))

@@ -1,5 +1,6 @@
 package io.freshet.controller.placement;
 
+import java.util.Optional;
 import io.freshet.controller.moments.MomentLog;
 import io.freshet.controller.placement.Group.Member;
 import io.freshet.controller.placement.RunFactory.Shortage;
@@ -72,6 +73,7 @@ public final class Planner {
     private final Map<Long, Duration> retries = new HashMap<>();
     private final Set<Long> knownEvicted = new HashSet<>();
     private final Rebalancer rebalancer;
+ private final SavedRuns saved;
     private Duration examinedAt = Duration.ZERO;
     private int examinations;
     private long firstOwnGroup = Long.MAX_VALUE;
@@ -85,6 +87,11 @@ public final class Planner {
         this.copies = copies;
         this.random = random;
         this.rebalancer = new Rebalancer(copies);
+        this.saved = new SavedRuns(moments);
+    }
+
+    public SavedRuns saved() {
+        return saved;
     }
 
     public void tick(Duration elapsed) {
@@ -337,12 +344,25 @@ public final class Planner {
             }
             stop(failed);
             stop(group.relieved());
+            if (group.isResuming() || (group.needsState() && resume(group))) {
+                return;
+            }
             List<Run> staying = group.staying().stream().map(Member::run).toList();
             if (staying.size() < copies && hasWorkerBesides(staying)) {
                 shortages.add(new Shortage(group.id(), group.views(), latest, staying));
             } else if (!group.isMoving() && group.runs(RunHealth::isReady).size() >= copies) {
                 stop(group.spares(copies));
             }
+        }
+
+        /** A checkpoint whose workers come back late still beats the fills that began meanwhile. */
+        private boolean resume(Group group) {
+            Optional<Run> resumed = saved.resume(group, situation.workers(), random);
+            if (resumed.isPresent()) {
+                started.add(resumed.get());
+                stop(group.runs(health -> !health.hasStopped() && health.phase() == RangeReport.Phase.FILLING));
+            }
+            return resumed.isPresent();
         }
 
         private boolean hasWorkerBesides(List<Run> runs) {

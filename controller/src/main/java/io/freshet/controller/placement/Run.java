@@ -1,5 +1,6 @@
 package io.freshet.controller.placement;
 
+import org.jspecify.annotations.Nullable;
 import io.freshet.controller.load.HotKey;
 import io.freshet.core.Moment;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.Map;
  * @param hotKeys the keys whose rows it spreads over its ranges
  * @param primary whether it is meant to hold the leases, rather than to stand by
  * @param replaces the run of its group that stops once this one can take its place, or {@link #NONE}
+ * @param resumes the run whose checkpoint at {@code start} takes the place of a snapshot; null if it is filled
  */
 public record Run(
         long id,
@@ -27,12 +29,17 @@ public record Run(
         Map<Long, Long> tableRows,
         List<HotKey> hotKeys,
         boolean primary,
-        long replaces) {
+        long replaces, @Nullable Long resumes) {
     /** The id of no run. */
     public static final long NONE = 0;
 
     public List<String> sources() {
         return start.frontier().sources();
+    }
+
+    /** A run of the same dataflow that goes on from this one's checkpoint, on later lives of its workers. */
+    Run resumedAt(Moment checkpoint, long newId, List<WorkerId> lives) {
+        return new Run(newId, group, views, lives, checkpoint, tableRows, hotKeys, true, NONE, id);
     }
 
     public List<String> workerNames() {

@@ -125,8 +125,7 @@ final class RunFactory {
                 start,
                 rowsRead(views),
                 hotKeys,
-                primary,
-                replaces);
+                primary, replaces, null);
     }
 
     /** Adds a run to its workers' load or, with a {@code sign} of -1, takes it off. */

@@ -1,5 +1,7 @@
 package io.freshet.controller.protocol;
 
+import org.jspecify.annotations.Nullable;
+import io.freshet.controller.placement.SavedRange;
 import io.freshet.controller.load.RangeLoad;
 import io.freshet.controller.placement.RangeReport;
 import io.freshet.controller.placement.Run;
@@ -12,7 +14,7 @@ import java.util.Map;
 /** A worker's session with the controller's leader: reports go up, and orders come down. */
 public final class Work {
     public static final Protocol<Report, Orders> PROTOCOL =
-            Protocol.of("controller/work", 2, Report.class, Orders.class);
+            Protocol.of("controller/work", 3, Report.class, Orders.class);
     /** How often a range measures its load. */
     public static final Duration LOAD_PERIOD = Duration.ofSeconds(1);
 
@@ -23,8 +25,9 @@ public final class Work {
      *
      * @param rangeLimitBytes the most state that it lets one range hold
      * @param loads by run; most reports have none
+ * @param saved all its checkpoints, or null if they are as last reported in this session
      */
-    public record Report(WorkerId worker, long rangeLimitBytes, List<RangeReport> ranges, Map<Long, RangeLoad> loads) {}
+    public record Report(WorkerId worker, long rangeLimitBytes, List<RangeReport> ranges, Map<Long, RangeLoad> loads, @Nullable List<SavedRange> saved) {}
 
     /**
      * Sent at the start of a session and whenever it changes.
@@ -32,8 +35,9 @@ public final class Work {
      * @param epoch the membership that the worker must have heard of first, to find its peers and its views' shards
      * @param start the runs that are new to this worker
      * @param keep every run that this worker should have; it stops the others
+ * @param discard checkpoints to delete
      */
-    public record Orders(long epoch, List<Build> start, List<Standing> keep) {}
+    public record Orders(long epoch, List<Build> start, List<Standing> keep, List<SavedRange.Id> discard) {}
 
     /** A run, with the definitions of its views and of every view that they read. */
     public record Build(Run run, PackedViews definitions) {}

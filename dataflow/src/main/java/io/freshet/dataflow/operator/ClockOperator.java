@@ -1,5 +1,6 @@
 package io.freshet.dataflow.operator;
 
+import io.freshet.dataflow.state.StateStore;
 import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.batch.ChunkWriter;
 import io.freshet.dataflow.batch.Layout;
@@ -10,6 +11,13 @@ public final class ClockOperator extends Operator {
     private final ChunkWriter output = new ChunkWriter(Layout.whole(1), this::accept);
     private boolean started;
     private long time;
+
+    public ClockOperator(StateStore store) {
+        store.keep(tape -> {
+            started = tape.flag(started);
+            time = tape.word(time);
+        });
+    }
 
     public void set(long microsSince1970) {
         long next = microsSince1970 + Times.UNIX_EPOCH;

@@ -1,5 +1,6 @@
 package io.freshet.dataflow.operator;
 
+import io.freshet.dataflow.state.StateStore;
 import io.freshet.core.row.RowBatch;
 import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.batch.Layout;
@@ -11,11 +12,12 @@ public final class ConstantOperator extends Operator {
     private final Layout layout;
     private RowBatch pending;
 
-    public ConstantOperator(Op.Constant constant) {
+    public ConstantOperator(Op.Constant constant, StateStore store) {
         RowBatch.Builder rows = RowBatch.builder();
         constant.rows().forEach(row -> rows.add(1, Datum.toRow(row)));
         this.pending = rows.build();
         this.layout = Layout.whole(constant.types().size());
+ store.keep(tape -> pending = tape.flag(pending.isEmpty()) ? RowBatch.EMPTY : pending);
     }
 
     @Override

@@ -74,6 +74,24 @@ final class Arena {
         Arrays.fill(freeBySize, StateStore.NONE);
     }
 
+    void transfer(Tape tape) {
+        if (tape.isLoading()) {
+            clear();
+            store.account(-pages[0].length);
+        }
+        pageCount = tape.number(pageCount);
+        pages = Arrays.copyOf(pages, Math.max(pages.length, pageCount));
+        for (int page = 0; page < pageCount; page++) {
+            pages[page] = tape.bytes(tape.isLoading() ? ByteArrays.EMPTY_ARRAY : pages[page]);
+            if (tape.isLoading()) {
+                store.account(pages[page].length);
+            }
+        }
+        end = tape.number(end);
+        freeBySize = Arrays.copyOf(freeBySize, tape.number(freeBySize.length));
+        Arrays.setAll(freeBySize, sizeClass -> tape.number(freeBySize[sizeClass]));
+    }
+
     byte[] page(int record) {
         return pages[record >>> OFFSET_BITS];
     }

@@ -1,5 +1,7 @@
 package io.freshet.dataflow.state;
 
+import java.util.List;
+import java.util.ArrayList;
 import static io.freshet.dataflow.state.TreePage.CAPACITY;
 import static io.freshet.dataflow.state.TreePage.COUNT;
 import static io.freshet.dataflow.state.TreePage.HIGH;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A big tree is rarely in the cache, so changes to it wait for each other and go down the tree together, a level at a
  * time. Their cache misses then overlap.
  */
-final class BTree implements RankedBag {
+final class BTree implements RankedBag, Tape.Part {
     private static final int BATCH = 32;
     /** Trees of fewer pages take each change at once. */
     private static final int CACHED_PAGES = 64;
@@ -137,6 +139,34 @@ final class BTree implements RankedBag {
                 visitor.accept(key.toByteArray(), leaf.get(cell, COUNT));
             }
         }
+    }
+
+    @Override
+    public void transfer(Tape tape) {
+        settle();
+        tails.transfer(tape);
+        if (tape.isLoading()) {
+            Check.that(isEmpty(), "a tree is loaded over another");
+            forget(root);
+            root = load(tape, new ArrayList<>());
+        } else {
+            root.save(tape);
+        }
+    }
+
+    private TreePage load(Tape tape, List<TreePage> leaves) {
+        TreePage page = newPage(tape.flag(false));
+        page.transferCells(tape);
+        if (page.isLeaf()) {
+            if (!leaves.isEmpty()) {
+                page.linkAfter(leaves.removeLast());
+            }
+            leaves.add(page);
+        }
+        for (int cell = 0; !page.isLeaf() && cell < page.size; cell++) {
+            page.children[cell] = load(tape, leaves);
+        }
+        return page;
     }
 
     private void addWaiting() {

@@ -1,21 +1,29 @@
 package io.freshet.dataflow.state;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The store whose structures are arrays on the Java heap, until a {@link Spiller} moves some. */
 final class HeapStore implements StateStore {
     private final @Nullable HeapStore whole;
     private final @Nullable Spiller spiller;
+    
+    /** All that the whole store has made, in an order that the program decides. */
+    private final List<Tape.Part> parts;
+
     private long bytes;
 
     HeapStore(@Nullable HeapStore whole, @Nullable Spiller spiller) {
         this.whole = whole;
         this.spiller = spiller;
+ this.parts = whole == null ? new ArrayList<>() : whole.parts;
     }
 
     HeapStore(Overflow overflow) {
         this.whole = null;
         this.spiller = new Spiller(this, overflow);
+ this.parts = new ArrayList<>();
     }
 
     @Override
@@ -25,42 +33,42 @@ final class HeapStore implements StateStore {
 
     @Override
     public KeyedTable table(int words) {
-        return new PagedTable(this, words);
+        return kept(new PagedTable(this, words));
     }
 
     @Override
     public RowIndex index() {
-        return new PagedIndex(this);
+        return kept(new PagedIndex(this));
     }
 
     @Override
     public RowIndex joinIndex() {
-        return spiller == null ? index() : new SpillingIndex(this, spiller);
+        return spiller == null ? index() : kept(new SpillingIndex(this, spiller));
     }
 
     @Override
     public Tally tally() {
-        return new Tally(this, spiller);
+        return kept(new Tally(this, spiller));
     }
 
     @Override
     public SortedBag sortedBag() {
-        return spiller == null ? new BTree(this, false) : new SpillingBag(this, spiller);
+        return spiller == null ? kept(new BTree(this, false)) : kept(new SpillingBag(this, spiller));
     }
 
     @Override
     public RankedBag rankedBag() {
-        return new BTree(this, true);
+        return kept(new BTree(this, true));
     }
 
     @Override
     public Blobs blobs() {
-        return new PagedBlobs(this);
+        return kept(new PagedBlobs(this));
     }
 
     @Override
     public WordLists wordLists() {
-        return new PagedWordLists(this);
+        return kept(new PagedWordLists(this));
     }
 
     @Override
@@ -85,6 +93,26 @@ final class HeapStore implements StateStore {
         if (spiller != null) {
             spiller.relieveBetweenPasses();
         }
+    }
+
+    @Override
+    public void keep(Tape.Part part) {
+        parts.add(part);
+    }
+
+    @Override
+    public void save(Tape.Sink sink) {
+        Tape.save(parts, sink);
+    }
+
+    @Override
+    public void load(Tape.Source source) {
+        Tape.load(parts, source);
+    }
+
+    private <T extends Tape.Part> T kept(T structure) {
+        keep(structure);
+        return structure;
     }
 
     /** Records memory that a structure took or, when negative, gave back. */

@@ -3,7 +3,7 @@ package io.freshet.dataflow.state;
 import java.util.Arrays;
 
 /** A record is its length and its bytes. */
-final class PagedBlobs implements Blobs {
+final class PagedBlobs implements Blobs, Tape.Part {
     private final Arena arena;
 
     PagedBlobs(HeapStore store) {
@@ -27,5 +27,10 @@ final class PagedBlobs implements Blobs {
     @Override
     public void remove(int blob) {
         arena.free(blob, Integer.BYTES + arena.getInt(blob, 0));
+    }
+
+    @Override
+    public void transfer(Tape tape) {
+arena.transfer(tape);
     }
 }

@@ -13,7 +13,7 @@ import io.freshet.dataflow.state.RowIndex.KeyChange;
  * <p>Long rows are costly to hash and rarely repeat. So while a key has only ever gained such rows, they are just linked in.
  * They are hashed when it first gets another change, or before there are so many that doing so would hold up a step.
  */
-final class PagedIndex implements RowIndex {
+final class PagedIndex implements RowIndex, Tape.Part {
     private static final int COUNT = 0;
     private static final int NEXT = 8;
     private static final int PREVIOUS = 12;
@@ -143,6 +143,13 @@ final class PagedIndex implements RowIndex {
         link(entry, next(head));
         link(head, entry);
         return entry;
+    }
+
+    @Override
+    public void transfer(Tape tape) {
+arena.transfer(tape);
+heads.transfer(tape);
+followers.transfer(tape);
     }
 
     /** Makes a key's followers findable, and merges those that repeat. */

@@ -4,7 +4,7 @@ import io.freshet.core.Hashing;
 import io.freshet.core.row.RowBuilder;
 
 /** A record is its words, its key's length and its key. */
-final class PagedTable implements KeyedTable {
+final class PagedTable implements KeyedTable, Tape.Part {
     private final Arena arena;
     private final Slots slots;
     private final int lengthAt;
@@ -79,5 +79,11 @@ final class PagedTable implements KeyedTable {
     @Override
     public void appendKey(int entry, RowBuilder out) {
         out.addEncoded(arena.page(entry), Arena.offset(entry) + keyAt, arena.getInt(entry, lengthAt));
+    }
+
+    @Override
+    public void transfer(Tape tape) {
+arena.transfer(tape);
+slots.transfer(tape);
     }
 }

@@ -1,7 +1,7 @@
 package io.freshet.dataflow.state;
 
 /** Linked lists in an arena. */
-final class PagedWordLists implements WordLists {
+final class PagedWordLists implements WordLists, Tape.Part {
     private static final int WORD = 0;
     private static final int NEXT = Long.BYTES;
     private static final int BYTES = NEXT + Integer.BYTES;
@@ -36,5 +36,11 @@ final class PagedWordLists implements WordLists {
             arena.free(list, BYTES);
         }
         return rest;
+    }
+
+    @Override
+    public void transfer(Tape tape) {
+arena.transfer(tape);
+size = tape.word(size);
     }
 }

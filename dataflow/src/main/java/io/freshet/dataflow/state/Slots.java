@@ -130,6 +130,16 @@ final class Slots {
         size = 0;
     }
 
+    void transfer(Tape tape) {
+        size = tape.number(size);
+        int capacity = tape.number(slots.length);
+        if (tape.isLoading()) {
+            store.account((long) Long.BYTES * (capacity - slots.length));
+            slots = new long[capacity];
+        }
+        tape.words(slots, capacity);
+    }
+
     private int locate(int hash, int record) {
         int mask = slots.length - 1;
         int at = hash & mask;

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * A sorted bag that a {@link Spiller} may move to disk. A string's count is the sum of its counts in a tree, in the tree
  * before that one if it is still being written, and on disk. So a change never reads the disk.
  */
-final class SpillingBag implements SortedBag {
+final class SpillingBag implements SortedBag, Tape.Part {
     private static final int CHANGES_BETWEEN_LOOKS = 1024;
 
     /** @param bytes the length of the keys and the counts */
@@ -66,6 +66,22 @@ final class SpillingBag implements SortedBag {
     @Override
     public Cursor cursor() {
         return new CurrentCursor();
+    }
+
+    @Override
+    public void transfer(Tape tape) {
+        spiller.settle(this);
+        top.tree.transfer(tape);
+        if (!tape.flag(onDisk != null)) {
+            return;
+        }
+        if (onDisk == null) {
+            DiskMap map = tape.nextMap();
+            onDisk = new OnDisk(map, map.snapshot(), tape.word(0));
+        } else {
+            tape.keep(onDisk.map);
+            tape.word(onDisk.bytes);
+        }
     }
 
     void clear() {

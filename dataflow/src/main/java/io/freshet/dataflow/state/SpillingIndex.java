@@ -11,7 +11,7 @@ import java.util.List;
  * An index that is hashed while it fits in memory. After that its keys move, a few at a time, into a bag in which each row
  * comes after its key's hash. All the rows of a key are in one of the two.
  */
-final class SpillingIndex implements RowIndex, Spiller.Hashed {
+final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
     /** So many take about 10 ms to move. */
     private static final int ROWS_MOVED_AT_ONCE = 16_384;
 
@@ -157,6 +157,13 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed {
                     (hash, row, offset, length, count) -> bag.add(encode(entry, hash, row, offset, length), count));
             more = !hashed.isEmpty() && spiller.isUrgent();
         }
+    }
+
+    @Override
+    public void transfer(Tape tape) {
+moving = tape.flag(moving);
+hashed.transfer(tape);
+bag.transfer(tape);
     }
 
     private Search spareSearch() {

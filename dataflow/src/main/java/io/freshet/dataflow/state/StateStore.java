@@ -47,4 +47,13 @@ public interface StateStore {
 
     /** Like {@link #relieve}, while no operator is at work, which lets it do more. */
     void relieveBetweenPasses();
+
+    /** Has an operator's own fields saved and loaded with the structures. Any that outlasts a step needs this. */
+    void keep(Tape.Part part);
+
+    /** Saves the whole store, between steps. */
+    void save(Tape.Sink sink);
+
+    /** Loads what a store of the same program saved, before any step. */
+    void load(Tape.Source source);
 }

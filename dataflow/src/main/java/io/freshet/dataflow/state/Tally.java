@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Sums the counts of equal rows during a step, and then gives out those that didn't cancel: oldest first, unless there were
  * too many for the memory.
  */
-public final class Tally implements Spiller.Hashed {
+public final class Tally implements Spiller.Hashed, Tape.Part {
     private static final int COUNT = 0;
     private static final int LISTED = 1;
     private static final int KEPT_CAPACITY = 1 << 14;
@@ -124,6 +124,11 @@ public final class Tally implements Spiller.Hashed {
         taking = null;
         moved = false;
         return 0;
+    }
+
+    @Override
+    public void transfer(Tape tape) {
+Check.that(isEmpty(), "a tally outlasts its step");
     }
 
     private void move() {

@@ -124,6 +124,20 @@ final class TreePage {
         }
     }
 
+    /** Saves this page, and then those below it in order. */
+    void save(Tape tape) {
+        tape.flag(leaf);
+        transferCells(tape);
+        for (int cell = 0; !leaf && cell < size; cell++) {
+            children[cell].save(tape);
+        }
+    }
+
+    void transferCells(Tape tape) {
+        size = tape.number(size);
+        tape.words(cells, size * WORDS);
+    }
+
     void unlink() {
         if (previous != null) {
             previous.next = next;

@@ -1,5 +1,10 @@
 package io.freshet.e2e.differential;
 
+import java.util.Deque;
+import io.freshet.core.storage.DiskMap;
+import java.nio.ByteBuffer;
+import io.freshet.dataflow.state.Tape;
+import java.util.ArrayDeque;
 import io.freshet.core.SqlException;
 import io.freshet.core.row.RowBatch;
 import io.freshet.dataflow.Dataflow;
@@ -37,7 +42,8 @@ final class Engine {
     record Change(TableDef table, long diff, List<Datum> row) {}
 
     private final Dataflow dataflow;
-    private final List<RangeDataflow> ranges;
+    private final Limits limits;
+ private List<RangeDataflow> ranges;
     private final Map<Long, Bag> rows = new HashMap<>();
     private final Map<Long, Bag> errors = new HashMap<>();
     private Bindings bindings = Bindings.NONE;
@@ -47,7 +53,8 @@ final class Engine {
     }
 
     Engine(List<ViewDef> views, Catalog catalog, int rangeCount, Map<Long, Long> tableRows, Limits limits) {
-        dataflow = Dataflow.compile(views, catalog.views(), rangeCount, tableRows);
+        this.limits = limits;
+ dataflow = Dataflow.compile(views, catalog.views(), rangeCount, tableRows);
         ranges = IntStream.range(0, rangeCount)
                 .mapToObj(i -> dataflow.open(i, limits))
                 .toList();
@@ -106,6 +113,42 @@ final class Engine {
                     errors.get(delta.viewId()).add(delta.errors());
                 }
             }
+        }
+    }
+
+    /** Goes on from a checkpoint of each range, between steps. */
+    void restart() {
+        List<RangeDataflow> old = ranges;
+        ranges = IntStream.range(0, old.size())
+                .mapToObj(i -> {
+                    Saved saved = new Saved(new ArrayDeque<>(), new ArrayDeque<>());
+                    old.get(i).save(saved);
+                    RangeDataflow fresh = dataflow.open(i, limits);
+                    fresh.load(saved);
+                    return fresh;
+                })
+                .toList();
+    }
+
+    private record Saved(Deque<ByteBuffer> blocks, Deque<DiskMap> maps) implements Tape.Sink, Tape.Source {
+        @Override
+        public void write(ByteBuffer block) {
+            blocks.add(ByteBuffer.allocate(block.remaining()).put(block).flip());
+        }
+
+        @Override
+        public void keep(DiskMap map) {
+            maps.add(map.copy());
+        }
+
+        @Override
+        public ByteBuffer read() {
+            return blocks.remove();
+        }
+
+        @Override
+        public DiskMap nextMap() {
+            return maps.remove();
         }
     }
 

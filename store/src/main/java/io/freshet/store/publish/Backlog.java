@@ -57,6 +57,12 @@ final class Backlog {
         }
     }
 
+    /** Starts at this version without a fill. */
+    void startAt(long version) {
+        base = version;
+        head = version;
+    }
+
     /** Forgets what no view needs, given that none is older than this version. */
     void trim(long version) {
         if (version >= base) {

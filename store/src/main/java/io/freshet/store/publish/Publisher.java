@@ -1,5 +1,10 @@
 package io.freshet.store.publish;
 
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.HashMap;
+import io.freshet.store.rows.RowDigest;
+import java.util.function.Consumer;
 import io.freshet.core.Check;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
@@ -18,6 +23,13 @@ public final class Publisher {
     private final StepAssembler assembler;
     private final Timer ticker;
     private final Timer watch;
+    
+    /** What each view's rows add up to, as of the last step. */
+    private final Map<Long, RowDigest> computed = new HashMap<>();
+
+    private boolean resumes;
+    private long digestsWantedAt;
+    private Consumer<Map<Long, RowDigest>> digestsWantedBy = _ -> {};
     private boolean wasFull;
     private boolean closed;
 
@@ -39,12 +51,29 @@ public final class Publisher {
                     .mapToLong(ViewRef::id)
                     .toArray();
             if (ids.length > 0) {
-                shards.add(new ShardPublisher(env, run, shard, config.storeVoters(shard), ids, this::watchRoom));
+                shards.add(new ShardPublisher(env, run, shard, config.storeVoters(shard), ids, computed, this::watchRoom));
             }
         }
         this.watch = env.onMembership(() -> leaveOldHomes(views));
         this.assembler = new StepAssembler(env, ranges, this::publish);
         this.ticker = env.every(TakeoverPolicy.TICK, () -> shards.forEach(ShardPublisher::tick));
+    }
+
+    /**
+     * Makes this a run that goes on from a checkpoint, before anything is offered. Its first step has no rows, and
+     * replaces nothing: a view that is older than that step needs another run.
+     *
+     * @param digests what {@link #whenComputed} gave at the checkpoint's moment
+     */
+    public void resume(Map<Long, RowDigest> digests) {
+        resumes = true;
+        computed.putAll(digests);
+    }
+
+    /** Calls back with the views' digests when every range has delivered the step to this version. It replaces any earlier call. */
+    public void whenComputed(long version, Consumer<Map<Long, RowDigest>> callback) {
+        digestsWantedAt = version;
+        digestsWantedBy = callback;
     }
 
     /** Takes a range's next piece. Each range's pieces come in order, but one range may be steps ahead of another. */
@@ -135,7 +164,15 @@ public final class Publisher {
     }
 
     private void publish(ComputedStep step) {
-        shards.forEach(shard -> shard.add(step));
+        step.digests().forEach((view, digest) -> computed.merge(view, digest, RowDigest::plus));
+        if (resumes && step.isFill()) {
+            shards.forEach(shard -> shard.resume(step));
+        } else {
+            shards.forEach(shard -> shard.add(step));
+        }
+        if (step.to().seq() == digestsWantedAt) {
+            digestsWantedBy.accept(new TreeMap<>(computed));
+        }
         watchRoom();
     }
 

@@ -1,5 +1,7 @@
 package io.freshet.store.publish;
 
+import java.util.Map;
+import io.freshet.store.rows.RowDigest;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Stage;
@@ -30,7 +32,7 @@ final class ShardPublisher implements LeaderLink.Listener<Publishing.Reply> {
     private final Runnable onTrimmed;
     private final Standings standings;
     private final Backlog backlog = new Backlog();
-    private final TakeoverCheck check = new TakeoverCheck(backlog);
+    private final TakeoverCheck check;
     private final TakeoverPolicy policy;
     private final LeaderLink<Publishing.Request, Publishing.Reply> link;
     private @Nullable Tenure tenure;
@@ -44,7 +46,8 @@ final class ShardPublisher implements LeaderLink.Listener<Publishing.Reply> {
 
     private long lastSentTick;
 
-    ShardPublisher(Env env, long run, int shard, List<String> voters, long[] views, Runnable onTrimmed) {
+    ShardPublisher(Env env, long run, int shard, List<String> voters, long[] views, Map<Long, RowDigest> computed, Runnable onTrimmed) {
+ this.check = new TakeoverCheck(backlog, computed);
         this.env = env;
         this.applyTimes = Stage.APPLY.recorder(env);
         this.run = run;
@@ -65,9 +68,15 @@ final class ShardPublisher implements LeaderLink.Listener<Publishing.Reply> {
         }
         ComputedStep step = whole.only(standings.views()::contains);
         backlog.add(step, policy.now());
-        check.add(step);
+        
         compareContents();
         queue(step);
+        advance();
+    }
+
+    /** Takes the first step of a run that has no fill. */
+    void resume(ComputedStep first) {
+        backlog.startAt(first.to().seq());
         advance();
     }
 

@@ -18,18 +18,14 @@ final class TakeoverCheck {
     private final Backlog backlog;
 
     /** What the run has computed, as of the backlog's head. */
-    private final Map<Long, RowDigest> computed = new HashMap<>();
+    private final Map<Long, RowDigest> computed;
 
     private final Map<Long, Held> unchecked = new LinkedHashMap<>();
 
-    TakeoverCheck(Backlog backlog) {
-        this.backlog = backlog;
-    }
-
-    /** The step has been added to the backlog. */
-    void add(ComputedStep step) {
-        step.digests().forEach((view, digest) -> computed.merge(view, digest, RowDigest::plus));
-    }
+    TakeoverCheck(Backlog backlog, Map<Long, RowDigest> computed) {
+ this.backlog = backlog;
+ this.computed = computed;
+}
 
     /** Which rows a failing view has, and which errors, may depend on the plan. Nobody is shown them. */
     void expect(Result.Granted grant, LongPredicate isComputed) {

@@ -24,8 +24,8 @@ public final class Exchange {
         /** The links are all up, rows have arrived, or there is room to send again. */
         void onProgress();
 
-        /** Range 0 has released the next steps, while the run did or did not hold its leases. */
-        void onSteps(List<Moment> moments, boolean leased);
+        /** Range 0 has released the next steps, while the run did or did not hold its leases. A checkpoint may be due after the last. */
+        void onSteps(List<Moment> moments, boolean leased, boolean saves);
 
         /** This is range 0, and one of its branches has computed this. */
         void onOutput(int branch, RangeOutput piece);
@@ -90,9 +90,9 @@ public final class Exchange {
     }
 
     /** Tells this range and those below it of the next steps. Range 0 starts it. */
-    public void releaseSteps(List<Moment> moments, boolean leased) {
-        children.forEach(child -> peers.send(child, new Message.Steps(moments, leased)));
-        listener.onSteps(moments, leased);
+    public void releaseSteps(List<Moment> moments, boolean leased, boolean saves) {
+        children.forEach(child -> peers.send(child, new Message.Steps(moments, leased, saves)));
+        listener.onSteps(moments, leased, saves);
     }
 
     public boolean canSendOutput() {
@@ -131,7 +131,7 @@ public final class Exchange {
         @Override
         public void onMessage(int range, Message message) {
             switch (message) {
-                case Message.Steps steps -> releaseSteps(steps.moments(), steps.leased());
+                case Message.Steps steps -> releaseSteps(steps.moments(), steps.leased(), steps.saves());
                 case Message.Output output -> collect(1 + children.indexOf(range), output.piece());
                 case Message.Hop hop -> {
                     if (shuffle.receive(range, hop)) {

@@ -14,9 +14,9 @@ sealed interface Message {
     @Tag(1)
     record Hello(int range, Routing routing) implements Message {}
 
-    /** From a parent: the steps that range 0 has released, and whether the run then held its leases. */
+    /** From a parent: the steps that range 0 has released, whether the run then held its leases, and whether to save after the last. */
     @Tag(2)
-    record Steps(List<Moment> moments, boolean leased) implements Message {}
+ record Steps(List<Moment> moments, boolean leased, boolean saves) implements Message {}
 
     /**
      * One hop of one stage. It is sent even when empty, since that is how the receiver knows to go on.

@@ -1,0 +1,82 @@
+package io.freshet.controller.placement;
+
+import java.util.Map;
+import java.util.HashSet;
+import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.Set;
+import java.util.Comparator;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import io.freshet.core.Moment;
+import io.freshet.controller.moments.MomentLog;
+import java.util.Optional;
+/** The checkpoints that workers say they have, and which of them a group could go on from. */
+public final class SavedRuns {
+    /** The newest may turn out to be damaged, or ahead of what the stores have. */
+    private static final int KEPT = 2;
+
+    private final MomentLog moments;
+    private final Map<WorkerId, List<SavedRange>> byWorker = new LinkedHashMap<>();
+
+    /** Each is tried once in a term, so that one that never works can't keep a group from being rebuilt. */
+    private final Set<SavedRange.Id> tried = new HashSet<>();
+
+    /** Those that every one of their workers has, by group and newest first. */
+    private Map<Long, List<SavedRange>> whole = Map.of();
+
+    public SavedRuns(MomentLog moments) {
+        this.moments = moments;
+    }
+
+    /** Files all that a worker has. */
+    public void heard(WorkerId worker, List<SavedRange> saved) {
+        byWorker.keySet().removeIf(known -> known.name().equals(worker.name()));
+        byWorker.put(worker, saved);
+        Map<SavedRange.Id, List<SavedRange>> ranges = byWorker.values().stream()
+                .flatMap(List::stream)
+                .collect(Collectors.groupingBy(SavedRange::id, LinkedHashMap::new, Collectors.toList()));
+        tried.retainAll(ranges.keySet());
+        whole = ranges.values().stream()
+                .filter(all -> all.size() == all.getFirst().run().workers().size())
+                .map(List::getFirst)
+                .sorted(Comparator.comparingLong(each -> -each.moment().seq()))
+                .collect(Collectors.groupingBy(each -> each.run().group()));
+    }
+
+    /** A run that goes on from the group's newest checkpoint whose workers are all live, if it has one left to try. */
+    Optional<Run> resume(Group group, List<WorkerId> live, RandomGenerator random) {
+        for (SavedRange saved : whole.getOrDefault(group.id(), List.of())) {
+            List<WorkerId> lives = saved.run().workerNames().stream()
+                    .flatMap(name -> live.stream().filter(worker -> worker.name().equals(name) && byWorker.containsKey(worker)))
+                    .toList();
+            if (lives.size() == saved.run().workers().size()
+                    && isInLog(saved.moment())
+                    && saved.run().views().containsAll(group.views())
+                    && tried.add(saved.id())) {
+                return Optional.of(saved.run().resumedAt(saved.moment(), random.nextLong(1, Long.MAX_VALUE), lives));
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** What the worker should delete, because its group has gone, or it is too old. */
+    public List<SavedRange.Id> useless(WorkerId worker, Set<Long> groups) {
+        return byWorker.getOrDefault(worker, List.of()).stream()
+                .filter(saved -> !groups.contains(saved.run().group()) || !moments.keepsAfter(saved.moment().seq()) || isOutdone(saved))
+                .map(SavedRange::id)
+                .toList();
+    }
+
+    private boolean isOutdone(SavedRange saved) {
+        List<SavedRange> newestFirst = whole.getOrDefault(saved.run().group(), List.of());
+        return newestFirst.size() >= KEPT && saved.moment().seq() < newestFirst.get(KEPT - 1).moment().seq();
+    }
+
+    private boolean isInLog(Moment moment) {
+        List<Moment> since = moments.after(moment.seq() - 1);
+        return !since.isEmpty()
+                && since.getFirst().frontier().hasAll(moment.frontier().sources())
+                && since.getFirst().restrict(moment.frontier().sources()).equals(moment);
+    }
+}

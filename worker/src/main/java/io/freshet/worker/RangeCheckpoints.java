@@ -1,0 +1,111 @@
+package io.freshet.worker;
+
+import io.freshet.worker.checkpoint.Checkpoints;
+import java.util.Map;
+import io.freshet.plan.ViewDef;
+import io.freshet.core.codec.Codec;
+import io.freshet.store.rows.RowDigest;
+import java.util.List;
+import io.freshet.controller.placement.SavedRange;
+import io.freshet.dataflow.RangeDataflow;
+import org.slf4j.Logger;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.disk.DiskException;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import io.freshet.core.SqlException;
+import org.slf4j.LoggerFactory;
+import io.freshet.controller.placement.Run;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
+import io.freshet.worker.checkpoint.Manifest;
+import io.freshet.core.Hashing;
+import io.freshet.core.Moment;
+import io.freshet.controller.protocol.PackedViews;
+import io.freshet.controller.protocol.Work;
+import io.freshet.plan.Plan;
+import java.util.Optional;
+/** One range's use of checkpoints: the one that it may start from, and those that it takes. */
+final class RangeCheckpoints {
+    private static final Logger LOG = LoggerFactory.getLogger(RangeCheckpoints.class);
+
+    /** Other nodes may share the disk, and their logs can't wait. */
+    private static final long DISK_RESERVE_BYTES = 2L << 30;
+
+
+    private final Env env;
+    private final Checkpoints checkpoints;
+    private final Run run;
+    private final PackedViews definitions;
+    private final @Nullable Manifest manifest;
+
+    /** A checkpoint that a run was to go on from can't be used. */
+    static final class Unusable extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        Unusable(String reason) {
+            super("its checkpoint can't be used: " + reason);
+        }
+    }
+
+    RangeCheckpoints(Env env, Checkpoints checkpoints, Work.Build build) {
+        this.env = env;
+        this.checkpoints = checkpoints;
+        this.run = build.run();
+        this.manifest = checkpointOf(run).map(id -> checkpoints.find(id).orElseThrow(() -> new Unusable("it is gone"))).orElse(null);
+        this.definitions = manifest == null ? build.definitions() : manifest.definitions();
+        if (manifest != null && !plans(definitions).containsAll(plans(build.definitions()))) {
+            throw new Unusable("its views have been planned again");
+        }
+    }
+
+    static Optional<SavedRange.Id> checkpointOf(Run run) {
+        return Optional.ofNullable(run.resumes()).map(earlier -> new SavedRange.Id(earlier, run.start().seq()));
+    }
+
+    /** What to compile. A checkpoint fits only the dataflow that it was taken of, with any views that have gone since. */
+    List<ViewDef> definitions() {
+        return definitions.unpack();
+    }
+
+    /** Loads the checkpoint, if there is one, once {@code claim} has allowed its memory. */
+    void load(RangeDataflow dataflow, LongConsumer claim) {
+        if (manifest != null) {
+            try {
+                claim.accept(manifest.state().heapBytes());
+                checkpoints.read(manifest, dataflow);
+            } catch (RuntimeException e) {
+                throw new Unusable(String.valueOf(e.getMessage()));
+            }
+        }
+    }
+
+    Optional<Map<Long, RowDigest>> digests() {
+        return Optional.ofNullable(manifest).map(Manifest::digests);
+    }
+
+    /**
+     * Saves the state after the step to this moment. A failure costs only the checkpoint.
+     *
+     * @param goOn called on the loop when the state may change again
+     */
+    void save(RangeDataflow dataflow, Moment moment, Map<Long, RowDigest> digests, Runnable goOn) {
+        SavedRange saved = new SavedRange(run, moment);
+        env.offload(() -> {
+            try {
+                if (env.disk().freeBytes() > dataflow.stateBytes() + DISK_RESERVE_BYTES) {
+                    checkpoints.finish(new Manifest(saved, definitions, checkpoints.write(saved.id(), dataflow), digests));
+                }
+            } catch (DiskException | SqlException e) {
+                LOG.warn("Run {} goes on without a checkpoint: {}", run.id(), e.getMessage());
+                checkpoints.discard(saved.id());
+            }
+        }, goOn);
+    }
+
+    private static Set<List<Long>> plans(PackedViews views) {
+        return views.unpack().stream()
+                .map(view -> List.of(view.id(), Hashing.hash(Codec.of(Plan.class).encode(view.plan()))))
+                .collect(Collectors.toSet());
+    }
+}

@@ -1,0 +1,160 @@
+package io.freshet.worker.checkpoint;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.Map;
+import io.freshet.dataflow.state.Tape;
+import io.freshet.core.codec.Codec;
+import io.freshet.runtime.ThisBuild;
+import java.util.List;
+import io.freshet.controller.placement.SavedRange;
+import java.util.LinkedHashMap;
+import io.freshet.dataflow.RangeDataflow;
+import org.slf4j.Logger;
+import io.freshet.runtime.disk.DiskException;
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import io.freshet.core.storage.DiskMap;
+import java.util.Comparator;
+import org.slf4j.LoggerFactory;
+import io.freshet.runtime.disk.Disk;
+import java.util.Optional;
+/** All of a worker's checkpoints. */
+public final class Checkpoints {
+    private static final Logger LOG = LoggerFactory.getLogger(Checkpoints.class);
+    private static final String FOLDER = "checkpoints";
+    private static final String MANIFEST = "manifest";
+    private static final String PAGES = "pages";
+    private static final Codec<Manifest> MANIFESTS = Codec.of(Manifest.class);
+
+    /** Of one run. The controller discards sooner, but it may be away. */
+    private static final int MOST_KEPT = 2;
+
+    private final Disk disk;
+    private final Map<SavedRange.Id, Manifest> finished = new LinkedHashMap<>();
+    private long version;
+
+    /** Reads what the folder has, and deletes whatever is unfinished, damaged or another build's. */
+    public Checkpoints(Disk disk) {
+        this.disk = disk;
+        List<String> files = disk.list(FOLDER).stream().map(name -> FOLDER + "/" + name).toList();
+        files.stream().filter(path -> path.endsWith(MANIFEST)).forEach(this::readManifest);
+        files.stream()
+                .filter(path -> finished.keySet().stream().noneMatch(id -> path.startsWith(prefix(id))))
+                .forEach(disk::delete);
+    }
+
+    /** Rises whenever {@link #all} changes. */
+    public synchronized long version() {
+        return version;
+    }
+
+    public synchronized List<SavedRange> all() {
+        return finished.values().stream().map(Manifest::saved).toList();
+    }
+
+    public synchronized Optional<Manifest> find(SavedRange.Id id) {
+        return Optional.ofNullable(finished.get(id));
+    }
+
+    /** Writes a range's state, which must stand still meanwhile. Then {@link #finish} or {@link #discard} it. */
+    public Manifest.State write(SavedRange.Id id, RangeDataflow dataflow) {
+        List<List<DiskMap.SavedFile>> maps = new ArrayList<>();
+        try (BlockFile pages = new BlockFile(disk, prefix(id) + PAGES)) {
+            dataflow.save(new Tape.Sink() {
+                @Override
+                public void write(ByteBuffer block) {
+                    pages.write(block);
+                }
+
+                @Override
+                public void keep(DiskMap map) {
+                    maps.add(disk.saveMap(map, mapPrefix(id, maps.size())));
+                }
+            });
+        }
+        return new Manifest.State(dataflow.stateBytes(), maps);
+    }
+
+    /** Makes a checkpoint count, and discards its run's oldest. */
+    public void finish(Manifest manifest) {
+        SavedRange.Id id = manifest.saved().id();
+        try (BlockFile file = new BlockFile(disk, prefix(id) + MANIFEST)) {
+            file.write(ByteBuffer.wrap(ThisBuild.ID.getBytes(UTF_8)));
+            file.write(ByteBuffer.wrap(MANIFESTS.encode(manifest)));
+        }
+        add(manifest).forEach(this::discard);
+    }
+
+    /** Loads a checkpoint into a new range, or throws. */
+    public void read(Manifest manifest, RangeDataflow dataflow) {
+        SavedRange.Id id = manifest.saved().id();
+        try (BlockFile pages = new BlockFile(disk, prefix(id) + PAGES)) {
+            dataflow.load(new Tape.Source() {
+                private int maps;
+
+                @Override
+                public ByteBuffer read() {
+                    return pages.read();
+                }
+
+                @Override
+                public DiskMap nextMap() {
+                    DiskMap map = disk.openMap(mapPrefix(id, maps), manifest.state().maps().get(maps));
+                    if (map == null) {
+                        throw new DiskException(mapPrefix(id, maps) + " is damaged or missing", null);
+                    }
+                    maps++;
+                    return map;
+                }
+            });
+        }
+    }
+
+    private synchronized void forget(SavedRange.Id id) {
+        if (finished.remove(id) != null) {
+            version++;
+        }
+    }
+
+    /** Deletes a checkpoint, finished or not, as far as the disk allows. The next start clears what is left. */
+    public void discard(SavedRange.Id id) {
+        forget(id);
+        try {
+            disk.delete(prefix(id) + MANIFEST);
+            disk.list(FOLDER).stream().map(name -> FOLDER + "/" + name).filter(path -> path.startsWith(prefix(id))).forEach(disk::delete);
+        } catch (DiskException e) {
+            LOG.warn("A checkpoint could not be deleted: {}", e.getMessage());
+        }
+    }
+
+    /** Returns those of the same run that there is no more room for. */
+    private synchronized List<SavedRange.Id> add(Manifest manifest) {
+        SavedRange.Id added = manifest.saved().id();
+        finished.put(added, manifest);
+        version++;
+        return finished.keySet().stream()
+                .filter(id -> id.run() == added.run())
+                .sorted(Comparator.comparingLong(id -> -id.seq()))
+                .skip(MOST_KEPT)
+                .toList();
+    }
+
+    private void readManifest(String path) {
+        try (BlockFile file = new BlockFile(disk, path)) {
+            if (new String(file.read().array(), UTF_8).equals(ThisBuild.ID)) {
+                Manifest manifest = MANIFESTS.decode(file.read().array());
+                finished.put(manifest.saved().id(), manifest);
+            }
+        } catch (DiskException e) {
+            LOG.info("Dropping a checkpoint: {}", e.getMessage());
+        }
+    }
+
+    private static String prefix(SavedRange.Id id) {
+        return FOLDER + "/" + id.run() + "-" + id.seq() + ".";
+    }
+
+    private static String mapPrefix(SavedRange.Id id, int map) {
+        return prefix(id) + "map-" + map + ".";
+    }
+}

@@ -1,0 +1,22 @@
+package io.freshet.worker.checkpoint;
+
+import java.util.Map;
+import io.freshet.store.rows.RowDigest;
+import java.util.List;
+import io.freshet.controller.placement.SavedRange;
+import io.freshet.controller.protocol.PackedViews;
+import io.freshet.core.storage.DiskMap;
+/**
+ * What a checkpoint is of. It is written last, so a checkpoint without one was never finished.
+ *
+ * @param definitions those that its dataflow was compiled from, some of which may have been dropped since
+ * @param digests of the whole run's views; only range 0 has them
+ */
+public record Manifest(SavedRange saved, PackedViews definitions, State state, Map<Long, RowDigest> digests) {
+    /**
+     * What {@link Checkpoints#write} has made.
+     *
+     * @param heapBytes the memory that loading it takes
+     */
+    public record State(long heapBytes, List<List<DiskMap.SavedFile>> maps) {}
+}
