@@ -94,7 +94,10 @@ final class RangeCheckpoints {
         env.offload(() -> {
             try {
                 if (env.disk().freeBytes() > dataflow.stateBytes() + DISK_RESERVE_BYTES) {
-                    checkpoints.finish(new Manifest(saved, definitions, checkpoints.write(saved.id(), dataflow), digests));
+                    long began = env.nanoTime();
+Manifest.State state = checkpoints.write(saved.id(), dataflow);
+checkpoints.finish(new Manifest(saved, definitions, state, digests));
+LOG.info("Run {} saved {} MB of state at {} in {} ms", run.id(), state.heapBytes() >> 20, moment.frontier(), (env.nanoTime() - began) / 1_000_000);
                 }
             } catch (DiskException | SqlException e) {
                 LOG.warn("Run {} goes on without a checkpoint: {}", run.id(), e.getMessage());
