@@ -1,11 +1,10 @@
 package io.freshet.controller;
 
-import io.freshet.controller.placement.SavedRange;
-import java.util.stream.Collectors;
-import io.freshet.controller.placement.SavedRuns;
 import io.freshet.controller.placement.Group;
 import io.freshet.controller.placement.RangeReport;
 import io.freshet.controller.placement.Run;
+import io.freshet.controller.placement.SavedRange;
+import io.freshet.controller.placement.SavedRuns;
 import io.freshet.controller.placement.Succession;
 import io.freshet.controller.placement.WorkerId;
 import io.freshet.controller.placement.Workers;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's sessions with the workers: it files their reports, and tells each its share of the placement. */
@@ -29,14 +29,14 @@ final class Dispatcher {
 
     private final Workers workers;
     private final Succession succession;
- private final SavedRuns saved;
+    private final SavedRuns saved;
     private final LongSupplier epoch;
     private final Set<Session> sessions = new LinkedHashSet<>();
     /** The definitions that one round of orders needs, by the views of a run. */
     private final Map<List<Long>, PackedViews> packed = new HashMap<>();
 
     Dispatcher(Workers workers, Succession succession, SavedRuns saved, LongSupplier epoch) {
- this.saved = saved;
+        this.saved = saved;
         this.succession = succession;
         this.epoch = epoch;
         this.workers = workers;
@@ -64,9 +64,12 @@ final class Dispatcher {
             }
         }
         Set<Long> groupIds = groups.stream().map(Group::id).collect(Collectors.toSet());
- for (Session session : sessions) {
+        for (Session session : sessions) {
             if (session.worker != null && session.link.isWritable()) {
-                session.order(duties.getOrDefault(session.worker, List.of()), saved.useless(session.worker, groupIds), catalog);
+                session.order(
+                        duties.getOrDefault(session.worker, List.of()),
+                        saved.useless(session.worker, groupIds),
+                        catalog);
             }
         }
         packed.clear();
@@ -92,7 +95,7 @@ final class Dispatcher {
         private final Set<Long> built = new HashSet<>();
         private @Nullable WorkerId worker;
         private @Nullable List<Work.Standing> ordered;
- private List<SavedRange.Id> discarded = List.of();
+        private List<SavedRange.Id> discarded = List.of();
 
         Session(Link<Work.Orders> link) {
             this.link = link;
@@ -105,9 +108,9 @@ final class Dispatcher {
             }
             worker = report.worker();
             workers.heard(worker, report.rangeLimitBytes(), report.ranges(), report.loads());
- if (report.saved() != null) {
- saved.heard(worker, report.saved());
-}
+            if (report.saved() != null) {
+                saved.heard(worker, report.saved());
+            }
         }
 
         @Override
@@ -132,7 +135,7 @@ final class Dispatcher {
             built.clear();
             standings.forEach(standing -> built.add(standing.run()));
             ordered = standings;
- discarded = useless;
+            discarded = useless;
             link.send(new Work.Orders(epoch.getAsLong(), builds, standings, useless));
         }
     }

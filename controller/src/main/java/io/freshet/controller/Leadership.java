@@ -115,7 +115,8 @@ final class Leadership {
                 Cadence.of(env.config()).grace());
         sizes = new TableSizes(env, probes);
         planner = new Planner(state.moments(), 1 + standbys, env.random());
-        dispatcher = new Dispatcher(workers, succession, planner.saved(), () -> env.config().epoch());
+        dispatcher = new Dispatcher(
+                workers, succession, planner.saved(), () -> env.config().epoch());
         watchers = new Watchers(env, state, finder, tick);
         stores = new StoreAdmin(env, this::confirmLastSeq);
         admissions = new Admissions(
@@ -322,7 +323,8 @@ final class Leadership {
                             run.group(),
                             run.views().size(),
                             run.start().frontier(),
-                            run.workerNames(), run.resumes() == null ? "" : ", from a checkpoint"));
+                            run.workerNames(),
+                            run.resumes() == null ? "" : ", from a checkpoint"));
             placing = true;
             propose(new Command.Place(change), _ -> {});
         }

@@ -68,7 +68,7 @@ final class Circuit {
     Circuit(Program program, KeyRange here, Workspace workspace, Evictions evictions) {
         this.here = here;
         this.workspace = workspace;
- this.clock = new ClockOperator(workspace.store());
+        this.clock = new ClockOperator(workspace.store());
         this.stages = Stream.generate(() -> new Stage(new ArrayList<>(), new ArrayList<>(), new Outbox(here.count())))
                 .limit(program.stages())
                 .toList();
@@ -160,7 +160,8 @@ final class Circuit {
         Columns columns = new Columns(step.read(), step.live(), node.width());
         return switch (node.op()) {
             case Op.Source _, Op.Union _ -> new Relay();
-            case Op.Constant constant -> here.contains(NO_KEY) ? new ConstantOperator(constant, workspace.store()) : new Relay();
+            case Op.Constant constant ->
+                here.contains(NO_KEY) ? new ConstantOperator(constant, workspace.store()) : new Relay();
             case Op.Filter filter -> new FilterOperator(filter, columns, workspace);
             case Op.Project project -> new ProjectOperator(project, columns);
             case Op.Lookup lookup -> new LookupOperator(lookup, columns, workspace);

@@ -1,9 +1,9 @@
 package io.freshet.dataflow;
 
-import io.freshet.dataflow.state.Tape;
 import io.freshet.core.Check;
 import io.freshet.dataflow.graph.Op;
 import io.freshet.dataflow.operator.Operator;
+import io.freshet.dataflow.state.Tape;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

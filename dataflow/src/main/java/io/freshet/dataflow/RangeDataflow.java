@@ -1,7 +1,7 @@
 package io.freshet.dataflow;
 
-import io.freshet.dataflow.state.Tape;
 import io.freshet.core.row.RowBatch;
+import io.freshet.dataflow.state.Tape;
 import java.util.List;
 
 /**

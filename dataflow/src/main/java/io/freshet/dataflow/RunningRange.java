@@ -1,6 +1,5 @@
 package io.freshet.dataflow;
 
-import io.freshet.dataflow.state.Tape;
 import io.freshet.core.Check;
 import io.freshet.core.KeyRange;
 import io.freshet.core.SqlException;
@@ -16,6 +15,7 @@ import io.freshet.dataflow.operator.Results;
 import io.freshet.dataflow.operator.Workspace;
 import io.freshet.dataflow.optimize.Program;
 import io.freshet.dataflow.state.StateStore;
+import io.freshet.dataflow.state.Tape;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -49,7 +49,7 @@ final class RunningRange implements RangeDataflow {
         this.results = new Results(store, viewIds.size());
         this.evictions = new Evictions(new Profiler(program, viewIds), viewIds.size(), here.count(), limits.joinRows());
         this.circuit = new Circuit(program, here, new Workspace(store, results, this::checkpoint), evictions);
- store.keep(evictions::transfer);
+        store.keep(evictions::transfer);
     }
 
     @Override

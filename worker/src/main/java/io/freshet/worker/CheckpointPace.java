@@ -1,9 +1,10 @@
 package io.freshet.worker;
 
+import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.Role;
 import java.time.Duration;
-import io.freshet.runtime.Env;
+
 /**
  * Decides when a run takes a checkpoint. Going on from one costs about the processor time that the run has used since,
  * so one is due when that has grown to many times the pause of the last.
@@ -29,8 +30,10 @@ final class CheckpointPace {
 
     CheckpointPace(Env env, boolean resumed) {
         this.env = env;
-        this.intervalNanos = env.config().get(ClusterSetting.WORKER_CHECKPOINT_INTERVAL).toNanos();
-        this.hasStandbys = env.config().get(ClusterSetting.STANDBYS) > 0 && env.config().names(Role.WORKER).size() > 1;
+        this.intervalNanos =
+                env.config().get(ClusterSetting.WORKER_CHECKPOINT_INTERVAL).toNanos();
+        this.hasStandbys = env.config().get(ClusterSetting.STANDBYS) > 0
+                && env.config().names(Role.WORKER).size() > 1;
         this.rowsUntilWorthIt = resumed ? 0 : env.config().get(ClusterSetting.WORKER_CHECKPOINT_ROWS);
         this.dueNanos = env.nanoTime();
     }
@@ -41,7 +44,10 @@ final class CheckpointPace {
 
     /** Looks at the clocks, which is too dear for every step. */
     void review() {
-        due = intervalNanos > 0 && !underWay && rowsUntilWorthIt <= 0 && (env.nanoTime() - dueNanos >= 0 || env.cpuNanos() >= dueCpuNanos);
+        due = intervalNanos > 0
+                && !underWay
+                && rowsUntilWorthIt <= 0
+                && (env.nanoTime() - dueNanos >= 0 || env.cpuNanos() >= dueCpuNanos);
     }
 
     /** Whether to save after the step that is being released. If so, {@link #paused} and {@link #wentOn} follow. */
@@ -62,6 +68,7 @@ final class CheckpointPace {
         long pause = env.nanoTime() - pausedNanos;
         underWay = false;
         dueNanos = env.nanoTime() + intervalNanos;
-        dueCpuNanos = env.cpuNanos() + Math.max(LEAST_WORK_NANOS, pause * (hasStandbys ? STANDBY_WORK_PER_PAUSE : HOLDER_WORK_PER_PAUSE));
+        dueCpuNanos = env.cpuNanos()
+                + Math.max(LEAST_WORK_NANOS, pause * (hasStandbys ? STANDBY_WORK_PER_PAUSE : HOLDER_WORK_PER_PAUSE));
     }
 }

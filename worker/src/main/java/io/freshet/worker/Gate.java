@@ -76,7 +76,7 @@ final class Gate {
     private Moment last;
 
     Gate(Env env, List<TableInput> inputs, KeyRange range, Run run, Listener listener) {
- Moment start = run.start();
+        Moment start = run.start();
         this.env = env;
         this.inputs = inputs;
         this.range = range;
@@ -93,8 +93,8 @@ final class Gate {
         Step fill = new Step(start, false);
         steps.add(fill);
         if (run.resumes() == null) {
- readSnapshot(fill, 0);
-}
+            readSnapshot(fill, 0);
+        }
     }
 
     /** Starts to read the step that ends at this moment. */

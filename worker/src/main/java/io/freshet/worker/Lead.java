@@ -1,8 +1,5 @@
 package io.freshet.worker;
 
-import java.util.Map;
-import io.freshet.store.rows.RowDigest;
-import java.util.function.Consumer;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.controller.placement.RangeReport.Phase;
 import io.freshet.controller.placement.Run;
@@ -16,12 +13,15 @@ import io.freshet.runtime.config.Role;
 import io.freshet.store.ViewRef;
 import io.freshet.store.publish.Publisher;
 import io.freshet.store.publish.RangeOutput;
+import io.freshet.store.rows.RowDigest;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -1,37 +1,37 @@
 package io.freshet.worker;
 
-import io.freshet.worker.checkpoint.Checkpoints;
-import java.util.Map;
-import io.freshet.plan.ViewDef;
-import io.freshet.core.codec.Codec;
-import io.freshet.store.rows.RowDigest;
-import java.util.List;
-import io.freshet.controller.placement.SavedRange;
-import io.freshet.dataflow.RangeDataflow;
-import org.slf4j.Logger;
-import io.freshet.runtime.Env;
-import io.freshet.runtime.disk.DiskException;
-import java.util.Set;
-import java.util.function.LongConsumer;
-import io.freshet.core.SqlException;
-import org.slf4j.LoggerFactory;
 import io.freshet.controller.placement.Run;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Collectors;
-import io.freshet.worker.checkpoint.Manifest;
-import io.freshet.core.Hashing;
-import io.freshet.core.Moment;
+import io.freshet.controller.placement.SavedRange;
 import io.freshet.controller.protocol.PackedViews;
 import io.freshet.controller.protocol.Work;
+import io.freshet.core.Hashing;
+import io.freshet.core.Moment;
+import io.freshet.core.SqlException;
+import io.freshet.core.codec.Codec;
+import io.freshet.dataflow.RangeDataflow;
 import io.freshet.plan.Plan;
+import io.freshet.plan.ViewDef;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.disk.DiskException;
+import io.freshet.store.rows.RowDigest;
+import io.freshet.worker.checkpoint.Checkpoints;
+import io.freshet.worker.checkpoint.Manifest;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** One range's use of checkpoints: the one that it may start from, and those that it takes. */
 final class RangeCheckpoints {
     private static final Logger LOG = LoggerFactory.getLogger(RangeCheckpoints.class);
 
     /** Other nodes may share the disk, and their logs can't wait. */
     private static final long DISK_RESERVE_BYTES = 2L << 30;
-
 
     private final Env env;
     private final Checkpoints checkpoints;
@@ -52,7 +52,9 @@ final class RangeCheckpoints {
         this.env = env;
         this.checkpoints = checkpoints;
         this.run = build.run();
-        this.manifest = checkpointOf(run).map(id -> checkpoints.find(id).orElseThrow(() -> new Unusable("it is gone"))).orElse(null);
+        this.manifest = checkpointOf(run)
+                .map(id -> checkpoints.find(id).orElseThrow(() -> new Unusable("it is gone")))
+                .orElse(null);
         this.definitions = manifest == null ? build.definitions() : manifest.definitions();
         if (manifest != null && !plans(definitions).containsAll(plans(build.definitions()))) {
             throw new Unusable("its views have been planned again");
@@ -60,7 +62,8 @@ final class RangeCheckpoints {
     }
 
     static Optional<SavedRange.Id> checkpointOf(Run run) {
-        return Optional.ofNullable(run.resumes()).map(earlier -> new SavedRange.Id(earlier, run.start().seq()));
+        return Optional.ofNullable(run.resumes())
+                .map(earlier -> new SavedRange.Id(earlier, run.start().seq()));
     }
 
     /** What to compile. A checkpoint fits only the dataflow that it was taken of, with any views that have gone since. */
@@ -91,24 +94,32 @@ final class RangeCheckpoints {
      */
     void save(RangeDataflow dataflow, Moment moment, Map<Long, RowDigest> digests, Runnable goOn) {
         SavedRange saved = new SavedRange(run, moment);
-        env.offload(() -> {
-            try {
-                if (env.disk().freeBytes() > dataflow.stateBytes() + DISK_RESERVE_BYTES) {
-                    long began = env.nanoTime();
-Manifest.State state = checkpoints.write(saved.id(), dataflow);
-checkpoints.finish(new Manifest(saved, definitions, state, digests));
-LOG.info("Run {} saved {} MB of state at {} in {} ms", run.id(), state.heapBytes() >> 20, moment.frontier(), (env.nanoTime() - began) / 1_000_000);
-                }
-            } catch (DiskException | SqlException e) {
-                LOG.warn("Run {} goes on without a checkpoint: {}", run.id(), e.getMessage());
-                checkpoints.discard(saved.id());
-            }
-        }, goOn);
+        env.offload(
+                () -> {
+                    try {
+                        if (env.disk().freeBytes() > dataflow.stateBytes() + DISK_RESERVE_BYTES) {
+                            long began = env.nanoTime();
+                            Manifest.State state = checkpoints.write(saved.id(), dataflow);
+                            checkpoints.finish(new Manifest(saved, definitions, state, digests));
+                            LOG.info(
+                                    "Run {} saved {} MB of state at {} in {} ms",
+                                    run.id(),
+                                    state.heapBytes() >> 20,
+                                    moment.frontier(),
+                                    (env.nanoTime() - began) / 1_000_000);
+                        }
+                    } catch (DiskException | SqlException e) {
+                        LOG.warn("Run {} goes on without a checkpoint: {}", run.id(), e.getMessage());
+                        checkpoints.discard(saved.id());
+                    }
+                },
+                goOn);
     }
 
     private static Set<List<Long>> plans(PackedViews views) {
         return views.unpack().stream()
-                .map(view -> List.of(view.id(), Hashing.hash(Codec.of(Plan.class).encode(view.plan()))))
+                .map(view ->
+                        List.of(view.id(), Hashing.hash(Codec.of(Plan.class).encode(view.plan()))))
                 .collect(Collectors.toSet());
     }
 }

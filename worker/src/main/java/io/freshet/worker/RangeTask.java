@@ -1,6 +1,5 @@
 package io.freshet.worker;
 
-import io.freshet.worker.checkpoint.Checkpoints;
 import io.freshet.controller.load.RangeLoad;
 import io.freshet.controller.placement.RangeReport;
 import io.freshet.controller.placement.RangeReport.Phase;
@@ -15,6 +14,7 @@ import io.freshet.dataflow.optimize.Hints;
 import io.freshet.plan.OperatorProfile;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
+import io.freshet.worker.checkpoint.Checkpoints;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -106,7 +106,7 @@ final class RangeTask implements Refresh.Ending {
     }
 
     private void start(RangeCheckpoints checkpoints) {
- List<ViewDef> definitions = checkpoints.definitions();
+        List<ViewDef> definitions = checkpoints.definitions();
         Set<Long> wanted = new HashSet<>(run.views());
         List<ViewDef> views =
                 definitions.stream().filter(view -> wanted.contains(view.id())).toList();

@@ -1,9 +1,5 @@
 package io.freshet.worker;
 
-import java.util.Map;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import io.freshet.store.rows.RowDigest;
 import io.freshet.controller.load.RangeLoad;
 import io.freshet.controller.load.ViewShares;
 import io.freshet.controller.placement.RangeReport;
@@ -24,10 +20,14 @@ import io.freshet.runtime.admin.Readings;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.disk.DiskException;
 import io.freshet.store.publish.RangeOutput;
+import io.freshet.store.rows.RowDigest;
 import io.freshet.worker.exchange.Exchange;
 import io.micrometer.core.instrument.Counter;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,8 +65,8 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
         HELPING,
         /** Handing over the step's output. */
         DELIVERING,
- /** Standing still for a checkpoint. */
- SAVING,
+        /** Standing still for a checkpoint. */
+        SAVING,
         CLOSED
     }
 
@@ -84,12 +84,12 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
     private final boolean reportsShares;
     private final Counter leasedSteps;
     private final RangeCheckpoints checkpoints;
- private final CheckpointPace pace;
- /** The versions after which the state is to be saved. */
- private final LongSet saveAt = new LongOpenHashSet();
- 
- private @Nullable Map<Long, RowDigest> digestsToSave;
- private State state = State.READING;
+    private final CheckpointPace pace;
+    /** The versions after which the state is to be saved. */
+    private final LongSet saveAt = new LongOpenHashSet();
+
+    private @Nullable Map<Long, RowDigest> digestsToSave;
+    private State state = State.READING;
     private Moment step;
     private boolean idle;
     private boolean leased;
@@ -97,7 +97,14 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
     private boolean turnScheduled;
     private long computed;
 
-    Refresh(Env env, Run run, KeyRange range, List<ViewDef> views, Dataflow group, RangeCheckpoints checkpoints, Ending ending) {
+    Refresh(
+            Env env,
+            Run run,
+            KeyRange range,
+            List<ViewDef> views,
+            Dataflow group,
+            RangeCheckpoints checkpoints,
+            Ending ending) {
         this.env = env;
         this.run = run;
         this.ending = ending;
@@ -111,18 +118,18 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
                 stateLimitBytes(env), ending::checkpoint, env.config().get(ClusterSetting.WORKER_JOIN_ROWS), overflow);
         this.dataflow = group.open(range.index(), limits);
         checkpoints.load(dataflow, ending::checkpoint);
- this.checkpoints = checkpoints;
- this.pace = new CheckpointPace(env, run.resumes() != null);
- this.meter = new LoadMeter(env, group.newKeySampler(), limits.stateBytes());
+        this.checkpoints = checkpoints;
+        this.pace = new CheckpointPace(env, run.resumes() != null);
+        this.meter = new LoadMeter(env, group.newKeySampler(), limits.stateBytes());
         this.operators = new OperatorMeter(env, group, dataflow, views);
         this.reportsShares = range.index() < ViewShares.REPORTING_RANGES;
         this.gate = new Gate(env, group.inputs(), range, run, this);
         this.exchange = new Exchange(env, run, range, group, this);
         this.lead = range.index() == 0 ? new Lead(env, run, views, exchange.branches(), this::onProgress) : null;
- if (lead != null) {
- checkpoints.digests().ifPresent(lead::resume);
-}
- onProgress();
+        if (lead != null) {
+            checkpoints.digests().ifPresent(lead::resume);
+        }
+        onProgress();
     }
 
     /** A join that explodes must fail its own run before it takes the worker, and every other run there, with it. */
@@ -151,7 +158,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
             return new RangeReport(run.id(), phase(), false, waitingFor, peer, List.of());
         }
         leased = lead.holdsLeases();
- pace.review();
+        pace.review();
         return new RangeReport(run.id(), lead.phase(), leased, lead.waitingFor(waitingFor), peer, lead.dropped());
     }
 
@@ -216,10 +223,10 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
 
     @Override
     public void onSteps(List<Moment> moments, boolean nowLeased, boolean saves) {
- leased = nowLeased;
- if (saves) {
- saveAt.add(moments.getLast().seq());
-}
+        leased = nowLeased;
+        if (saves) {
+            saveAt.add(moments.getLast().seq());
+        }
         moments.forEach(gate::add);
         onProgress();
     }
@@ -294,7 +301,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
             case HELPING -> afterStage(dataflow.beginPass(false));
             case DELIVERING -> deliver();
             case SAVING -> save();
- case CLOSED -> false;
+            case CLOSED -> false;
         };
     }
 
@@ -316,7 +323,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
         }
         for (Gate.Chunk chunk : portion.chunks()) {
             meter.fed(chunk.input(), chunk.rows(), computed == 0);
- pace.fed(chunk.rows().size());
+            pace.fed(chunk.rows().size());
             dataflow.feed(chunk.input(), chunk.rows());
         }
         moreInput = portion.more();

@@ -1,6 +1,5 @@
 package io.freshet.worker;
 
-import io.freshet.worker.checkpoint.Checkpoints;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.controller.load.RangeLoad;
 import io.freshet.controller.placement.WorkerId;
@@ -13,6 +12,7 @@ import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.net.Calls;
+import io.freshet.worker.checkpoint.Checkpoints;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,19 +24,19 @@ public final class WorkerNode implements Node {
     private final Env env;
     private final WorkerId id;
     private final StateBudget budget;
- private final Checkpoints checkpoints;
+    private final Checkpoints checkpoints;
     private final LeaderLink<Work.Report, Work.Orders> controller;
     private final Map<Long, RangeTask> tasks = new LinkedHashMap<>();
     private final Queue<Work.Orders> pending = new ArrayDeque<>();
     private long loadReportedAt;
- private long checkpointsReported = -1;
+    private long checkpointsReported = -1;
     private boolean enlisted;
 
     private WorkerNode(Env env) {
         this.env = env;
         this.budget = new StateBudget(env.config().get(ClusterSetting.WORKER_MEMORY_BYTES));
         this.checkpoints = new Checkpoints(env.disk());
- this.id = new WorkerId(env.self().name(), env.random().nextLong());
+        this.id = new WorkerId(env.self().name(), env.random().nextLong());
         Cadence cadence = Cadence.of(env.config());
         this.controller = new LeaderLink<>(
                 env, env.config().names(Role.CONTROLLER), Work.PROTOCOL, new Session(), cadence.slowness());
@@ -69,12 +69,14 @@ public final class WorkerNode implements Node {
             loadReportedAt = now;
         }
         long version = checkpoints.version();
- controller.send(new Work.Report(
+        controller.send(new Work.Report(
                 id,
                 Refresh.stateLimitBytes(env),
-                tasks.values().stream().map(RangeTask::report).toList(), loads, version == checkpointsReported ? null : checkpoints.all()));
- checkpointsReported = version;
-}
+                tasks.values().stream().map(RangeTask::report).toList(),
+                loads,
+                version == checkpointsReported ? null : checkpoints.all()));
+        checkpointsReported = version;
+    }
 
     private void profile(Profiling.Request request, Calls.Responder<Profiling.Reply> reply) {
         RangeTask task = tasks.get(request.run());
@@ -91,7 +93,13 @@ public final class WorkerNode implements Node {
         for (Work.Build build : orders.start()) {
             tasks.computeIfAbsent(
                     build.run().id(),
-                    _ -> new RangeTask(env, budget, checkpoints, build, build.run().workers().indexOf(id), this::report));
+                    _ -> new RangeTask(
+                            env,
+                            budget,
+                            checkpoints,
+                            build,
+                            build.run().workers().indexOf(id),
+                            this::report));
         }
         if (!orders.discard().isEmpty()) {
             env.offload(() -> orders.discard().forEach(checkpoints::discard), () -> {});
@@ -112,7 +120,7 @@ public final class WorkerNode implements Node {
     private final class Session implements LeaderLink.Listener<Work.Orders> {
         @Override
         public void onConnected(String leader) {
- checkpointsReported = -1;
+            checkpointsReported = -1;
             report();
         }
 

@@ -196,9 +196,11 @@ public record Group(long id, List<Long> views, List<Long> evicted, List<Member> 
         return !any(health -> health.isSound() && health.phase() != Phase.FILLING);
     }
 
-    /** Whether a run is on its way from a checkpoint. A fill beside it would only take its processors. */
-    boolean isResuming() {
-        return !isPublishing() && members.stream().anyMatch(member -> member.run().resumes() != null && member.health().isSound() && !member.health().isReady());
+    /** The run that is on its way from a checkpoint, if nothing publishes meanwhile. */
+    Optional<Run> resuming() {
+        return runs(health -> !isPublishing() && health.isSound() && !health.isReady()).stream()
+                .filter(run -> run.resumes() != null)
+                .findFirst();
     }
 
     List<Run> runs(Predicate<RunHealth> test) {

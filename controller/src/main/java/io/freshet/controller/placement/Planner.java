@@ -1,6 +1,5 @@
 package io.freshet.controller.placement;
 
-import java.util.Optional;
 import io.freshet.controller.moments.MomentLog;
 import io.freshet.controller.placement.Group.Member;
 import io.freshet.controller.placement.RunFactory.Shortage;
@@ -13,12 +12,12 @@ import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.ShardMap;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -34,8 +33,8 @@ public final class Planner {
     private static final Logger LOG = LoggerFactory.getLogger(Planner.class);
     /** A run that fails as soon as it starts is not tried again more often than this. */
     private static final Duration SHORTEST_LIFE = Duration.ofMillis(500);
-    /** A new view that has waited longer starts from the latest moment instead, to bound its catching up. */
-    private static final Duration BIRTH_KEPT = Duration.ofSeconds(3);
+    /** A run from a checkpoint has the processors to itself for this long. Then a fill races it, in case it has far to go. */
+    private static final Duration HEAD_START = Duration.ofSeconds(15);
 
     private static final Duration RETRY_BROKEN = Duration.ofSeconds(30);
     private static final Duration LONGEST_REST = Duration.ofMinutes(5);
@@ -62,18 +61,15 @@ public final class Planner {
             ClusterConfig config,
             Map<Long, Long> tableRows) {}
 
-    private record Birth(Moment moment, Duration at) {}
-
     private final MomentLog moments;
     private final int copies;
     private final RandomGenerator random;
-    private final Set<Long> unborn = new HashSet<>();
-    private final Map<Long, Birth> births = new HashMap<>();
+    private final Births births = new Births();
     private final Map<Long, Duration> startedAt = new HashMap<>();
     private final Map<Long, Duration> retries = new HashMap<>();
     private final Set<Long> knownEvicted = new HashSet<>();
     private final Rebalancer rebalancer;
- private final SavedRuns saved;
+    private final SavedRuns saved;
     private Duration examinedAt = Duration.ZERO;
     private int examinations;
     private long firstOwnGroup = Long.MAX_VALUE;
@@ -100,7 +96,7 @@ public final class Planner {
 
     /** Holds new views back until {@link #born}. */
     public void expect(List<ViewDef> views) {
-        views.forEach(view -> unborn.add(view.id()));
+        views.forEach(view -> births.expect(view.id()));
         catalogChangedAt = now;
     }
 
@@ -109,13 +105,7 @@ public final class Planner {
      * every earlier commit. Unless more views follow, they have a version for any transaction that begins from now on.
      */
     public void born(List<ViewDef> views) {
-        for (ViewDef view : views) {
-            unborn.remove(view.id());
-            Moment latest = moments.latest(view.sources());
-            if (latest != null) {
-                births.put(view.id(), new Birth(latest, now));
-            }
-        }
+        views.forEach(view -> births.born(view.id(), moments.latest(view.sources()), now));
         catalogChangedAt = now;
     }
 
@@ -151,9 +141,8 @@ public final class Planner {
                     placed.addAll(group.views());
                 }
             }
-            births.keySet()
-                    .removeIf(
-                            view -> isDropped(view) || (placed.contains(view) && !Regrouping.mayRestart(waited(view))));
+            births.forgetIf(view ->
+                    isDropped(view) || (placed.contains(view) && !Regrouping.mayRestart(births.waited(view, now))));
             situation.groups().forEach(group -> rehouse(group, placed));
             List<Group> replaced = new ArrayList<>();
             waitingViews(placed)
@@ -209,12 +198,12 @@ public final class Planner {
             Duration longest = Duration.ZERO;
             for (ViewDef view : situation.catalog().runningViews()) {
                 if (!placed.contains(view.id())
-                        && !unborn.contains(view.id())
+                        && !births.isExpected(view.id())
                         && isReadyAt(view, moments.latest(view.sources()))) {
                     bySources
                             .computeIfAbsent(view.sources(), _ -> new ArrayList<>())
                             .add(view.id());
-                    Duration waited = waited(view.id());
+                    Duration waited = births.waited(view.id(), now);
                     longest = waited.compareTo(longest) > 0 ? waited : longest;
                     count++;
                 }
@@ -225,18 +214,6 @@ public final class Planner {
         /** A table of PostgreSQL's that was copied late has no contents at the moments before that. */
         private boolean isReadyAt(ViewDef view, @Nullable Moment moment) {
             return moment == null || followed.unreadyAt(view, moment.frontier()).isEmpty();
-        }
-
-        private Duration waited(long view) {
-            Birth birth = births.get(view);
-            return now.minus(birth == null ? Duration.ZERO : birth.at());
-        }
-
-        private Duration waited(List<Long> views) {
-            return views.stream()
-                    .map(this::waited)
-                    .max(Comparator.naturalOrder())
-                    .orElse(Duration.ZERO);
         }
 
         /** New views get a side group, which takes in any other that is young and still filling. */
@@ -253,7 +230,9 @@ public final class Planner {
             List<Long> all = new ArrayList<>(views);
             for (Group group : existing) {
                 Run run = group.speaker().run();
-                if (group.isUnfilled() && isMergeable(group) && Regrouping.mayRestart(waited(group.views()))) {
+                if (group.isUnfilled()
+                        && isMergeable(group)
+                        && Regrouping.mayRestart(births.longestWait(group.views(), now))) {
                     all.addAll(group.views());
                     start = later(start, run.start());
                     replaced.add(group);
@@ -263,12 +242,9 @@ public final class Planner {
         }
 
         private Moment recentBirth(long view, Moment otherwise) {
-            Birth birth = births.get(view);
-            return birth != null
-                            && waited(view).compareTo(BIRTH_KEPT) < 0
-                            && isReadyAt(situation.catalog().view(view).orElseThrow(), birth.moment())
-                    ? birth.moment()
-                    : otherwise;
+            return births.recent(view, now)
+                    .filter(birth -> isReadyAt(situation.catalog().view(view).orElseThrow(), birth))
+                    .orElse(otherwise);
         }
 
         private void maintain(List<String> sources, List<Group> groups) {
@@ -344,7 +320,10 @@ public final class Planner {
             }
             stop(failed);
             stop(group.relieved());
-            if (group.isResuming() || (group.needsState() && resume(group))) {
+            Optional<Run> resuming = group.resuming();
+            if (resuming.isPresent()
+                    ? age(resuming.get()).compareTo(HEAD_START) < 0
+                    : group.needsState() && resume(group)) {
                 return;
             }
             List<Run> staying = group.staying().stream().map(Member::run).toList();
@@ -419,7 +398,7 @@ public final class Planner {
 
         /** A run that an earlier leader started counts as old. */
         private Duration age(Run run) {
-            return now.minus(startedAt.getOrDefault(run.id(), BIRTH_KEPT.negated()));
+            return now.minus(startedAt.getOrDefault(run.id(), Births.KEPT.negated()));
         }
 
         private static Moment later(Moment first, Moment second) {

@@ -1,10 +1,10 @@
 package io.freshet.controller.placement;
 
-import org.jspecify.annotations.Nullable;
 import io.freshet.controller.load.HotKey;
 import io.freshet.core.Moment;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One build of a group of views on some workers. A run never changes: failover, splitting and regrouping all start
@@ -29,7 +29,8 @@ public record Run(
         Map<Long, Long> tableRows,
         List<HotKey> hotKeys,
         boolean primary,
-        long replaces, @Nullable Long resumes) {
+        long replaces,
+        @Nullable Long resumes) {
     /** The id of no run. */
     public static final long NONE = 0;
 

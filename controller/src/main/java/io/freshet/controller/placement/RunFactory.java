@@ -125,7 +125,9 @@ final class RunFactory {
                 start,
                 rowsRead(views),
                 hotKeys,
-                primary, replaces, null);
+                primary,
+                replaces,
+                null);
     }
 
     /** Adds a run to its workers' load or, with a {@code sign} of -1, takes it off. */

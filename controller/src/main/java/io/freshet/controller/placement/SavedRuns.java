@@ -1,16 +1,17 @@
 package io.freshet.controller.placement;
 
-import java.util.Map;
-import java.util.HashSet;
-import java.util.List;
-import java.util.LinkedHashMap;
-import java.util.Set;
+import io.freshet.controller.moments.MomentLog;
+import io.freshet.core.Moment;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
-import io.freshet.core.Moment;
-import io.freshet.controller.moments.MomentLog;
-import java.util.Optional;
+
 /** The checkpoints that workers say they have, and which of them a group could go on from. */
 public final class SavedRuns {
     /** The newest may turn out to be damaged, or ahead of what the stores have. */
@@ -48,7 +49,8 @@ public final class SavedRuns {
     Optional<Run> resume(Group group, List<WorkerId> live, RandomGenerator random) {
         for (SavedRange saved : whole.getOrDefault(group.id(), List.of())) {
             List<WorkerId> lives = saved.run().workerNames().stream()
-                    .flatMap(name -> live.stream().filter(worker -> worker.name().equals(name) && byWorker.containsKey(worker)))
+                    .flatMap(name ->
+                            live.stream().filter(worker -> worker.name().equals(name) && byWorker.containsKey(worker)))
                     .toList();
             if (lives.size() == saved.run().workers().size()
                     && isInLog(saved.moment())
@@ -63,14 +65,17 @@ public final class SavedRuns {
     /** What the worker should delete, because its group has gone, or it is too old. */
     public List<SavedRange.Id> useless(WorkerId worker, Set<Long> groups) {
         return byWorker.getOrDefault(worker, List.of()).stream()
-                .filter(saved -> !groups.contains(saved.run().group()) || !moments.keepsAfter(saved.moment().seq()) || isOutdone(saved))
+                .filter(saved -> !groups.contains(saved.run().group())
+                        || !moments.keepsAfter(saved.moment().seq())
+                        || isOutdone(saved))
                 .map(SavedRange::id)
                 .toList();
     }
 
     private boolean isOutdone(SavedRange saved) {
         List<SavedRange> newestFirst = whole.getOrDefault(saved.run().group(), List.of());
-        return newestFirst.size() >= KEPT && saved.moment().seq() < newestFirst.get(KEPT - 1).moment().seq();
+        return newestFirst.size() >= KEPT
+                && saved.moment().seq() < newestFirst.get(KEPT - 1).moment().seq();
     }
 
     private boolean isInLog(Moment moment) {

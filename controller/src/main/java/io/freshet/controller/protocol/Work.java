@@ -1,15 +1,15 @@
 package io.freshet.controller.protocol;
 
-import org.jspecify.annotations.Nullable;
-import io.freshet.controller.placement.SavedRange;
 import io.freshet.controller.load.RangeLoad;
 import io.freshet.controller.placement.RangeReport;
 import io.freshet.controller.placement.Run;
+import io.freshet.controller.placement.SavedRange;
 import io.freshet.controller.placement.WorkerId;
 import io.freshet.runtime.net.Protocol;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A worker's session with the controller's leader: reports go up, and orders come down. */
 public final class Work {
@@ -25,9 +25,14 @@ public final class Work {
      *
      * @param rangeLimitBytes the most state that it lets one range hold
      * @param loads by run; most reports have none
- * @param saved all its checkpoints, or null if they are as last reported in this session
+     * @param saved all its checkpoints, or null if they are as last reported in this session
      */
-    public record Report(WorkerId worker, long rangeLimitBytes, List<RangeReport> ranges, Map<Long, RangeLoad> loads, @Nullable List<SavedRange> saved) {}
+    public record Report(
+            WorkerId worker,
+            long rangeLimitBytes,
+            List<RangeReport> ranges,
+            Map<Long, RangeLoad> loads,
+            @Nullable List<SavedRange> saved) {}
 
     /**
      * Sent at the start of a session and whenever it changes.
@@ -35,7 +40,7 @@ public final class Work {
      * @param epoch the membership that the worker must have heard of first, to find its peers and its views' shards
      * @param start the runs that are new to this worker
      * @param keep every run that this worker should have; it stops the others
- * @param discard checkpoints to delete
+     * @param discard checkpoints to delete
      */
     public record Orders(long epoch, List<Build> start, List<Standing> keep, List<SavedRange.Id> discard) {}
 

@@ -60,7 +60,7 @@ final class Bounds extends Operator {
         this.packed = new PackedRows(Columns.toArray(
                 Stream.concat(threshold.boundKeys().stream(), Stream.of(0)).toList()));
         this.changes = store.tally();
- store.keep(tape -> started = tape.flag(started));
+        store.keep(tape -> started = tape.flag(started));
         this.keys = store.table(CHANGING + 1);
         this.values = store.blobs();
     }

@@ -1,9 +1,9 @@
 package io.freshet.dataflow.operator;
 
-import io.freshet.dataflow.state.StateStore;
 import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.batch.ChunkWriter;
 import io.freshet.dataflow.batch.Layout;
+import io.freshet.dataflow.state.StateStore;
 import io.freshet.expr.value.Times;
 
 /** A relation of one row, the time. A tick is an update of that row. */

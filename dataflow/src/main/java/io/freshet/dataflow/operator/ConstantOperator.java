@@ -1,10 +1,10 @@
 package io.freshet.dataflow.operator;
 
-import io.freshet.dataflow.state.StateStore;
 import io.freshet.core.row.RowBatch;
 import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.batch.Layout;
 import io.freshet.dataflow.graph.Op;
+import io.freshet.dataflow.state.StateStore;
 import io.freshet.expr.Datum;
 
 /** Inserts fixed rows in the first step, and never changes again. */
@@ -17,7 +17,7 @@ public final class ConstantOperator extends Operator {
         constant.rows().forEach(row -> rows.add(1, Datum.toRow(row)));
         this.pending = rows.build();
         this.layout = Layout.whole(constant.types().size());
- store.keep(tape -> pending = tape.flag(pending.isEmpty()) ? RowBatch.EMPTY : pending);
+        store.keep(tape -> pending = tape.flag(pending.isEmpty()) ? RowBatch.EMPTY : pending);
     }
 
     @Override

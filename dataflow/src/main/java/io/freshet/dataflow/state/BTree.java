@@ -1,7 +1,5 @@
 package io.freshet.dataflow.state;
 
-import java.util.List;
-import java.util.ArrayList;
 import static io.freshet.dataflow.state.TreePage.CAPACITY;
 import static io.freshet.dataflow.state.TreePage.COUNT;
 import static io.freshet.dataflow.state.TreePage.HIGH;
@@ -9,7 +7,9 @@ import static io.freshet.dataflow.state.TreePage.LOW;
 
 import io.freshet.core.Check;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 final class HeapStore implements StateStore {
     private final @Nullable HeapStore whole;
     private final @Nullable Spiller spiller;
-    
+
     /** All that the whole store has made, in an order that the program decides. */
     private final List<Tape.Part> parts;
 
@@ -17,13 +17,13 @@ final class HeapStore implements StateStore {
     HeapStore(@Nullable HeapStore whole, @Nullable Spiller spiller) {
         this.whole = whole;
         this.spiller = spiller;
- this.parts = whole == null ? new ArrayList<>() : whole.parts;
+        this.parts = whole == null ? new ArrayList<>() : whole.parts;
     }
 
     HeapStore(Overflow overflow) {
         this.whole = null;
         this.spiller = new Spiller(this, overflow);
- this.parts = new ArrayList<>();
+        this.parts = new ArrayList<>();
     }
 
     @Override

@@ -31,6 +31,6 @@ final class PagedBlobs implements Blobs, Tape.Part {
 
     @Override
     public void transfer(Tape tape) {
-arena.transfer(tape);
+        arena.transfer(tape);
     }
 }

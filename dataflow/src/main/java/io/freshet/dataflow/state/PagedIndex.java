@@ -147,9 +147,9 @@ final class PagedIndex implements RowIndex, Tape.Part {
 
     @Override
     public void transfer(Tape tape) {
-arena.transfer(tape);
-heads.transfer(tape);
-followers.transfer(tape);
+        arena.transfer(tape);
+        heads.transfer(tape);
+        followers.transfer(tape);
     }
 
     /** Makes a key's followers findable, and merges those that repeat. */

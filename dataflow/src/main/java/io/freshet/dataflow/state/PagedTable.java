@@ -83,7 +83,7 @@ final class PagedTable implements KeyedTable, Tape.Part {
 
     @Override
     public void transfer(Tape tape) {
-arena.transfer(tape);
-slots.transfer(tape);
+        arena.transfer(tape);
+        slots.transfer(tape);
     }
 }

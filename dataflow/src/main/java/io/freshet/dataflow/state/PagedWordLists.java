@@ -40,7 +40,7 @@ final class PagedWordLists implements WordLists, Tape.Part {
 
     @Override
     public void transfer(Tape tape) {
-arena.transfer(tape);
-size = tape.word(size);
+        arena.transfer(tape);
+        size = tape.word(size);
     }
 }

@@ -161,9 +161,9 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
 
     @Override
     public void transfer(Tape tape) {
-moving = tape.flag(moving);
-hashed.transfer(tape);
-bag.transfer(tape);
+        moving = tape.flag(moving);
+        hashed.transfer(tape);
+        bag.transfer(tape);
     }
 
     private Search spareSearch() {

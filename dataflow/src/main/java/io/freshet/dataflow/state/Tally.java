@@ -128,7 +128,7 @@ public final class Tally implements Spiller.Hashed, Tape.Part {
 
     @Override
     public void transfer(Tape tape) {
-Check.that(isEmpty(), "a tally outlasts its step");
+        Check.that(isEmpty(), "a tally outlasts its step");
     }
 
     private void move() {

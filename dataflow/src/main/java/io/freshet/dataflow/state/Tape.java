@@ -1,12 +1,12 @@
 package io.freshet.dataflow.state;
 
-import java.nio.ByteBuffer;
-import java.util.List;
-import io.freshet.core.storage.DiskMap;
 import io.freshet.core.Check;
-import org.jspecify.annotations.Nullable;
-import java.nio.LongBuffer;
+import io.freshet.core.storage.DiskMap;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.LongBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A range's state as a stream of blocks, in the layout that it has in memory, so only the same build can load it. One

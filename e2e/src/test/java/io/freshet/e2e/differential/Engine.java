@@ -1,18 +1,15 @@
 package io.freshet.e2e.differential;
 
-import java.util.Deque;
-import io.freshet.core.storage.DiskMap;
-import java.nio.ByteBuffer;
-import io.freshet.dataflow.state.Tape;
-import java.util.ArrayDeque;
 import io.freshet.core.SqlException;
 import io.freshet.core.row.RowBatch;
+import io.freshet.core.storage.DiskMap;
 import io.freshet.dataflow.Dataflow;
 import io.freshet.dataflow.Limits;
 import io.freshet.dataflow.OneShot;
 import io.freshet.dataflow.RangeDataflow;
 import io.freshet.dataflow.TableInput;
 import io.freshet.dataflow.ViewDelta;
+import io.freshet.dataflow.state.Tape;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
@@ -26,8 +23,11 @@ import io.freshet.plan.Pushdown;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.sql.rel.Lists;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +43,7 @@ final class Engine {
 
     private final Dataflow dataflow;
     private final Limits limits;
- private List<RangeDataflow> ranges;
+    private List<RangeDataflow> ranges;
     private final Map<Long, Bag> rows = new HashMap<>();
     private final Map<Long, Bag> errors = new HashMap<>();
     private Bindings bindings = Bindings.NONE;
@@ -54,7 +54,7 @@ final class Engine {
 
     Engine(List<ViewDef> views, Catalog catalog, int rangeCount, Map<Long, Long> tableRows, Limits limits) {
         this.limits = limits;
- dataflow = Dataflow.compile(views, catalog.views(), rangeCount, tableRows);
+        dataflow = Dataflow.compile(views, catalog.views(), rangeCount, tableRows);
         ranges = IntStream.range(0, rangeCount)
                 .mapToObj(i -> dataflow.open(i, limits))
                 .toList();

@@ -112,9 +112,9 @@ final class Trial {
                 }
             }
             engine.finishStep();
- if (Math.floorMod(subject.tuning() / 3 + step, 3) == 0) {
- engine.restart();
-}
+            if (Math.floorMod(subject.tuning() / 3 + step, 3) == 0) {
+                engine.restart();
+            }
             Iterator<Answer> expected = oracle.read(subject.types()).iterator();
             for (Watched watched : views) {
                 Optional<Outcome> failure = compare(engine, watched, expected.next(), step);

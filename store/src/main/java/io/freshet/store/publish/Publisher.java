@@ -1,19 +1,19 @@
 package io.freshet.store.publish;
 
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.HashMap;
-import io.freshet.store.rows.RowDigest;
-import java.util.function.Consumer;
 import io.freshet.core.Check;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.ShardMap;
 import io.freshet.store.ViewRef;
+import io.freshet.store.rows.RowDigest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** Publishes one run's output to the stores. It starts as a standby. */
 public final class Publisher {
@@ -23,7 +23,7 @@ public final class Publisher {
     private final StepAssembler assembler;
     private final Timer ticker;
     private final Timer watch;
-    
+
     /** What each view's rows add up to, as of the last step. */
     private final Map<Long, RowDigest> computed = new HashMap<>();
 
@@ -51,7 +51,8 @@ public final class Publisher {
                     .mapToLong(ViewRef::id)
                     .toArray();
             if (ids.length > 0) {
-                shards.add(new ShardPublisher(env, run, shard, config.storeVoters(shard), ids, computed, this::watchRoom));
+                shards.add(
+                        new ShardPublisher(env, run, shard, config.storeVoters(shard), ids, computed, this::watchRoom));
             }
         }
         this.watch = env.onMembership(() -> leaveOldHomes(views));

@@ -1,17 +1,17 @@
 package io.freshet.store.publish;
 
-import java.util.Map;
-import io.freshet.store.rows.RowDigest;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Stage;
 import io.freshet.store.protocol.Command;
 import io.freshet.store.protocol.Publishing;
 import io.freshet.store.protocol.Result;
+import io.freshet.store.rows.RowDigest;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,8 +46,15 @@ final class ShardPublisher implements LeaderLink.Listener<Publishing.Reply> {
 
     private long lastSentTick;
 
-    ShardPublisher(Env env, long run, int shard, List<String> voters, long[] views, Map<Long, RowDigest> computed, Runnable onTrimmed) {
- this.check = new TakeoverCheck(backlog, computed);
+    ShardPublisher(
+            Env env,
+            long run,
+            int shard,
+            List<String> voters,
+            long[] views,
+            Map<Long, RowDigest> computed,
+            Runnable onTrimmed) {
+        this.check = new TakeoverCheck(backlog, computed);
         this.env = env;
         this.applyTimes = Stage.APPLY.recorder(env);
         this.run = run;
@@ -68,7 +75,7 @@ final class ShardPublisher implements LeaderLink.Listener<Publishing.Reply> {
         }
         ComputedStep step = whole.only(standings.views()::contains);
         backlog.add(step, policy.now());
-        
+
         compareContents();
         queue(step);
         advance();

@@ -2,7 +2,6 @@ package io.freshet.store.publish;
 
 import io.freshet.store.protocol.Result;
 import io.freshet.store.rows.RowDigest;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,9 +22,9 @@ final class TakeoverCheck {
     private final Map<Long, Held> unchecked = new LinkedHashMap<>();
 
     TakeoverCheck(Backlog backlog, Map<Long, RowDigest> computed) {
- this.backlog = backlog;
- this.computed = computed;
-}
+        this.backlog = backlog;
+        this.computed = computed;
+    }
 
     /** Which rows a failing view has, and which errors, may depend on the plan. Nobody is shown them. */
     void expect(Result.Granted grant, LongPredicate isComputed) {

@@ -1,17 +1,18 @@
 package io.freshet.worker.checkpoint;
 
-import java.util.zip.CRC32C;
 import io.freshet.core.Hashing;
-import io.freshet.runtime.disk.DiskFile;
 import io.freshet.runtime.disk.Disk;
 import io.freshet.runtime.disk.DiskException;
+import io.freshet.runtime.disk.DiskFile;
 import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
 /** A file of blocks, each after its length and a checksum that covers its place too. It is written or read once, in order. */
 final class BlockFile implements AutoCloseable {
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
- /** A damaged length must not make a reader take the whole file into memory. */
- private static final int MAX_BLOCK_BYTES = 32 << 20;
+    /** A damaged length must not make a reader take the whole file into memory. */
+    private static final int MAX_BLOCK_BYTES = 32 << 20;
 
     private final String path;
     private final DiskFile file;
@@ -24,7 +25,12 @@ final class BlockFile implements AutoCloseable {
 
     void write(ByteBuffer block) {
         int length = block.remaining();
-        file.write(position, ByteBuffer.allocate(HEADER_BYTES).putInt(length).putInt(checksum(block)).flip());
+        file.write(
+                position,
+                ByteBuffer.allocate(HEADER_BYTES)
+                        .putInt(length)
+                        .putInt(checksum(block))
+                        .flip());
         file.write(position + HEADER_BYTES, block);
         position += HEADER_BYTES + length;
     }
@@ -32,7 +38,8 @@ final class BlockFile implements AutoCloseable {
     ByteBuffer read() {
         ByteBuffer header = ByteBuffer.wrap(file.read(position, HEADER_BYTES));
         int length = header.remaining() == HEADER_BYTES ? header.getInt() : 0;
-        ByteBuffer block = ByteBuffer.wrap(length > 0 && length <= MAX_BLOCK_BYTES ? file.read(position + HEADER_BYTES, length) : new byte[0]);
+        ByteBuffer block = ByteBuffer.wrap(
+                length > 0 && length <= MAX_BLOCK_BYTES ? file.read(position + HEADER_BYTES, length) : new byte[0]);
         if (length <= 0 || block.remaining() != length || header.getInt() != checksum(block)) {
             throw new DiskException(path + " is damaged or cut short", null);
         }

@@ -1,23 +1,25 @@
 package io.freshet.worker.checkpoint;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.Map;
-import io.freshet.dataflow.state.Tape;
-import io.freshet.core.codec.Codec;
-import io.freshet.runtime.ThisBuild;
-import java.util.List;
+
 import io.freshet.controller.placement.SavedRange;
-import java.util.LinkedHashMap;
-import io.freshet.dataflow.RangeDataflow;
-import org.slf4j.Logger;
-import io.freshet.runtime.disk.DiskException;
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
+import io.freshet.core.codec.Codec;
 import io.freshet.core.storage.DiskMap;
-import java.util.Comparator;
-import org.slf4j.LoggerFactory;
+import io.freshet.dataflow.RangeDataflow;
+import io.freshet.dataflow.state.Tape;
+import io.freshet.runtime.ThisBuild;
 import io.freshet.runtime.disk.Disk;
+import io.freshet.runtime.disk.DiskException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** All of a worker's checkpoints. */
 public final class Checkpoints {
     private static final Logger LOG = LoggerFactory.getLogger(Checkpoints.class);
@@ -36,7 +38,8 @@ public final class Checkpoints {
     /** Reads what the folder has, and deletes whatever is unfinished, damaged or another build's. */
     public Checkpoints(Disk disk) {
         this.disk = disk;
-        List<String> files = disk.list(FOLDER).stream().map(name -> FOLDER + "/" + name).toList();
+        List<String> files =
+                disk.list(FOLDER).stream().map(name -> FOLDER + "/" + name).toList();
         files.stream().filter(path -> path.endsWith(MANIFEST)).forEach(this::readManifest);
         files.stream()
                 .filter(path -> finished.keySet().stream().noneMatch(id -> path.startsWith(prefix(id))))
@@ -99,7 +102,8 @@ public final class Checkpoints {
 
                 @Override
                 public DiskMap nextMap() {
-                    DiskMap map = disk.openMap(mapPrefix(id, maps), manifest.state().maps().get(maps));
+                    DiskMap map = disk.openMap(
+                            mapPrefix(id, maps), manifest.state().maps().get(maps));
                     if (map == null) {
                         throw new DiskException(mapPrefix(id, maps) + " is damaged or missing", null);
                     }
@@ -121,7 +125,10 @@ public final class Checkpoints {
         forget(id);
         try {
             disk.delete(prefix(id) + MANIFEST);
-            disk.list(FOLDER).stream().map(name -> FOLDER + "/" + name).filter(path -> path.startsWith(prefix(id))).forEach(disk::delete);
+            disk.list(FOLDER).stream()
+                    .map(name -> FOLDER + "/" + name)
+                    .filter(path -> path.startsWith(prefix(id)))
+                    .forEach(disk::delete);
         } catch (DiskException e) {
             LOG.warn("A checkpoint could not be deleted: {}", e.getMessage());
         }

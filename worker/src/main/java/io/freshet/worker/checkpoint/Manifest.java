@@ -1,11 +1,12 @@
 package io.freshet.worker.checkpoint;
 
-import java.util.Map;
-import io.freshet.store.rows.RowDigest;
-import java.util.List;
 import io.freshet.controller.placement.SavedRange;
 import io.freshet.controller.protocol.PackedViews;
 import io.freshet.core.storage.DiskMap;
+import io.freshet.store.rows.RowDigest;
+import java.util.List;
+import java.util.Map;
+
 /**
  * What a checkpoint is of. It is written last, so a checkpoint without one was never finished.
  *

@@ -16,7 +16,7 @@ sealed interface Message {
 
     /** From a parent: the steps that range 0 has released, whether the run then held its leases, and whether to save after the last. */
     @Tag(2)
- record Steps(List<Moment> moments, boolean leased, boolean saves) implements Message {}
+    record Steps(List<Moment> moments, boolean leased, boolean saves) implements Message {}
 
     /**
      * One hop of one stage. It is sent even when empty, since that is how the receiver knows to go on.

@@ -25,7 +25,7 @@ final class Argument {
         this.accumulator = accumulator;
         this.errors = store.sortedBag();
         this.cursor = errors.cursor();
- store.keep(tape -> everFailed = tape.flag(everFailed));
+        store.keep(tape -> everFailed = tape.flag(everFailed));
     }
 
     /** The first of the inputs that has an ERROR in this row, or -1. */

@@ -47,7 +47,7 @@ final class Points {
         this.unsorted = store.index();
         this.sortedKeys = store.table(0);
         this.sorted = store.sortedBag();
- store.keep(tape -> everFailed = tape.flag(everFailed));
+        store.keep(tape -> everFailed = tape.flag(everFailed));
         this.cursor = sorted.cursor();
     }
 
