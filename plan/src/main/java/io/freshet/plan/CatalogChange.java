@@ -66,7 +66,7 @@ public sealed interface CatalogChange {
     @Tag(13)
     record ReplaceView(ViewDef view) implements Replacing {}
 
-    /** Asks for this build's plan of a view, unless the definition that it was made from is gone or being replaced. */
+    /** Asks for a new plan of an outdated view, unless the definition that it was made from is gone or being replaced. */
     @Tag(14)
     record RenewView(Replanned renewed) implements Replacing {}
 

@@ -58,7 +58,7 @@ final class TimeScanner {
 
     private static boolean startsWithDigit(TimeTemplate.Part part) {
         return part.field().isEmpty()
-                ? part.text().matches("(?s)\\d.*")
+                ? !part.text().isEmpty() && Ascii.isDigit(part.text().charAt(0))
                 : NUMERIC_FIELD.matcher(part.field()).matches();
     }
 
@@ -127,7 +127,8 @@ final class TimeScanner {
     }
 
     private void readClock(String field) {
-        time.twelveHours |= field.matches("HH|HH12|[AP].*");
+        time.twelveHours |=
+                field.equals("HH") || field.equals("HH12") || field.startsWith("A") || field.startsWith("P");
         switch (field) {
             case "HH", "HH12", "HH24" -> time.set(Slot.HOUR, field, number(field, 2));
             case "MI" -> time.set(Slot.MINUTE, field, number(field, 2));

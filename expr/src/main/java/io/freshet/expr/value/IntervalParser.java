@@ -23,6 +23,7 @@ final class IntervalParser {
     private static final int MAX_LENGTH = 256;
 
     private static final Pattern AMOUNT = Pattern.compile("[+-]?+(?:\\d++\\.?+\\d*+|\\.\\d*+)");
+    private static final Set<String> INFINITIES = Set.of("infinity", "+infinity", "-infinity");
     private static final Pattern CLOCK = Pattern.compile("[+-]?+(\\d++):(\\d*+)(?::(\\d*+))?+(\\.\\d*+)?+");
     private static final Pattern YEARS_AND_MONTHS = Pattern.compile("([+-]?+)(\\d++)-(\\d*+)");
     private static final Pattern ISO_FIELD = Pattern.compile("(-?+(\\d*+)(?:\\.\\d*+)?+(?:[eE][+-]?+\\d++)?+)(.?+)");
@@ -68,7 +69,7 @@ final class IntervalParser {
         List<String> tokens = TimeFields.of(text, MAX_LENGTH, TypeKind.INTERVAL).stream()
                 .map(TimeFields.Field::text)
                 .toList();
-        if (!tokens.isEmpty() && tokens.getLast().matches("[+-]?infinity")) {
+        if (!tokens.isEmpty() && INFINITIES.contains(tokens.getLast())) {
             // It takes the place of every field that a date or time has.
             claim(TimeUnit.YEAR, TimeUnit.MONTH, TimeUnit.DAY);
             claimClock();

@@ -22,6 +22,9 @@ final class TimeFields {
     /** The text is in lower case. */
     record Field(Shape shape, String text) {}
 
+    /** In the order of the groups of {@link #FIELD}. */
+    private static final List<Shape> SHAPES = List.of(Shape.values());
+
     private static final int MAX_FIELDS = 25;
     private static final String MONTHS =
             "jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?|sep(?:t|tember)?|oct(?:ober)?|nov(?:ember)?|dec(?:ember)?";
@@ -36,7 +39,7 @@ final class TimeFields {
     private static final Pattern FIELD = Pattern.compile("""
             (?<CLOCK> \\d++:[\\d:.]*+ )
             | (?<DATE> \\d++ (?: -\\d[\\d-]*+ | /\\d[\\d/]*+ | \\.\\d++\\.[\\d.]*+ | -[a-z\\d-]*+ | /[a-z\\d/]*+ | \\.(?!\\d)[a-z\\d.]*+ )
-                | (?!(?:%s)[+\\d]) [a-z]++ [-/.+\\d] [-+/_.:a-z\\d]*+ )
+                | (?=[a-z]++[-/.+\\d]) (?!(?:%s)[+\\d]) [a-z]++ [-/.+\\d] [-+/_.:a-z\\d]*+ )
             | (?<NUMBER> \\d*+\\.\\d*+ | \\d++ )
             | (?<SIGNED> [+-]\\s*+\\d[-\\d:.]*+ )
             | (?<WORD> (?:[+-]\\s*+)?+[a-z]++ )
@@ -54,9 +57,14 @@ final class TimeFields {
             if (!match.region(at, text.length()).lookingAt()) {
                 throw Errors.invalidDatetime(kind, text);
             }
-            for (Shape shape : Shape.values()) {
-                if (match.start(shape.name()) >= 0) {
-                    fields.add(new Field(shape, match.group().replaceAll("\\s", "")));
+            for (Shape shape : SHAPES) {
+                if (match.start(SHAPES.indexOf(shape) + 1) >= 0) {
+                    String field = match.group();
+                    fields.add(new Field(
+                            shape,
+                            field.length() > 1 && Ascii.isSpace(field.charAt(1))
+                                    ? field.charAt(0) + Ascii.trim(field.substring(1))
+                                    : field));
                     left -= fields.getLast().text.length() + 1;
                 }
             }

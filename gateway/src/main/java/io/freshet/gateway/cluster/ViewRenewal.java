@@ -15,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * After an upgrade, replaces the views whose rows may differ under this build, as CREATE OR REPLACE would. Every gateway
+ * Replaces the views that an upgrade or a table's new column has outdated, as CREATE OR REPLACE would. Every gateway
  * tries, and the catalog takes the first request for each view.
  */
 public final class ViewRenewal {
@@ -50,8 +50,7 @@ public final class ViewRenewal {
             return;
         }
         List<ViewDef> waiting = catalog.views().stream()
-                .filter(view -> !ViewDef.DIALECT.equals(view.dialect())
-                        && !handled.contains(view.id())
+                .filter(view -> !handled.contains(view.id()) && Replanner.isOutdated(catalog, view)
                         && catalog.replacements().draftOf(view).isEmpty())
                 .limit(VIEWS_AT_A_TIME)
                 .toList();
@@ -69,7 +68,7 @@ public final class ViewRenewal {
                         (_, failure) -> {
                             if (failure == null) {
                                 LOG.info(
-                                        "computing view {} again, since an earlier build planned it",
+                                        "computing view {} again, since its plan is outdated",
                                         renewed.view().name());
                             } else {
                                 env.schedule(Duration.ofSeconds(1), () -> {

@@ -69,7 +69,7 @@ final class FromBinder {
             return table.reference();
         }
         Input relation = new Relations(context).scan(name, only);
-        context.rows.noteRelation(relation);
+        context.rows.noteRelation(relation.names().fields(), relation.names().fields());
         return relation;
     }
 

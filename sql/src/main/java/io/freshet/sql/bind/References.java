@@ -105,7 +105,7 @@ final class References {
     }
 
     /** @param fields for each column that the query knows, which of the input's it is, or -1 */
-    private static Input under(Reference written, Input now, List<Integer> fields) {
+    private Input under(Reference written, Input now, List<Integer> fields) {
         Namespace.Range range = now.names().ranges().getFirst();
         List<Field> known = new ArrayList<>();
         for (Reference.Column column : written.columns()) {
@@ -121,8 +121,8 @@ final class References {
                             ? Exprs.nullOf(column.type())
                             : range.fields().get(field).value()));
         }
-        return new Input(
-                now.rel(), Namespace.of(new Namespace.Range(written.schema(), written.name(), known, range.key())));
+        context.rows.noteRelation(known, range.fields());
+return new Input(now.rel(), Namespace.of(new Namespace.Range(written.schema(), written.name(), known, range.key())));
     }
 
     /** The query's labels are those of the first version that it saw of the column's present enum. */

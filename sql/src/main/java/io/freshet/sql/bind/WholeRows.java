@@ -35,9 +35,10 @@ final class WholeRows {
                 values.stream().filter(value -> !item.rel().mayBeNull(value)).toList());
     }
 
-    void noteRelation(Input relation) {
-        relations.put(Field.values(relation.names().fields()), relation.names().fields());
-    }
+    /** A view that is bound again knows only the {@code named} columns that there were, but a whole row has all that there are. */
+void noteRelation(List<Field> named, List<Field> row) {
+    relations.putIfAbsent(Field.values(named), row);
+}
 
     /** The fields of an item's row. Those of a table or view keep their own names, whatever its alias calls them. */
     List<Field> fieldsOf(Namespace.Range range) {
