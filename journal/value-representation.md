@@ -59,7 +59,7 @@ disappears, which lowers the scale, and `NaN` and the infinities are buckets too
 **`jsonb` is its normalised text.** Output is a copy, and `->` is one scan, because a part of normalised text is
 normalised. Comparing and editing parse the whole value. We haven't measured this against a binary tree format.
 
-**Regular expressions use RE2/J.** `java.util.regex` takes the first alternative where PostgreSQL takes the longest, can
+**Regular expressions first used RE2/J** (`regular-expressions.md` says why no longer). `java.util.regex` takes the first alternative where PostgreSQL takes the longest, can
 run for exponential time, and can overflow the stack on one worker but not on its standby.
 
 ## Wrong guesses

@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
  * Runs the queries of PostgreSQL's regression tests, from the folder {@code -Dregress} (its {@code src/test/regress}), on
  * both sides. {@code -Dregress.files=REGEX} chooses among the files of {@code regress-files.txt}. It writes each query's
  * verdict to {@code verdicts.txt} in {@code -Dregress.out}, and {@code -Dregress.baseline} names such a file from an
- * earlier build, whose right answers must all still be given. Its name keeps it out of a default run.
+ * earlier build. Its right answers must all still be given, and so must those of {@code regress-answered.txt}. Its name keeps it out of a default run.
  */
 class RegressionSuite {
     private static final int THREADS = Integer.getInteger("differential.threads", 2);
@@ -86,12 +86,16 @@ class RegressionSuite {
                         .collect(Collectors.groupingBy(Result::verdict, TreeMap::new, Collectors.counting())));
 
         String baseline = System.getProperty("regress.baseline");
-        Map<String, Verdict> before = verdicts(baseline == null ? List.of() : Files.readAllLines(Path.of(baseline)));
-        assertThat(results).anyMatch(result -> result.verdict == Verdict.RIGHT);
+        Map<String, Verdict> before = new HashMap<>(verdicts(baseline == null ? List.of() : Files.readAllLines(Path.of(baseline))));
+        for (String line : Scripts.lines("regress-answered.txt")) {
+    List<String> words = List.of(line.split(" "));
+    words.stream().skip(1).forEach(place -> before.put(words.getFirst() + ":" + place, Verdict.RIGHT));
+}
+assertThat(results).anyMatch(result -> result.verdict == Verdict.RIGHT);
         assertThat(results.stream()
                         .filter(result -> result.verdict.isFault()
                                 || (before.get(result.place) == Verdict.RIGHT
-                                        && result.verdict.compareTo(Verdict.OPEN) > 0))
+                                        && result.verdict != Verdict.RIGHT && result.verdict != Verdict.OPEN))
                         .map(result -> result.place + " " + result.verdict))
                 .as("see %s", out.resolve("details.txt"))
                 .isEmpty();
