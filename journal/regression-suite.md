@@ -7,7 +7,7 @@ accepted: 37, 940 and 35 of 12,443 queries.
 
 ## Telling a tie from a fault
 
-The first run had 59 wrong answers, and a third were ties in windows. Excusing every query with a `LIMIT` or a window would have
+The first run had 59 wrong answers, and 16 were ties in windows. Excusing every query with a `LIMIT` or a window would have
 hidden the real ones. So the suite sorts copies of PostgreSQL's tables in several ways, and excuses an answer only if PostgreSQL then
 gives it. We expected sorting by all columns to be enough. It wasn't, since PostgreSQL's sort moves ties unless its input is already in
 order. 23 queries remain in a list, each with a model-labelled reason.

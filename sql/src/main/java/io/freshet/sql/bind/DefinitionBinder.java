@@ -140,7 +140,7 @@ final class DefinitionBinder {
         Relations.requireDistinct(Field.names(fields));
         // None is marked NOT NULL: the views that read this one must stay right when it is replaced.
         List<ColumnDef> columns = Lists.map(fields, Field::toColumn);
-        Plan plan = FailingConstants.checked(rel.toPlan());
+        Plan plan = FailingConstants.checked(rel.toPlan(), catalog);
         long id = newId();
         ViewDef replaced = create.orReplace() ? relations.findView(name).orElse(null) : null;
         return new ViewDef(

@@ -1,5 +1,7 @@
 package io.freshet.sql.bind;
 
+import io.freshet.plan.Catalog;
+
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.TypeKind;
@@ -15,8 +17,7 @@ import java.util.stream.Stream;
 final class FailingConstants {
     private FailingConstants() {}
 
-    static Plan checked(Plan plan) {
-        boolean plain = plan.inputs().stream().allMatch(FailingConstants::isPlain);
+    static Plan checked(Plan plan, Catalog catalog) { boolean plain = readsPlainly(plan, catalog);
         if (plan instanceof Plan.Project project) {
             project.outputs().forEach(output -> check(output, plain));
         }
@@ -30,15 +31,21 @@ final class FailingConstants {
         return plan;
     }
 
-    /** Whether no column of it can be a constant that PostgreSQL would put in the column's place. */
-    private static boolean isPlain(Plan plan) {
-        return switch (plan) {
-            case Plan.TableScan _, Plan.ViewScan _ -> true;
-            case Plan.Filter(Plan input, Expr predicate) -> !predicate.equals(Exprs.FALSE) && isPlain(input);
-            case Plan.Join _ -> plan.inputs().stream().allMatch(FailingConstants::isPlain);
-            default -> false;
-        };
-    }
+    /** Whether no input column can be a constant that PostgreSQL would put in the column's place. */
+private static boolean readsPlainly(Plan plan, Catalog catalog) {
+    return plan.inputs().stream().allMatch(input -> isPlain(input, catalog));
+}
+
+private static boolean isPlain(Plan plan, Catalog catalog) {
+    return readsPlainly(plan, catalog) && switch (plan) {
+        case Plan.TableScan _, Plan.Join _ -> true;
+        case Plan.ViewScan scan -> catalog.view(scan.viewId())
+                .filter(view -> view.plan().find(Plan.ViewScan.class).isEmpty() && isPlain(view.plan(), catalog)).isPresent();
+        case Plan.Filter filter -> !filter.predicate().equals(Exprs.FALSE);
+        case Plan.Project project -> project.outputs().stream().allMatch(Expr.Column.class::isInstance);
+        default -> false;
+    };
+}
 
     /** Passes over whatever an earlier operand might make the planner drop. */
     private static void check(Expr expr, boolean plain) {
@@ -60,7 +67,7 @@ final class FailingConstants {
                 return;
             }
         }
-        if (isArithmetic(expr) && expr.children().stream().allMatch(Expr.Literal.class::isInstance)) {
+        if (isUnfolded(expr)) {
             Evaluator.compile(expr).value(Bindings.NONE);
         }
     }
@@ -75,8 +82,8 @@ final class FailingConstants {
         };
     }
 
-    private static boolean isArithmetic(Expr expr) {
-        return (expr instanceof Expr.Cast
+    /** Arithmetic on constants is still in a plan only if it fails. */
+private static boolean isUnfolded(Expr expr) { return expr.children().stream().allMatch(Expr.Literal.class::isInstance) && (expr instanceof Expr.Cast
                         || (expr instanceof Expr.Call call && !call.name().startsWith("$")))
                 && Stream.concat(Stream.of(expr), expr.children().stream())
                         .map(part -> part.type().kind())

@@ -103,7 +103,7 @@ public final class StatementBinder {
             order.add(sort.at(outputs.indexOf(key)));
         }
         Plan plan = FailingConstants.checked(
-                selection.rel().project(outputs, context.ids.freshFor(outputs)).toPlan());
+                selection.rel().project(outputs, context.ids.freshFor(outputs)).toPlan(), context.catalog());
         List<ColumnDef> columns = Lists.map(selection.fields(), Field::toColumn);
         return new Bound.Select(columns, plan, order, selection.offset(), selection.limit());
     }
