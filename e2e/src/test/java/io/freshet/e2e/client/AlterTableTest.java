@@ -3,10 +3,10 @@ package io.freshet.e2e.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.core.Frontier;
+import io.freshet.e2e.TestCluster;
 import io.freshet.testkit.PostgresServer;
 import java.io.StringReader;
 import java.sql.PreparedStatement;
-import io.freshet.e2e.TestCluster;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -174,16 +174,21 @@ class AlterTableTest {
         assertThat(admin.rows("SELECT * FROM " + table)).isEmpty();
     }
 
-@Test
-void aWholeRowGainsAnAddedColumnButAStarDoesNot() throws SQLException {
-    try (Client client = Client.of(1)) {
-        client.run(
-                "CREATE TABLE orders.growing (id int PRIMARY KEY)",
-                "INSERT INTO orders.growing VALUES (1)",
-                "CREATE MATERIALIZED VIEW grown AS SELECT to_jsonb(g)::text || to_jsonb(s)::text AS j"
-                        + " FROM orders.growing g, (SELECT * FROM orders.growing) s",
-                "ALTER TABLE orders.growing ADD COLUMN n int DEFAULT 7");
-        TestCluster.await("the view has the column", () -> TestCluster.shared().psql("TABLE grown").succeeded().equals("{\"n\": 7, \"id\": 1}{\"id\": 1}"));
+    @Test
+    void aWholeRowGainsAnAddedColumnButAStarDoesNot() throws SQLException {
+        try (Client client = Client.of(1)) {
+            client.run(
+                    "CREATE TABLE orders.growing (id int PRIMARY KEY)",
+                    "INSERT INTO orders.growing VALUES (1)",
+                    "CREATE MATERIALIZED VIEW grown AS SELECT to_jsonb(g)::text || to_jsonb(s)::text AS j"
+                            + " FROM orders.growing g, (SELECT * FROM orders.growing) s",
+                    "ALTER TABLE orders.growing ADD COLUMN n int DEFAULT 7");
+            TestCluster.await(
+                    "the view has the column",
+                    () -> TestCluster.shared()
+                            .psql("TABLE grown")
+                            .succeeded()
+                            .equals("{\"n\": 7, \"id\": 1}{\"id\": 1}"));
+        }
     }
-}
 }

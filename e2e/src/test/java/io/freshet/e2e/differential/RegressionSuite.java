@@ -86,16 +86,18 @@ class RegressionSuite {
                         .collect(Collectors.groupingBy(Result::verdict, TreeMap::new, Collectors.counting())));
 
         String baseline = System.getProperty("regress.baseline");
-        Map<String, Verdict> before = new HashMap<>(verdicts(baseline == null ? List.of() : Files.readAllLines(Path.of(baseline))));
+        Map<String, Verdict> before =
+                new HashMap<>(verdicts(baseline == null ? List.of() : Files.readAllLines(Path.of(baseline))));
         for (String line : Scripts.lines("regress-answered.txt")) {
-    List<String> words = List.of(line.split(" "));
-    words.stream().skip(1).forEach(place -> before.put(words.getFirst() + ":" + place, Verdict.RIGHT));
-}
-assertThat(results).anyMatch(result -> result.verdict == Verdict.RIGHT);
+            List<String> words = List.of(line.split(" "));
+            words.stream().skip(1).forEach(place -> before.put(words.getFirst() + ":" + place, Verdict.RIGHT));
+        }
+        assertThat(results).anyMatch(result -> result.verdict == Verdict.RIGHT);
         assertThat(results.stream()
                         .filter(result -> result.verdict.isFault()
                                 || (before.get(result.place) == Verdict.RIGHT
-                                        && result.verdict != Verdict.RIGHT && result.verdict != Verdict.OPEN))
+                                        && result.verdict != Verdict.RIGHT
+                                        && result.verdict != Verdict.OPEN))
                         .map(result -> result.place + " " + result.verdict))
                 .as("see %s", out.resolve("details.txt"))
                 .isEmpty();

@@ -204,7 +204,7 @@ final class TimeScanner {
     private int either(String field, String first, String second) {
         return name(
                 field,
-                Stream.of(first, second).map(name -> field.contains(".") ? name.replaceAll(".", "$0.") : name),
+                Stream.of(first, second).map(name -> field.contains(".") ? name.replaceAll("\\w", "$0.") : name),
                 false);
     }
 

@@ -65,7 +65,8 @@ final class ZoneDatabase extends ZoneRulesProvider {
         registerProvider(new ZoneDatabase());
     }
 
-    static final ZoneId MOSCOW_STANDARD = ZoneId.of(MSK);
+    @SuppressWarnings("InvalidZoneId") // It has just been registered.
+static final ZoneId MOSCOW_STANDARD = ZoneId.of(MSK);
 
     private ZoneDatabase() {}
 

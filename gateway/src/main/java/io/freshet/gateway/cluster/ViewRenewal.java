@@ -50,7 +50,8 @@ public final class ViewRenewal {
             return;
         }
         List<ViewDef> waiting = catalog.views().stream()
-                .filter(view -> !handled.contains(view.id()) && Replanner.isOutdated(catalog, view)
+                .filter(view -> !handled.contains(view.id())
+                        && Replanner.isOutdated(catalog, view)
                         && catalog.replacements().draftOf(view).isEmpty())
                 .limit(VIEWS_AT_A_TIME)
                 .toList();

@@ -1,12 +1,11 @@
 package io.freshet.sql.bind;
 
-import io.freshet.plan.Catalog;
-
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.TypeKind;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
+import io.freshet.plan.Catalog;
 import io.freshet.plan.Plan;
 import java.util.stream.Stream;
 
@@ -17,7 +16,8 @@ import java.util.stream.Stream;
 final class FailingConstants {
     private FailingConstants() {}
 
-    static Plan checked(Plan plan, Catalog catalog) { boolean plain = readsPlainly(plan, catalog);
+    static Plan checked(Plan plan, Catalog catalog) {
+        boolean plain = readsPlainly(plan, catalog);
         if (plan instanceof Plan.Project project) {
             project.outputs().forEach(output -> check(output, plain));
         }
@@ -32,20 +32,25 @@ final class FailingConstants {
     }
 
     /** Whether no input column can be a constant that PostgreSQL would put in the column's place. */
-private static boolean readsPlainly(Plan plan, Catalog catalog) {
-    return plan.inputs().stream().allMatch(input -> isPlain(input, catalog));
-}
+    private static boolean readsPlainly(Plan plan, Catalog catalog) {
+        return plan.inputs().stream().allMatch(input -> isPlain(input, catalog));
+    }
 
-private static boolean isPlain(Plan plan, Catalog catalog) {
-    return readsPlainly(plan, catalog) && switch (plan) {
-        case Plan.TableScan _, Plan.Join _ -> true;
-        case Plan.ViewScan scan -> catalog.view(scan.viewId())
-                .filter(view -> view.plan().find(Plan.ViewScan.class).isEmpty() && isPlain(view.plan(), catalog)).isPresent();
-        case Plan.Filter filter -> !filter.predicate().equals(Exprs.FALSE);
-        case Plan.Project project -> project.outputs().stream().allMatch(Expr.Column.class::isInstance);
-        default -> false;
-    };
-}
+    private static boolean isPlain(Plan plan, Catalog catalog) {
+        return readsPlainly(plan, catalog)
+                && switch (plan) {
+                    case Plan.TableScan _, Plan.Join _ -> true;
+                    case Plan.ViewScan scan ->
+                        catalog.view(scan.viewId())
+                                .filter(view ->
+                                        view.plan().find(Plan.ViewScan.class).isEmpty()
+                                                && isPlain(view.plan(), catalog))
+                                .isPresent();
+                    case Plan.Filter filter -> !filter.predicate().equals(Exprs.FALSE);
+                    case Plan.Project project -> project.outputs().stream().allMatch(Expr.Column.class::isInstance);
+                    default -> false;
+                };
+    }
 
     /** Passes over whatever an earlier operand might make the planner drop. */
     private static void check(Expr expr, boolean plain) {
@@ -83,7 +88,9 @@ private static boolean isPlain(Plan plan, Catalog catalog) {
     }
 
     /** Arithmetic on constants is still in a plan only if it fails. */
-private static boolean isUnfolded(Expr expr) { return expr.children().stream().allMatch(Expr.Literal.class::isInstance) && (expr instanceof Expr.Cast
+    private static boolean isUnfolded(Expr expr) {
+        return expr.children().stream().allMatch(Expr.Literal.class::isInstance)
+                && (expr instanceof Expr.Cast
                         || (expr instanceof Expr.Call call && !call.name().startsWith("$")))
                 && Stream.concat(Stream.of(expr), expr.children().stream())
                         .map(part -> part.type().kind())

@@ -122,7 +122,8 @@ final class References {
                             : range.fields().get(field).value()));
         }
         context.rows.noteRelation(known, range.fields());
-return new Input(now.rel(), Namespace.of(new Namespace.Range(written.schema(), written.name(), known, range.key())));
+        return new Input(
+                now.rel(), Namespace.of(new Namespace.Range(written.schema(), written.name(), known, range.key())));
     }
 
     /** The query's labels are those of the first version that it saw of the column's present enum. */

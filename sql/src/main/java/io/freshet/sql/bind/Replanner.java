@@ -1,11 +1,10 @@
 package io.freshet.sql.bind;
 
-import io.freshet.expr.function.AggregateParts;
-
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
+import io.freshet.expr.function.AggregateParts;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ColumnDef;
@@ -62,29 +61,36 @@ public final class Replanner {
     }
 
     /** Whether a build with another {@link ViewDef#DIALECT} planned a view, or a table whose whole rows it may use has other columns now. */
-public static boolean isOutdated(Catalog catalog, ViewDef view) {
-    return view.failure() == null && (!ViewDef.DIALECT.equals(view.dialect()) || usesAlteredRows(catalog, view.plan()));
-}
+    public static boolean isOutdated(Catalog catalog, ViewDef view) {
+        return view.failure() == null
+                && (!ViewDef.DIALECT.equals(view.dialect()) || usesAlteredRows(catalog, view.plan()));
+    }
 
-private static boolean usesAlteredRows(Catalog catalog, Plan plan) {
-    return plan.find(Plan.TableScan.class).stream().map(Plan.TableScan::table)
-                    .anyMatch(table -> catalog.table(table.id()).filter(now -> !now.visibleColumns().equals(table.visibleColumns())).isPresent())
-            && expressions(plan).stream().anyMatch(expr -> expr instanceof Expr.Call call
-                    && (call.name().equals(AggregateParts.JSON_ROW) || call.name().equals(AggregateParts.ROW_BYTES)));
-}
+    private static boolean usesAlteredRows(Catalog catalog, Plan plan) {
+        return plan.find(Plan.TableScan.class).stream()
+                        .map(Plan.TableScan::table)
+                        .anyMatch(table -> catalog.table(table.id())
+                                .filter(now -> !now.visibleColumns().equals(table.visibleColumns()))
+                                .isPresent())
+                && expressions(plan).stream()
+                        .anyMatch(expr -> expr instanceof Expr.Call call
+                                && (call.name().equals(AggregateParts.JSON_ROW)
+                                        || call.name().equals(AggregateParts.ROW_BYTES)));
+    }
 
-/**
- * A new definition for an outdated view, if its rows may differ. A query of another dialect that is refused now, or would
- * change the view's columns, keeps its plan and is only computed again.
- */
-public static Optional<CatalogChange.Replanned> renew(Catalog catalog, ViewDef view, LongSupplier newIds) {
-if (!isOutdated(catalog, view)) {
-    return Optional.empty();
-}
-ViewDef planned = new Replanner(catalog, "", newIds).plan(view);
+    /**
+     * A new definition for an outdated view, if its rows may differ. A query of another dialect that is refused now, or would
+     * change the view's columns, keeps its plan and is only computed again.
+     */
+    public static Optional<CatalogChange.Replanned> renew(Catalog catalog, ViewDef view, LongSupplier newIds) {
+        if (!isOutdated(catalog, view)) {
+            return Optional.empty();
+        }
+        ViewDef planned = new Replanner(catalog, "", newIds).plan(view);
         boolean usable = planned.failure() == null && planned.columns().equals(view.columns());
-        boolean computesAlike = ViewDef.DIALECT.equals(view.dialect()) || (view.timeZone() == null && !readsText(view.plan()));
-if (computesAlike && (!usable || planned.plan().equals(view.plan()))) {
+        boolean computesAlike =
+                ViewDef.DIALECT.equals(view.dialect()) || (view.timeZone() == null && !readsText(view.plan()));
+        if (computesAlike && (!usable || planned.plan().equals(view.plan()))) {
             return Optional.empty();
         }
         return Optional.of(new CatalogChange.Replanned(
@@ -111,15 +117,15 @@ if (computesAlike && (!usable || planned.plan().equals(view.plan()))) {
     }
 
     private static List<Expr> expressions(Plan plan) {
-    List<Expr> all = new ArrayList<>();
-    plan.mapExpressions(expr -> {
-        Exprs.forEach(expr, all::add);
-        return expr;
-    });
-    return all;
-}
+        List<Expr> all = new ArrayList<>();
+        plan.mapExpressions(expr -> {
+            Exprs.forEach(expr, all::add);
+            return expr;
+        });
+        return all;
+    }
 
-private ViewDef nextOf(ViewDef view) {
+    private ViewDef nextOf(ViewDef view) {
         if (!next.containsKey(view.id())) {
             // What a failed view reads is not in its plan, so nothing has kept that from coming to read the view.
             if (!planning.add(view.id())) {

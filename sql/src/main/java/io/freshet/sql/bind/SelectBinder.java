@@ -59,9 +59,8 @@ final class SelectBinder {
         OutputList outputs = new OutputList(context, scope, expressions.fields(select.items()));
         rel = context.subqueries.filter(rel, expressions.condition(select.where(), Clause.WHERE));
         Expr having = expressions.condition(select.having(), Clause.HAVING);
-        if (select.groupBy() != null) {
-            level.within(Clause.GROUP_BY, () -> outputs.separateTwins(select.groupBy()));
-        }
+        Query.GroupBy groupBy = select.groupBy();
+if (groupBy != null) { level.within(Clause.GROUP_BY, () -> outputs.separateTwins(groupBy)); }
         List<Sort> order = outputs.order(orderBy);
         List<Expr> distinctOn = Lists.map(select.distinctOn(), item -> outputs.resolve(item, "DISTINCT ON"));
         Grouping grouping = grouping(outputs);

@@ -36,9 +36,9 @@ final class WholeRows {
     }
 
     /** A view that is bound again knows only the {@code named} columns that there were, but a whole row has all that there are. */
-void noteRelation(List<Field> named, List<Field> row) {
-    relations.putIfAbsent(Field.values(named), row);
-}
+    void noteRelation(List<Field> named, List<Field> row) {
+        relations.putIfAbsent(Field.values(named), row);
+    }
 
     /** The fields of an item's row. Those of a table or view keep their own names, whatever its alias calls them. */
     List<Field> fieldsOf(Namespace.Range range) {
