@@ -66,7 +66,7 @@ final class ZoneDatabase extends ZoneRulesProvider {
     }
 
     @SuppressWarnings("InvalidZoneId") // It has just been registered.
-static final ZoneId MOSCOW_STANDARD = ZoneId.of(MSK);
+    static final ZoneId MOSCOW_STANDARD = ZoneId.of(MSK);
 
     private ZoneDatabase() {}
 

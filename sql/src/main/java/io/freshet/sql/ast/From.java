@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An item of a FROM clause. */
 public sealed interface From {
-    /** @param only whether the tables that inherit from it are left out */
+    /** With {@code only}, the tables that inherit from it are left out. */
     record Relation(Name name, @Nullable Alias alias, boolean only) implements From {
         public Relation(Name name, @Nullable Alias alias) {
             this(name, alias, false);

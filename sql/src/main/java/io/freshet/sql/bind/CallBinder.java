@@ -90,8 +90,8 @@ final class CallBinder {
             requirePlain(call);
             boolean byName = name.matches("pg_get_viewdef|pg_\\w+_size")
                     && (arguments.getFirst().type().kind().isString()
-                            || arguments.getFirst() instanceof Expr.Literal(Datum.Bytes text, SqlType _)
-                                    && !text.text().matches("\\d+"));
+                            || (arguments.getFirst() instanceof Expr.Literal(Datum.Bytes text, SqlType _)
+                                    && !text.text().matches("\\d+")));
             return expressions.expand(
                     name + "()",
                     macro.get(),

@@ -60,7 +60,9 @@ final class SelectBinder {
         rel = context.subqueries.filter(rel, expressions.condition(select.where(), Clause.WHERE));
         Expr having = expressions.condition(select.having(), Clause.HAVING);
         Query.GroupBy groupBy = select.groupBy();
-if (groupBy != null) { level.within(Clause.GROUP_BY, () -> outputs.separateTwins(groupBy)); }
+        if (groupBy != null) {
+            level.within(Clause.GROUP_BY, () -> outputs.separateTwins(groupBy));
+        }
         List<Sort> order = outputs.order(orderBy);
         List<Expr> distinctOn = Lists.map(select.distinctOn(), item -> outputs.resolve(item, "DISTINCT ON"));
         Grouping grouping = grouping(outputs);
