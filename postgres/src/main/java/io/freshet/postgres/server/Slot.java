@@ -42,7 +42,7 @@ public record Slot(String name) {
      */
     public record Start(long position, String snapshot) {}
 
-    /** @param config the node's own, which knows the cluster's history */
+    /** The source's slot in the cluster that has this configuration, which must be a node's own. */
     public static Slot of(SourceDef source, ClusterConfig config) {
         String name = source.name().substring(0, Math.min(source.name().length(), NAME_PART));
         return new Slot("freshet_" + name + "_" + HexFormat.of().toHexDigits(ownerOf(source, config)));
