@@ -39,8 +39,7 @@ rare, a batch is taken only when a verdict waits for it, which is once a moment.
 
 When decoding is on a primary, DDL is flushed an instant before it is visible, and a frontier could pass it by that instant.
 
-A dropped column that a view reads stops the whole source. Putting an error value in every row would have stopped only that view, at the price
-of a new snapshot for each dropped column.
+At first a dropped column that a view read stopped the whole source, and any doubt copied all of it. [What replaced that](postgres-ddl.md) has its own page.
 
 ## A new snapshot
 

@@ -1,0 +1,74 @@
+# Following DDL, one table at a time
+
+## The problem
+
+The first version compared two descriptions of the catalog. Whatever was done and undone between them left the views wrong while the source
+said `streaming`: columns that swapped names and back, a table that was `UNLOGGED` for a while, a partition that was made, filled and dropped.
+Whatever it did notice stopped the whole source, or copied all of it: publishing 3 million rows stalled 46 of 48 views for 10 s.
+
+## Evidence
+
+A rule for each kind of DDL would never be complete. So the question is turned round: a table is copied afresh unless things that can't be
+undone show that the stream accounts for its rows.
+
+| What | Shows |
+| --- | --- |
+| `xmin` of the publication's entry, of `pg_inherits`, and of the table's dependency on its schema | that it, or a partition, was out of the publication for a while |
+| `xmin` of each enum label and composite field, at any depth | a renaming, also one that was taken back |
+| the highest column number, and how many are dropped | a column that came and went |
+| Relation messages, read by position and not by name | another type or key for a while; a partition that is gone |
+| an edit that does not fit the stored row | anything else |
+
+The hard case was telling `TRUNCATE`, which is routine, from `SET UNLOGGED` and back. Both change only the file number. A first guess was to
+accept a new file if the stream has a `TRUNCATE` in the transaction that last wrote the `pg_class` row. One transaction that does both defeats that.
+What works: a rewrite by `ALTER TABLE` always makes a new TOAST table, and `TRUNCATE` never does. A table that has none still shows it in the order of
+its file numbers. `TRUNCATE` gives an index the very next one, and a rewrite spends two in between on a temporary table's types. The price is that
+`VACUUM FULL` of such a table looks like a rewrite.
+
+Between two descriptions the tables may have been anything, so no position between them is taken for a moment.
+
+PostgreSQL's `pg_publication_tables`, `pg_partition_tree` and `pg_relation_size` lock each table. The description is now made from plain catalog
+rows, in one snapshot, so a long `ALTER TABLE` on one table can't hold up the others.
+
+## The copy
+
+These were weighed on paper. Only the last was built.
+
+| Design | Why not |
+| --- | --- |
+| Stall the source, but copy only the one table | The slot waits for every open transaction, and the copy takes as long as the table is big. |
+| Put an error value in the table meanwhile | Its views would fail where they should wait, and `count(*)` reads no value. |
+| Log the difference in place, as a big transaction | A log has one of those at a time, so the stream's own would wait. Its seal makes every reader of the log walk back through all the pieces. |
+| An ordinary snapshot, and skip the commits that it sees | On a standby `pg_current_snapshot()` lists no running transaction. Replaying changes twice is wrong for unchanged TOAST values and for duplicates. |
+| **A new table id, filled with no position from a temporary slot's snapshot** | Its views are filled again, and `freshet.changes` has a gap, which it reports. |
+
+The views go through the same close and switch as a replacement, but before their new definitions are filled. Their text is bound again, with each name standing for
+what it stood for. That one path serves renames, retypes, new labels, new children and the upgrade of a folder.
+
+A wrong guess: that the stream could simply start again whenever the tables changed, as it always had. The server then reads its log again from the slot's restart
+point, and after a rewrite that includes the rewrite. The decoder now changes its tables as it runs, and waits for a look at the catalog when a relation is not as described.
+
+The worst lag of eight views on another table, at 7,000 commits a second, on a machine at a load of 20 and 45. One run each:
+
+| On a table of 3 million rows | starting the stream again | not |
+| --- | --- | --- |
+| it is published | 0.26 s | 0.45 s |
+| `int` becomes `bigint` | 9.5 s | 1.1 s |
+| a column is added | 0.17 s | 0.10 s |
+
+The copy took 11 to 15 s.
+
+## The history
+
+A server that is restored from a cold copy keeps its system id, its timeline and its slot, and reuses transaction ids. The slot's position alone proves nothing,
+since a crash also takes it back. So each stream starts at the last commit that was taken, which must come again with the same position, id and time. Nothing is confirmed to
+the slot until then: confirming would have destroyed the evidence.
+
+## Duplicates
+
+A row with no key is stored under a digest of its values and a number from 0 up. The count of equal rows is found by doubling and halving, so a million equal rows cost 40 lookups an edit,
+and nothing else in the log or the replicas had to learn of counts.
+
+## The test
+
+`PostgresSequencesTest` runs 20 sequences side by side in each source, and eight sources at once, at 7 to 12 sequences a second.
