@@ -20,10 +20,11 @@ public record Upstream(long relation, List<Long> columnIds, int retypes, long co
      *
      * @param relations those that are followed
      * @param unfollowed the names of the others
+     * @param partitioned whether its rows are all in partitions, which are followed as part of it
      * @param since the position from which this is known to hold
      */
-    public record Heirs(List<Long> relations, List<String> unfollowed, long since) {
-        public static final Heirs NONE = new Heirs(List.of(), List.of(), 0);
+    public record Heirs(List<Long> relations, List<String> unfollowed, boolean partitioned, long since) {
+        public static final Heirs NONE = new Heirs(List.of(), List.of(), false, 0);
     }
 
     public Upstream {

@@ -30,9 +30,7 @@ final class RandomView {
         this.name = name;
         this.oid = table.oid();
         this.writtenTable = table.name();
-        this.only = random.nextInt(5) == 0
-                && table.members().stream().noneMatch(member -> member.contains("_p"))
-                && !table.members().isEmpty();
+        this.only = random.nextInt(5) == 0;
         this.known = table.columns().stream().map(Column::number).collect(Collectors.toCollection(HashSet::new));
         Column key = table.columns().getFirst();
         Column one = table.columns().get(random.nextInt(table.columns().size()));

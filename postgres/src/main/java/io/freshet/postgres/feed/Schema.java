@@ -215,9 +215,12 @@ public final class Schema {
             }
         }
         Upstream.Heirs was = table.table().heirs();
+        boolean partitioned = table.published().partitioned();
         boolean same =
-                was.relations().equals(relations) && was.unfollowed().equals(unfollowed) && was.since() <= position;
-        return same ? table : table.with(table.upstream().with(new Upstream.Heirs(relations, unfollowed, position)));
+                was.equals(new Upstream.Heirs(relations, unfollowed, partitioned, Math.min(was.since(), position)));
+        return same
+                ? table
+                : table.with(table.upstream().with(new Upstream.Heirs(relations, unfollowed, partitioned, position)));
     }
 
     /** NOT NULL can be dropped under a view, so only the key is declared to be. */

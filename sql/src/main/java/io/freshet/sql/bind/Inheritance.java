@@ -27,6 +27,11 @@ final class Inheritance {
         return branches.size() == 1 ? branches.getFirst() : new Plan.UnionAll(branches);
     }
 
+    static Plan scanOnly(TableDef table) {
+        Plan rows = new Plan.TableScan(table);
+        return table.heirs().partitioned() ? new Plan.Filter(rows, Exprs.FALSE) : rows;
+    }
+
     private static void gather(TableDef table, Catalog catalog, Map<Long, TableDef> family) {
         if (!table.heirs().unfollowed().isEmpty()) {
             throw incomplete(table, "its child " + table.heirs().unfollowed().getFirst());

@@ -63,7 +63,7 @@ final class Relations {
 
     Input scan(TableDef table, boolean only) {
         context.databases.read(List.of(table.source()));
-        Plan rows = only ? new Plan.TableScan(table) : Inheritance.scan(table, catalog);
+        Plan rows = only ? Inheritance.scanOnly(table) : Inheritance.scan(table, catalog);
         // A child's rows need not keep to its parent's key.
         boolean alone = rows instanceof Plan.TableScan;
         List<ColumnDef> columns = IntStream.range(0, table.columns().size())
