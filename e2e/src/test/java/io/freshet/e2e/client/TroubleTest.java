@@ -6,7 +6,11 @@ import io.freshet.e2e.TestCluster;
 import io.freshet.e2e.watch.Site;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -121,6 +125,30 @@ class TroubleTest {
         }
         cluster.resume(holder);
         cluster.resume(standby);
+    }
+
+    @Test
+    void aGatewayThatIsCutOffFallsSilentOnceSoThatItsSubscribersLeave() {
+        List<String> workers = List.of("worker-1", "worker-2");
+        try (Stream<String> lines = Site.of(cluster.gateway(1)).lines("/views/shares/changes")) {
+            Iterator<Long> notices = lines.filter("event: lag"::equals)
+                    .map(_ -> System.nanoTime())
+                    .iterator();
+            workers.forEach(cluster::pause);
+            long last = notices.next();
+            CompletableFuture<?> cut = CompletableFuture.runAsync(
+                    () -> cluster.freshet("fault", "isolate", "gateway-1").succeeded());
+            List<Duration> gaps = new ArrayList<>();
+            for (int afterCut = 0; afterCut < 4; afterCut += cut.isDone() ? 1 : 0) {
+                long next = notices.next();
+                gaps.add(Duration.ofNanos(next - last));
+                last = next;
+            }
+            assertThat(gaps).filteredOn(gap -> gap.toMillis() > 1500).hasSize(1);
+        } finally {
+            cluster.freshet("fault", "heal").succeeded();
+            workers.forEach(cluster::resume);
+        }
     }
 
     @Test

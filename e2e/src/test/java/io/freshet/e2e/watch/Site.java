@@ -11,6 +11,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
+import java.util.stream.Stream;
 
 /** A gateway's HTTP port, as one user reaches it. */
 public record Site(int port, String user, String password) {
@@ -35,6 +36,18 @@ public record Site(int port, String user, String password) {
 
     /** Headers are names and values in turn. */
     HttpResponse<String> send(String method, String path, String... headers) {
+        return HTTP.sendAsync(request(method, path, headers), HttpResponse.BodyHandlers.ofString())
+                .join();
+    }
+
+    /** The lines of a response, as they arrive. */
+    public Stream<String> lines(String path) {
+        return HTTP.sendAsync(request("GET", path), HttpResponse.BodyHandlers.ofLines())
+                .join()
+                .body();
+    }
+
+    private HttpRequest request(String method, String path, String... headers) {
         byte[] credentials = (user + ":" + password).getBytes(StandardCharsets.UTF_8);
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(origin() + path))
                 .method(method, HttpRequest.BodyPublishers.noBody())
@@ -42,8 +55,7 @@ public record Site(int port, String user, String password) {
         if (headers.length > 0) {
             request.headers(headers);
         }
-        return HTTP.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
-                .join();
+        return request.build();
     }
 
     public String get(String path) {

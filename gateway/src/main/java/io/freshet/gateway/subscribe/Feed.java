@@ -15,6 +15,7 @@ import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Stage;
 import io.freshet.runtime.Timer;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class Feed implements AutoCloseable {
     /** A little under a second, so that the checks' own period doesn't stretch it. */
     private static final long NOTICE_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
+
+    /** A little over the silence after which clients are told to try another gateway. */
+    private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(1750);
 
     private static final int STEPS_PER_TIMING = 32;
 
@@ -40,6 +44,9 @@ public final class Feed implements AutoCloseable {
     private final Signal ready = new Signal();
     private final long openedAt;
     private long noticedAt;
+    private long spokeAt;
+    private boolean owesSilence;
+    private @Nullable Moment reviewed;
     private int steps;
     private long allowedAtVersion = -1;
     private boolean drained;
@@ -65,6 +72,7 @@ public final class Feed implements AutoCloseable {
         this.onClose = onClose;
         this.openedAt = cluster.env().nanoTime();
         this.noticedAt = openedAt - NOTICE_GAP_NANOS;
+        this.spokeAt = noticedAt;
         this.subscription = cluster.mirror().subscribe(request, () -> onReady.accept(this));
     }
 
@@ -181,7 +189,7 @@ public final class Feed implements AutoCloseable {
     private void checkLag() {
         long now = cluster.env().nanoTime();
         boolean clientIsWaiting = reader == null ? ready.isAwaited() : drained;
-        if (now - noticedAt < NOTICE_GAP_NANOS || !clientIsWaiting) {
+        if (keepsSilent(now) || now - noticedAt < NOTICE_GAP_NANOS || !clientIsWaiting) {
             return;
         }
         long waited = TimeUnit.NANOSECONDS.toMillis(now - openedAt);
@@ -192,8 +200,23 @@ public final class Feed implements AutoCloseable {
                 : Lag.of(cluster, view, null, waited).filter(_ -> waited > Cluster.STALLED_MILLIS);
         if (lag.isPresent()) {
             noticedAt = now;
+            spokeAt = now;
             onLag.accept(lag.get());
         }
+    }
+
+    /**
+     * A gateway that loses the controller may be the one that is cut off, and notices would keep its clients from
+     * leaving. So it falls silent once. Those who stay, or who come later, get notices as usual.
+     */
+    private boolean keepsSilent(long now) {
+        if (!Objects.equals(delivered, reviewed)) {
+            reviewed = delivered;
+            spokeAt = now;
+        }
+        boolean isCutOff = !cluster.controller().isConnected();
+        owesSilence = !isCutOff || (owesSilence && now - spokeAt < SILENCE_NANOS);
+        return isCutOff && owesSilence;
     }
 
     @Override
