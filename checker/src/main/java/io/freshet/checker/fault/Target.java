@@ -28,7 +28,7 @@ enum Target {
     }
 
     boolean hasFiles() {
-        return this != WORKER && this != GATEWAY;
+        return this != GATEWAY;
     }
 
     List<Node> all(Stage stage) {
