@@ -21,7 +21,10 @@ record Ledger(long revision, String stamp, List<Followed> tables) {
 
     /** The log's, unless it has none yet, or was written by a release that kept less evidence. */
     static Optional<Ledger> of(Standing log) {
-        return Optional.ofNullable(log.origin()).map(Origin::ledger).map(CODEC::decode);
+        Origin origin = log.origin();
+        return origin == null || origin.ledger() == null
+                ? Optional.empty()
+                : Optional.of(CODEC.decode(origin.ledger()));
     }
 
     byte[] encode() {

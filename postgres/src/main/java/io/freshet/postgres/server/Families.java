@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,13 +47,14 @@ final class Families {
 
     /** A partition and those that it is part of, the outermost last. */
     List<Node> ancestry(Node node) {
-        return Stream.iterate(
-                        node,
-                        Objects::nonNull,
-                        each -> each.isPartition() && !each.parents().isEmpty()
-                                ? nodes.get(each.parents().getFirst())
-                                : null)
-                .toList();
+        List<Node> ancestry = new ArrayList<>(List.of(node));
+        Node parent = node.isPartition() && !node.parents().isEmpty()
+                ? nodes.get(node.parents().getFirst())
+                : null;
+        if (parent != null) {
+            ancestry.addAll(ancestry(parent));
+        }
+        return ancestry;
     }
 
     List<Node> heirsOf(Node table) {

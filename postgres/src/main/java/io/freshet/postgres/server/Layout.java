@@ -108,7 +108,7 @@ public record Layout(String stamp, List<Table> tables) {
      */
     public record Storage(long file, long toast, boolean truncatedLast) {}
 
-    /** @param fields the columns that it sends, in its own order */
+    /** A relation under whose name changes come, and the columns that it sends, in its own order. */
     public record Sender(long oid, List<String> fields) {}
 
     /** A table that inherits from another, whether or not it is published. */
