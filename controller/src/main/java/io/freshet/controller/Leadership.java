@@ -10,6 +10,7 @@ import io.freshet.controller.moments.VoterClocks;
 import io.freshet.controller.placement.Group;
 import io.freshet.controller.placement.Placement;
 import io.freshet.controller.placement.Planner;
+import io.freshet.controller.placement.Situation;
 import io.freshet.controller.placement.Succession;
 import io.freshet.controller.placement.TableSizes;
 import io.freshet.controller.placement.Workers;
@@ -306,7 +307,7 @@ final class Leadership {
         if (placing) {
             return;
         }
-        Placement.Change change = planner.plan(new Planner.Situation(
+        Placement.Change change = planner.plan(new Situation(
                 state.catalog(),
                 groups,
                 state.placement().nextGroup(),

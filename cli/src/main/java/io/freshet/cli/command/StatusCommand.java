@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
 @Command(name = "status", description = "Show the nodes, sources and views.")
 final class StatusCommand extends ClusterCommand {
     /** From the start of the JVM. It leaves time to print within the three seconds that are promised. */
-    private static final Duration DEADLINE = Duration.ofMillis(2000);
+    private static final Duration DEADLINE = Duration.ofSeconds(2);
 
     @Option(names = "--json", description = "Print one line of JSON.")
     private boolean json;

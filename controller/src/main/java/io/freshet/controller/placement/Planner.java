@@ -4,10 +4,8 @@ import io.freshet.controller.moments.MomentLog;
 import io.freshet.controller.placement.Group.Member;
 import io.freshet.controller.placement.RunFactory.Shortage;
 import io.freshet.core.Moment;
-import io.freshet.plan.Catalog;
 import io.freshet.plan.FollowedTables;
 import io.freshet.plan.ViewDef;
-import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.ShardMap;
 import java.time.Duration;
@@ -42,24 +40,6 @@ public final class Planner {
     private static final Duration MERGE_AFTER_BREAK = Duration.ofMinutes(30);
     /** One group is examined for a move this often, so that hundreds of them never hold up a moment. */
     private static final Duration EXAMINE_EVERY = Duration.ofMillis(100);
-
-    /**
-     * The cluster as it stands.
-     *
-     * @param nextGroup the least id for a new group; ids order groups by age
-     * @param workers those that are live
-     * @param rangeLimitBytes the most state that a range may hold on the smallest of them
-     * @param config says where each worker is, and which are draining
-     * @param tableRows the rows of each table, by its id
-     */
-    public record Situation(
-            Catalog catalog,
-            List<Group> groups,
-            long nextGroup,
-            List<WorkerId> workers,
-            long rangeLimitBytes,
-            ClusterConfig config,
-            Map<Long, Long> tableRows) {}
 
     private final MomentLog moments;
     private final int copies;

@@ -3,7 +3,6 @@ package io.freshet.controller.placement;
 import io.freshet.controller.load.HotKey;
 import io.freshet.controller.load.RangeLoad;
 import io.freshet.controller.placement.Group.Member;
-import io.freshet.controller.placement.Planner.Situation;
 import io.freshet.core.Moment;
 import io.freshet.plan.Plan;
 import io.freshet.plan.ViewDef;

@@ -101,7 +101,7 @@ final class FakeCluster {
             List<Group> groups = groups();
             succession.tick(groups, TICK);
             groups.forEach(group -> succession.heir(group).ifPresent(run -> holderOfGroup.put(group.id(), run.id())));
-            Placement.Change change = planner.plan(new Planner.Situation(
+            Placement.Change change = planner.plan(new Situation(
                     catalog,
                     groups,
                     placement.nextGroup(),

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Every worker is lost at once. The other simulations take checkpoints too, and go on from them under random faults. */
 class WorkerCheckpointsSimulationTest {
-    private enum Harm {
+    enum Harm {
         NONE,
         POWER_LOSS,
         WIPED,
