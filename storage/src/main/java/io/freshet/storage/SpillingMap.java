@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * on the heap has only the changes since its last spill.
  */
 public final class SpillingMap implements RowMap {
+    private static final RowMapView NO_ROWS = RowMap.inMemory().image();
+
     private RowMap rows;
 
     /** Null until the map first spills. */
@@ -124,7 +126,7 @@ public final class SpillingMap implements RowMap {
     @Override
     public MapImage image() {
         if (lower == null) {
-            return new MapImage(List.of(new Layer(rows.image(), RowMapView.EMPTY)), null, 0, size(), byteSize());
+            return new MapImage(List.of(new Layer(rows.image(), NO_ROWS)), null, 0, size(), byteSize());
         }
         List<Layer> layers = stack(new Layer(rows.image(), lower.removed.image()), lower.frozen);
         return new MapImage(layers, lower.spilled, lower.floor, lower.size, lower.byteSize);
@@ -181,7 +183,7 @@ public final class SpillingMap implements RowMap {
 
     /** About how much of the heap it takes. */
     long heapBytes() {
-        long bytes = new Layer(rows, lower == null ? RowMapView.EMPTY : lower.removed).heapBytes();
+        long bytes = new Layer(rows, lower == null ? NO_ROWS : lower.removed).heapBytes();
         for (Layer layer : lower == null ? List.<Layer>of() : lower.frozen) {
             bytes += layer.heapBytes();
         }

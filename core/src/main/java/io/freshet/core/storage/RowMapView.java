@@ -7,8 +7,6 @@ public interface RowMapView {
     /** The place after all keys. A whole scan runs from 0 to here. */
     long END = 1L << Integer.SIZE;
 
-    RowMapView EMPTY = RowMap.inMemory().image();
-
     /** Sees entries. It must not change the map that it is visiting. */
     @FunctionalInterface
     interface Visitor {

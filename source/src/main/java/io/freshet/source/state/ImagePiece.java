@@ -55,7 +55,7 @@ sealed interface ImagePiece {
     @Tag(4)
     record Rows(long tableId, boolean staged, byte[] entries) implements ImagePiece {}
 
-    /** @param rowCount null in version 2, whose tables have one layer */
+    /** {@code rowCount} is null in version 2, whose tables have one layer. */
     record TableHeader(
             long id,
             @Nullable TableDef definition,

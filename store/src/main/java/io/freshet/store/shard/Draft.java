@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 sealed interface Draft extends MapOwner {
     RowBag contents();
 
-    /** @param summed whether to keep the rows in a map, which adds up those that repeat and can spill */
+    /** With {@code summed} it keeps the rows in a map, which adds up those that repeat and can spill. */
     void add(RowBatch rows, boolean summed);
 
     /** The size of {@link #difference}. */
@@ -76,7 +76,7 @@ sealed interface Draft extends MapOwner {
         }
     }
 
-    /** @param surplus the old contents less the new so far; null for a first fill, which nobody needs as a delta */
+    /** {@code surplus} is the old contents less the new so far; null for a first fill, which nobody needs as a delta. */
     record Replacement(RowBag contents, @Nullable RowBag surplus) implements Draft {
         @Override
         public void add(RowBatch rows, boolean summed) {
