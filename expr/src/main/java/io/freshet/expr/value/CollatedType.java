@@ -48,17 +48,17 @@ final class CollatedType implements ValueType {
 
     @Override
     public String format(Datum value) {
-        return value.text();
+        return forms.format(value);
     }
 
     @Override
     public byte[] formatUtf8(Datum value) {
-        return value.bytes();
+        return forms.formatUtf8(value);
     }
 
     @Override
     public byte[] send(Datum value) {
-        return value.bytes();
+        return forms.send(value);
     }
 
     @Override
