@@ -1,5 +1,6 @@
 package io.freshet.worker;
 
+import io.freshet.controller.placement.Run;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.Role;
@@ -21,33 +22,27 @@ final class CheckpointPace {
     private final Env env;
     private final long intervalNanos;
     private final boolean hasStandbys;
-    private long rowsUntilWorthIt;
+    private final boolean isWorthIt;
     private long dueNanos;
     private long dueCpuNanos;
     private long pausedNanos;
     private boolean due;
     private boolean underWay;
 
-    CheckpointPace(Env env, boolean resumed) {
+    CheckpointPace(Env env, Run run) {
         this.env = env;
         this.intervalNanos =
                 env.config().get(ClusterSetting.WORKER_CHECKPOINT_INTERVAL).toNanos();
         this.hasStandbys = env.config().get(ClusterSetting.STANDBYS) > 0
                 && env.config().names(Role.WORKER).size() > 1;
-        this.rowsUntilWorthIt = resumed ? 0 : env.config().get(ClusterSetting.WORKER_CHECKPOINT_ROWS);
+        long rows = run.tableRows().values().stream().mapToLong(Long::longValue).sum();
+        this.isWorthIt = intervalNanos > 0 && rows >= env.config().get(ClusterSetting.WORKER_CHECKPOINT_ROWS);
         this.dueNanos = env.nanoTime();
-    }
-
-    void fed(int rows) {
-        rowsUntilWorthIt -= rows;
     }
 
     /** Looks at the clocks, which is too dear for every step. */
     void review() {
-        due = intervalNanos > 0
-                && !underWay
-                && rowsUntilWorthIt <= 0
-                && (env.nanoTime() - dueNanos >= 0 || env.cpuNanos() >= dueCpuNanos);
+        due = isWorthIt && !underWay && (env.nanoTime() - dueNanos >= 0 || env.cpuNanos() >= dueCpuNanos);
     }
 
     /** Whether to save after the step that is being released. If so, {@link #paused} and {@link #wentOn} follow. */

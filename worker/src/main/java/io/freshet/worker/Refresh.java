@@ -119,7 +119,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
         this.dataflow = group.open(range.index(), limits);
         checkpoints.load(dataflow, ending::checkpoint);
         this.checkpoints = checkpoints;
-        this.pace = new CheckpointPace(env, run.resumes() != null);
+        this.pace = new CheckpointPace(env, run);
         this.meter = new LoadMeter(env, group.newKeySampler(), limits.stateBytes());
         this.operators = new OperatorMeter(env, group, dataflow, views);
         this.reportsShares = range.index() < ViewShares.REPORTING_RANGES;
@@ -323,7 +323,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
         }
         for (Gate.Chunk chunk : portion.chunks()) {
             meter.fed(chunk.input(), chunk.rows(), computed == 0);
-            pace.fed(chunk.rows().size());
+
             dataflow.feed(chunk.input(), chunk.rows());
         }
         moreInput = portion.more();

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
@@ -36,20 +37,29 @@ final class CatalogCache {
     private final Consumer<Catalog> listener;
     private final List<Waiter> waiters = new ArrayList<>();
     private volatile Catalog current;
+    private volatile boolean known;
     private boolean confirmed;
     private boolean saving;
 
     CatalogCache(Env env, Consumer<Catalog> listener) {
         this.env = env;
         this.listener = listener;
-        this.current = load(env);
+        Optional<Catalog> saved = load(env);
+        this.known = saved.isPresent();
+        this.current = saved.orElseGet(() -> Catalog.empty(env.config().foundingSources()));
     }
 
     Catalog current() {
         return current;
     }
 
+    /** False while there is neither a saved copy nor word from the controller. */
+    boolean isKnown() {
+        return known;
+    }
+
     void replace(Catalog catalog) {
+        known = true;
         current = catalog;
         confirmed = true;
         listener.accept(catalog);
@@ -101,19 +111,19 @@ final class CatalogCache {
         return env.self().role() != Role.TOOL;
     }
 
-    private static Catalog load(Env env) {
+    private static Optional<Catalog> load(Env env) {
         if (hasFolder(env) && env.disk().exists(FILE)) {
             try (DiskFile file = env.disk().open(FILE)) {
                 Saved saved = SAVED.decode(file.read(0, Math.toIntExact(file.size())));
                 if (saved.checksum() == checksum(saved.snapshot())) {
-                    return Catalog.of(SNAPSHOT.decode(saved.snapshot()));
+                    return Optional.of(Catalog.of(SNAPSHOT.decode(saved.snapshot())));
                 }
                 LOG.warn("Ignoring the saved copy of the catalog, whose checksum is wrong");
             } catch (DiskException | CodecException e) {
                 LOG.warn("Ignoring the saved copy of the catalog: {}", e.getMessage());
             }
         }
-        return Catalog.empty(env.config().foundingSources());
+        return Optional.empty();
     }
 
     private static long checksum(byte[] bytes) {

@@ -62,6 +62,11 @@ public final class ControllerClient {
         return cache.current();
     }
 
+    /** False while {@link #catalog} is empty only because there is no saved copy and no word from the controller. */
+    public boolean hasCatalog() {
+        return cache.isKnown();
+    }
+
     /** Whether the controller's leader has been heard from in the last half second or so. */
     public boolean isConnected() {
         return clock.isFresh();

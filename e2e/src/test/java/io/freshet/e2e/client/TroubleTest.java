@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.e2e.TestCluster;
 import io.freshet.e2e.watch.Site;
+import io.freshet.runtime.config.Role;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
@@ -149,6 +152,30 @@ class TroubleTest {
             cluster.freshet("fault", "heal").succeeded();
             workers.forEach(cluster::resume);
         }
+    }
+
+    @Test
+    void aGatewayWithoutACatalogDoesNotPassItOffAsEmpty() throws IOException, SQLException {
+        List<String> controllers = cluster.config().names(Role.CONTROLLER);
+        cluster.kill("gateway-2");
+        Files.write(cluster.dir().resolve("gateway-2/catalog.v2"), new byte[] {1});
+        controllers.forEach(cluster::pause);
+        CompletableFuture<?> starting = CompletableFuture.runAsync(() -> cluster.restart("gateway-2"));
+        try {
+            TestCluster.await("the gateway listens", () -> {
+                try {
+                    second = new Client(cluster.connect(2));
+                    return true;
+                } catch (SQLException e) {
+                    return false;
+                }
+            });
+            assertThat(second.error("SELECT name FROM freshet.views")).isEqualTo("57P03");
+        } finally {
+            controllers.forEach(cluster::resume);
+            starting.join();
+        }
+        assertThat(second.value("SELECT name FROM freshet.views")).isEqualTo("shares");
     }
 
     @Test

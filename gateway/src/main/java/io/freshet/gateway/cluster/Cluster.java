@@ -96,8 +96,11 @@ public final class Cluster {
         return controller.catalog();
     }
 
-    /** Brings the cached catalog up to date, unless the controller is known to be out of reach. It never fails for that. */
+    /** Brings the cached catalog up to date, unless the controller is known to be out of reach. It fails for that only if there is no copy at all. */
     public CompletableFuture<Catalog> catchUp(Job job) {
+        if (!controller.hasCatalog()) {
+            return job.await(controller.refreshCatalog());
+        }
         return controller.isConnected()
                 ? job.await(controller.refreshCatalog()).exceptionally(_ -> catalog())
                 : CompletableFuture.completedFuture(catalog());
