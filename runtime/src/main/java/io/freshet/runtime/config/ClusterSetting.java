@@ -89,7 +89,7 @@ public final class ClusterSetting<T> {
     public static final ClusterSetting<Long> STORE_HISTORY_BYTES =
             bytes("store.history_bytes", Math.min(HEAP / 8, 512 * MB));
     public static final ClusterSetting<Duration> STORE_HISTORY = time("store.history_seconds", "s", 900, 0);
-    public static final ClusterSetting<Duration> STORE_LEAST_HISTORY = time("store.history_min_seconds", "s", 5, 0);
+    public static final ClusterSetting<Duration> STORE_LEAST_HISTORY = time("store.history_min_seconds", "s", 15, 0);
     public static final ClusterSetting<Duration> STORE_MOVE_OVERLAP = time("store.move_overlap_ms", "ms", 10_000, 0);
 
     public static final ClusterSetting<Long> WORKER_MEMORY_BYTES = megabytes("worker.memory_mb", HEAP / 4 * 3);
