@@ -110,14 +110,11 @@ final class FolderDisk implements Disk {
 
     @Override
     public DiskMap newMap() {
-        return Boolean.getBoolean("freshet.segments") ? new SegmentMap(maps::nextFolder) : maps.create();
+        return maps.create();
     }
 
     @Override
     public List<DiskMap.SavedFile> saveMap(DiskMap map, String prefix) {
-        if (map instanceof SegmentMap) {
-            return List.of();
-        }
         Path first = root.resolve(prefix);
         perform("create", first, () -> createFolder(parentOf(first)));
         List<DiskMap.SavedFile> files = maps.save((RocksMap) map, name -> root.resolve(prefix + name));
