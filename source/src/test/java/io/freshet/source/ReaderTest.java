@@ -262,6 +262,27 @@ class ReaderTest {
     }
 
     @Test
+    void theKeptLogOutlivesEveryReplicasDiskInTurn() {
+        load(1);
+        for (int second = 0; second < 40; second++) {
+            source.commit(CREDIT);
+            sim.runFor(Duration.ofSeconds(1));
+        }
+        sim.runFor(Duration.ofSeconds(1));
+        // This pushes the log's start out of the primary's memory.
+        source.load("accounts", 2, 20_000, id -> new long[] {id, id, id});
+        sim.runFor(Duration.ofSeconds(1));
+        source.commit(CREDIT);
+        for (String replica : REPLICAS) {
+            sim.node(replica).kill();
+            sim.node(replica).disk().wipe();
+            sim.node(replica).restart();
+            sim.runUntil(() -> source.status(replica).ready());
+        }
+        assertThat(snapshot(25).rows).containsOnlyKeys(List.of(List.of(1L, 1_000_003L, 24L)));
+    }
+
+    @Test
     void aJumpOfTheClockAgesNothing() {
         load(1);
         sim.runFor(Duration.ofSeconds(2));

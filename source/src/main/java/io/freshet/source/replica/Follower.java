@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Fetches the committed log from the primary. The primary has only its last seconds, so a replica that is further behind
- * gets the rest from another replica, and only failing that starts over from an image, which loses its past.
+ * gets the rest from another replica, and only failing that starts over from an image, under which it puts the past that another replica keeps.
  * Where there are many replicas, the later ones follow a {@link Relay} instead for as long as that works.
  */
 final class Follower {
@@ -74,6 +74,7 @@ final class Follower {
 
     /** Drops whatever is on its way, and follows from the end of the log. */
     void restart() {
+        copy = null;
         endBackfill();
         primary.close();
         if (relay != null) {
@@ -123,6 +124,23 @@ final class Follower {
             replica.replaceWith(Replica.emptyDatabase(env));
             copy = new DatabaseLoader(Database.Use.REPLICA);
         }
+    }
+
+    /** The copy stays where its maps can spill until the log has reached it. */
+    private void fetchPast(Database copied, int peer) {
+        if (peer == peers.size()) {
+            replica.replaceWith(copied);
+            restart();
+            return;
+        }
+        var _ = new PastFetch(env, log, peers.get(peer), copied.point(), reached -> {
+            if (reached) {
+                replica.goOnFrom(copied);
+                restart();
+            } else {
+                fetchPast(copied, peer + 1);
+            }
+        });
     }
 
     private void endBackfill() {
@@ -175,8 +193,9 @@ final class Follower {
                 case FeedProtocol.Unavailable _ -> startBackfill();
                 case FeedProtocol.ImagePart part -> receive(part);
                 case FeedProtocol.ImageEnd _ -> {
-                    replica.replaceWith(Check.notNull(copy, "the copy").finish());
-                    copy = null;
+                    Database copied = Check.notNull(copy, "the copy").finish();
+                    primary.close();
+                    fetchPast(copied, 0);
                 }
             }
         }

@@ -27,10 +27,12 @@ final class PeerFeed implements Link.Listener<FeedProtocol.Request> {
 
     @Override
     public void onMessage(FeedProtocol.Request request) {
-        tailing = request instanceof FeedProtocol.Tail;
+        tailing = request instanceof FeedProtocol.Tail || request instanceof FeedProtocol.Past;
         sent = switch (request) {
             case FeedProtocol.Follow follow -> follow.from();
             case FeedProtocol.Tail tail -> tail.from();
+            // Only the sequence number of this is used.
+            case FeedProtocol.Past _ -> new LogPoint(log.marks().getFirst().sequence(), 0, 0);
             case FeedProtocol.Copy _ -> null;
         };
         if (sent != null && vouchedFor.getAsBoolean()) {

@@ -123,9 +123,14 @@ public final class Replica {
 
     /** Gives up the state and the log, which nobody can continue, and starts again from this database. */
     void replaceWith(Database replacement) {
+        log.reset(replacement.point());
+        goOnFrom(replacement);
+    }
+
+    /** Gives up the state for this one, at which the log ends. */
+    void goOnFrom(Database replacement) {
         database = replacement;
         vouchedFor = false;
-        log.reset(replacement.point());
         forgetReadsInProgress();
         checkpoints.invalidate();
     }

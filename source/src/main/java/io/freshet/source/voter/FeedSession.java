@@ -8,13 +8,17 @@ import io.freshet.source.log.EntryWindow;
 import io.freshet.source.log.LogPoint;
 import io.freshet.source.state.DatabaseImage;
 import io.freshet.source.wire.FeedProtocol;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Sends one replica the committed entries, after an image of the state if it asks for one. */
+/** Sends one replica the committed entries, or an image of the state if it asks for one. */
 public final class FeedSession implements Link.Listener<FeedProtocol.Request> {
+    /** A replica asks its peers for their past before it comes back for what follows the copy. */
+    private static final Duration PIN_AFTER_COPY = Duration.ofSeconds(10);
+
     private final Env env;
     private final Link<FeedProtocol.Reply> link;
     private final ReplicatedGroup<?> group;
@@ -49,6 +53,7 @@ public final class FeedSession implements Link.Listener<FeedProtocol.Request> {
         switch (request) {
             case FeedProtocol.Follow follow -> follow(follow.from());
             case FeedProtocol.Tail tail -> follow(tail.from());
+            case FeedProtocol.Past _ -> refuse();
             case FeedProtocol.Copy _ -> {
                 copying = images.get();
                 window.pin();
@@ -115,7 +120,6 @@ public final class FeedSession implements Link.Listener<FeedProtocol.Request> {
                 sendImage();
             } else if (!closed) {
                 link.send(new FeedProtocol.ImageEnd());
-                follow(image.point());
                 endCopy();
             }
         });
@@ -124,7 +128,7 @@ public final class FeedSession implements Link.Listener<FeedProtocol.Request> {
     private void endCopy() {
         if (copying != null) {
             copying = null;
-            window.unpin();
+            env.schedule(PIN_AFTER_COPY, window::unpin);
         }
     }
 }

@@ -29,9 +29,13 @@ public final class FeedProtocol {
     @Tag(2)
     public record Tail(LogPoint from) implements Request {}
 
-    /** Asks the primary for an image of its state, and then the entries after that. */
+    /** Asks the primary for an image of its state. */
     @Tag(3)
     public record Copy() implements Request {}
+
+    /** Asks a replica for every entry that it keeps, and then the later ones. */
+    @Tag(4)
+    public record Past() implements Request {}
 
     /** What a feeder sends. */
     public sealed interface Reply {}
