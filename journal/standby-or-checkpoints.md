@@ -36,3 +36,28 @@ Writing only changed pages would not help: changes land all over the hash tables
 Standbys. The other design is a partial prototype, so this compares a whole with a part. At full load a standby took over
 from a stopped worker with a worst freshness of 0.8 s. Checkpoints would be the better
 way to restart a whole cluster with a billion rows, where minutes count rather than seconds.
+
+## Checkpoints beside the standbys
+
+They were then built for that case: a [standby saves](../docs/internals/controller.md#checkpoints), so no reader feels the pause,
+and a group that has lost every run goes on from the files on its own workers. Nothing is shipped, and nothing is synced.
+
+One run of `kill-all` at full size, on one 32-core machine:
+
+| | |
+| --- | --- |
+| a range's state | 19 to 425 MB |
+| its pause to save | 16 to 307 ms |
+| on disk after two minutes, all workers | 7.8 GB |
+| age of the groups' checkpoints at the kill | 6 s to 2 min |
+| filling all 600 views and their standbys | 21 s |
+| from the restart until the sources took commits | 15 s |
+
+The run was cut off before the views were fresh, so it gives no recovery time, and no run without checkpoints was set beside it.
+It did show a wrong guess. We paced checkpoints by the processor time that a run has used, as a measure of its replay. But a standby
+leaps over steps and uses little, so two groups went two minutes and three million commits without one, all of which the replicas
+would have to read again. Against a fill of 21 s that gains little, and it writes gigabytes to the disk that the voters sync.
+
+So only groups of over 20 million rows take checkpoints by default. A fill of 101 million rows took 585 s, which is where they should pay.
+The threshold is a judgement between those two points. With it at 0, `kill-all` at scales of 0.05 to 0.08 went on from checkpoints
+with every sampled answer right, also without standbys and with little memory.
