@@ -72,3 +72,8 @@ and nothing else in the log or the replicas had to learn of counts.
 ## The test
 
 `PostgresSequencesTest` runs 20 sequences side by side in each source, and eight sources at once, at 7 to 12 sequences a second.
+Seeds 100,000 to 109,999 passed in 17 minutes on PostgreSQL 18: 77,058 views were equal, and 4,055 had rightly failed, through 599 outages. So did 240 sequences on
+PostgreSQL 16, without ICU. It compares at the end of each phase, and not at the frontiers in between.
+
+Can it fail? With the test for rewrites taken out, 5 of 160 sequences did. With the test of labels' stamps taken out, none of 160 did: a swap of labels shows only if
+no other change has the table copied. `PostgresMigrationsTest` has that case.

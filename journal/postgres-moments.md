@@ -87,7 +87,33 @@ would be held at different times and never all at once.
 | the same, 256 connections to each primary | 17,000 to 19,000 | 12 s and rising | 140, 200 to 330 ms |
 | with the rest | 20,040 | 38 ms | 205, 501 ms |
 
-Five was not tuned. A smaller number would trade the primaries' throughput for freshness.
+### What it costs
+
+The goal was under 5% of a primary's throughput, and **it was missed**: with one-row transactions the hold still costs about 13%.
+
+A wrong guess: that the cost was the time for which commits are held, up to a sixth. So the rest went from 5 times the hold to 40, with unheld attempts in between for
+the views over one source, and the advisory lock became a table's, whose weak form needs no shared memory. On one machine that changed nothing. It should help
+across a network, where a hold lasts longer, but that was not measured.
+
+| `scripts/postgres-cost`, 32 cores, three runs each | following costs | the hold costs further |
+| --- | --- | --- |
+| before (`1a5ff21`) | 11.4, 9.1, 10.5% | 12.4, 19.3, 12.9% |
+| after (`9316ddf`) | 13.6, 8.8, 9.5% | 11.9, 13.4, 14.5% |
+
+Switching its parts off under load showed why. Over six alternating rounds on a machine with other work, the primaries made 82,400 commits a second with neither, 72,800 with the trigger
+alone, and 74,600 with the trigger and the holds. By `pg_stat_user_functions`, writers spent 1.4% of their time in the trigger, waiting included. The cost is processor time, in
+setting the trigger off. A loop inside one session had put that at 5 µs, which misled too.
+
+| The trigger, with no Freshet; six runs on a noisy host | costs: median (range) | and a bulk `UPDATE` takes |
+| --- | --- | --- |
+| as it is: a condition that queues it once, and the lock | 13% (9 to 17) | 1.3 times as long |
+| no condition, so it runs for every row | 10% (-1 to 14) | 3.1 times |
+| no condition, and a function that does nothing | 4% (-7 to 10) | |
+
+An empty deferred trigger takes about the whole allowance, so the condition stayed. Locking the user's tables in `SHARE` mode needs no trigger, but waits for every open
+transaction and every vacuum, and was not built. The cost of following without the hold was not brought down, nor split between the standby's decoding and the probe.
+
+The table's lock stayed for other reasons: any role can take an advisory lock, and so could stop every commit.
 
 ## A slow source
 
