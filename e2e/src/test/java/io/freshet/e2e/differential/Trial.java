@@ -21,6 +21,8 @@ import java.util.stream.Stream;
 
 /** Runs one case on both sides, and compares every view after every transaction. */
 final class Trial {
+    private static final String DATA_EXCEPTIONS = "22";
+
     private record Watched(ViewDef view, List<Type> types) {}
 
     /** Time passes through the dates that rows have, and often lands exactly on one. */
@@ -77,7 +79,9 @@ final class Trial {
                     database.define(view.definition(variant));
                 } catch (SqlException refusal) {
                     // PostgreSQL too refuses a constant that fails, but only when it plans.
-                    oracle.query("EXPLAIN TABLE " + view.name(variant));
+                    if (refusal.state().code().startsWith(DATA_EXCEPTIONS)) {
+                        oracle.query("EXPLAIN TABLE " + view.name(variant));
+                    }
                     throw refusal;
                 }
                 ViewDef defined = database.catalog().view(view.name(variant)).orElseThrow();
