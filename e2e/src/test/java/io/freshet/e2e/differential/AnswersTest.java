@@ -10,6 +10,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Runs each line of {@code answers.sql} on PostgreSQL, as a view, and through a gateway. */
@@ -19,7 +20,7 @@ class AnswersTest {
         List<String> failures = new ArrayList<>();
         try (RegressionOracle oracle = new RegressionOracle("answers", "template0")) {
             for (String query : Scripts.lines("answers.sql")) {
-                Judge.Finding finding = new Judge(oracle, query).decide();
+                Judge.Finding finding = new Judge(oracle, query, Map.of()).decide();
                 if (finding.verdict() != Verdict.RIGHT && finding.verdict() != Verdict.SAME_ERROR) {
                     failures.add(query + "\n" + finding.detail());
                 }

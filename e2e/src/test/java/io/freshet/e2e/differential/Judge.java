@@ -5,6 +5,7 @@ import io.freshet.sql.rel.Lists;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -27,8 +28,11 @@ final class Judge {
     private final String query;
     private final List<RegressionOracle.Table> tables;
     private final RegressionOracle.Timed expected;
+    private final Map<String, Verdict> reviewed;
 
-    Judge(RegressionOracle oracle, String query) throws SQLException {
+    /** {@code reviewed} has a reader's verdicts on answers that differ, by their {@link Reply.Rows#digest digests}. */
+    Judge(RegressionOracle oracle, String query, Map<String, Verdict> reviewed) throws SQLException {
+        this.reviewed = reviewed;
         this.oracle = oracle;
         this.query = query;
         this.tables = oracle.tables(words(query));
@@ -123,7 +127,7 @@ final class Judge {
                 return Verdict.OPEN;
             }
         }
-        return Verdict.WRONG;
+        return reviewed.getOrDefault(actual.digest(), Verdict.WRONG);
     }
 
     /** PostgreSQL's sort moves ties about, unless its input is in order. */

@@ -57,20 +57,20 @@ class RegressionSuite {
         try (RegressionOracle setup = new RegressionOracle("regress", "template0")) {
             prepare(setup, "test_setup");
         }
+        Map<String, Map<String, Verdict>> reviewed = Scripts.lines("regress-reviewed.txt").stream()
+                .map(line -> line.split(" ", 4))
+                .collect(Collectors.groupingBy(
+                        words -> words[0], Collectors.toMap(words -> words[1], words -> Verdict.valueOf(words[2]))));
         List<Callable<List<Result>>> files = Scripts.lines("regress-files.txt").stream()
                 .map(line -> List.of(line.split(" ")))
                 .filter(names -> names.getFirst().matches(System.getProperty("regress.files", ".*")))
-                .<Callable<List<Result>>>map(names -> () -> run(names.getFirst(), names.subList(1, names.size())))
+                .<Callable<List<Result>>>map(
+                        names -> () -> run(names.getFirst(), names.subList(1, names.size()), reviewed))
                 .toList();
-        Map<String, Verdict> reviewed = verdicts(Scripts.lines("regress-reviewed.txt"));
         List<Result> results = new ArrayList<>();
         try (ExecutorService threads = Executors.newFixedThreadPool(THREADS)) {
             for (Future<List<Result>> file : threads.invokeAll(files)) {
-                file.get()
-                        .forEach(r -> results.add(
-                                r.verdict.isFault() && reviewed.containsKey(r.place)
-                                        ? new Result(r.place, r.query, reviewed.get(r.place), r.detail)
-                                        : r));
+                results.addAll(file.get());
             }
         }
         Path out = Files.createDirectories(Path.of(System.getProperty("regress.out", "target/regress")));
@@ -105,7 +105,7 @@ class RegressionSuite {
 
     private static Map<String, Verdict> verdicts(List<String> lines) {
         return lines.stream()
-                .map(line -> line.split(" ", 3))
+                .map(line -> line.split(" "))
                 .collect(Collectors.toMap(words -> words[0], words -> Verdict.valueOf(words[1])));
     }
 
@@ -115,7 +115,8 @@ class RegressionSuite {
         }
     }
 
-    private List<Result> run(String file, List<String> prerequisites) throws SQLException, IOException {
+    private List<Result> run(String file, List<String> prerequisites, Map<String, Map<String, Verdict>> reviewed)
+            throws SQLException, IOException {
         List<Result> results = new ArrayList<>();
         Map<Integer, Integer> onLine = new HashMap<>();
         try (RegressionOracle oracle = new RegressionOracle("regress_" + file.replace('.', '_'), "regress")) {
@@ -126,12 +127,9 @@ class RegressionSuite {
                 String query = queryOf(step, oracle);
                 if (query != null) {
                     int nth = onLine.merge(step.line(), 1, Integer::sum);
-                    Judge.Finding finding = new Judge(oracle, query).decide();
-                    results.add(new Result(
-                            file + ":" + step.line() + (nth > 1 ? "." + nth : ""),
-                            query,
-                            finding.verdict(),
-                            finding.detail()));
+                    String place = file + ":" + step.line() + (nth > 1 ? "." + nth : "");
+                    Judge.Finding finding = new Judge(oracle, query, reviewed.getOrDefault(place, Map.of())).decide();
+                    results.add(new Result(place, query, finding.verdict(), finding.detail()));
                 }
             }
         }

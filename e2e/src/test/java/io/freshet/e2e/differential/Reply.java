@@ -3,6 +3,7 @@ package io.freshet.e2e.differential;
 import io.freshet.sql.rel.Lists;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -31,6 +32,12 @@ sealed interface Reply {
             return true;
         }
 
+        /** Stands for the columns and the rows, in any order. */
+        String digest() {
+            List<String> sorted = rows.stream().map(List::toString).sorted().toList();
+            return HexFormat.of().toHexDigits((columns + " " + sorted).hashCode());
+        }
+
         /** With each float cut to the digits that don't depend on the order of a sum, or on the C library. */
         Rows withoutLastPlaces() {
             return new Rows(
@@ -55,7 +62,8 @@ sealed interface Reply {
 
         @Override
         public String toString() {
-            return columns + " " + rows.size() + " rows " + rows.subList(0, Math.min(rows.size(), 200));
+            return columns + " " + rows.size() + " rows (" + digest() + ") "
+                    + rows.subList(0, Math.min(rows.size(), 200));
         }
     }
 
