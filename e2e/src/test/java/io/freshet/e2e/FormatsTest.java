@@ -9,12 +9,16 @@ import com.tngtech.archunit.core.domain.ReferencedClassObject;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.freshet.core.codec.Codec;
+import io.freshet.core.codec.Tag;
+import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.Field;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.Comparator;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A codec looks at a field's type only when it first meets one, so a missing or repeated tag could otherwise wait for production. */
@@ -38,6 +42,19 @@ class FormatsTest {
 
         assertThat(encoded).extracting(Class::getSimpleName).contains("PeerMessage", "ImagePiece", "Expr", "SqlState");
         encoded.forEach(Codec::of);
+        assertThat(encoded.stream().filter(type -> !type.isRecord()).flatMap(FormatsTest::casesOf))
+                .filteredOn(each -> !each.isAnnotationPresent(Tag.class))
+                .as("cases with no @Tag")
+                .isEmpty();
+    }
+
+    private static Stream<AnnotatedElement> casesOf(Class<?> type) {
+        if (type.isEnum()) {
+            return Stream.of(type.getFields()).filter(Field::isEnumConstant).map(AnnotatedElement.class::cast);
+        }
+        return type.isRecord()
+                ? Stream.of(type)
+                : Stream.of(type.getPermittedSubclasses()).flatMap(FormatsTest::casesOf);
     }
 
     private static boolean makesACodec(JavaCodeUnit code) {
