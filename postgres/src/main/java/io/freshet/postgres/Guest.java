@@ -119,6 +119,7 @@ final class Guest extends ForwardingEnv {
         closed = true;
         super.close();
         files.closeAll();
+        files.reclaimMaps();
     }
 
     /** Readers know a source only by its name. All else goes by its id, which a later source of that name won't have. */

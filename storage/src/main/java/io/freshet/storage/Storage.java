@@ -35,6 +35,13 @@ public final class Storage {
     private final List<Runnable> waitingForRoom = new ArrayList<>();
     private final Queue<Runnable> waitingSaves = new ArrayDeque<>();
     private Set<DiskMap> onDisk = Set.of();
+    private Runnable onShrunk = () -> {};
+
+    /** The size of the maps on disk when they were last saved, or the most that it has been if they have not. */
+    private long savedBytes;
+
+    private boolean hasSaved;
+    private long spilledBytes;
     private long limitBytes;
     private long heapBytes;
     private long unmeasuredBytes;
@@ -58,6 +65,11 @@ public final class Storage {
     public Runnable watch(MapOwner owner) {
         owners.add(owner);
         return () -> owners.remove(owner);
+    }
+
+    /** Says when half of what was saved has gone, so that only another checkpoint would free its files. */
+    public void whenShrunk(Runnable action) {
+        onShrunk = action;
     }
 
     /** To be told of about how much has been put into the maps. */
@@ -102,7 +114,10 @@ public final class Storage {
                     onIdle();
                     done.accept(files);
                 }));
+        savedBytes = 0;
         measure();
+        savedBytes = spilledBytes;
+        hasSaved = true;
     }
 
     private void onIdle() {
@@ -125,6 +140,13 @@ public final class Storage {
             env.disk().reclaimMaps();
         }
         onDisk = census.onDisk;
+        spilledBytes = census.spilledBytes;
+        if (spilledBytes < savedBytes / 2) {
+            savedBytes = spilledBytes;
+            env.execute(onShrunk);
+        } else if (!hasSaved) {
+            savedBytes = Math.max(savedBytes, spilledBytes);
+        }
         if (busy) {
             return;
         }
@@ -142,6 +164,7 @@ public final class Storage {
     private static final class Census implements Consumer<SpillingMap> {
         final Set<DiskMap> onDisk = new HashSet<>();
         long heapBytes;
+        long spilledBytes;
         long biggestBytes;
 
         @Nullable
@@ -156,8 +179,8 @@ public final class Storage {
                 biggestBytes = bytes;
             }
             DiskMap spilled = map.onDisk();
-            if (spilled != null) {
-                onDisk.add(spilled);
+            if (spilled != null && onDisk.add(spilled)) {
+                spilledBytes += map.byteSize();
             }
         }
     }

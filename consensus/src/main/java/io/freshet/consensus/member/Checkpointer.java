@@ -42,6 +42,10 @@ final class Checkpointer {
         this.checkpoints = parts.checkpoints();
         this.ledger = parts.ledger();
         this.leastLogBytes = leastLogBytes;
+        storage.whenShrunk(() -> {
+            requested = true;
+            startIfDue();
+        });
     }
 
     void onEntryApplied(LogEntry entry) {
@@ -136,6 +140,9 @@ final class Checkpointer {
             Runnable done = onPaused;
             onPaused = () -> {};
             done.run();
+            if (requested) {
+ startIfDue();
+}
         }
     }
 }

@@ -116,7 +116,10 @@ public final class CheckpointLog {
 
     /** Says whether the files of a checkpoint's maps are still sound. */
     public void verifyMaps(Manifest checkpoint, Consumer<Boolean> done) {
-        files.open(checkpoint.id(), checkpoint.files(), maps -> done.accept(maps != null));
+        files.open(checkpoint.id(), checkpoint.files(), maps -> {
+            env.disk().reclaimMaps();
+            done.accept(maps != null);
+        });
     }
 
     /** Gives the next checkpoint its maps on disk, whose images must be of this turn of the loop. */

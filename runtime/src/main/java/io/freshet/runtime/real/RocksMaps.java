@@ -1,5 +1,6 @@
 package io.freshet.runtime.real;
 
+import java.nio.file.NoSuchFileException;
 import io.freshet.core.Hashing;
 import io.freshet.core.Heap;
 import io.freshet.core.storage.DiskMap.SavedFile;
@@ -40,8 +41,12 @@ final class RocksMaps {
 
     private static final int RECLAIM_DELAY_SECONDS = 5;
 
+    /** A slow reader or publisher holds a map for longer, and a quiet node might never collect again. */
+    private static final List<Integer> LATER_RECLAIM_SECONDS = List.of(45, 900);
+
     private final Path scratch;
     private final AtomicLong folders = new AtomicLong();
+    private final AtomicLong collections = new AtomicLong();
     private final AtomicBoolean reclaiming = new AtomicBoolean();
     private @Nullable Options options;
 
@@ -74,13 +79,22 @@ final class RocksMaps {
 
     /** The delay lets the images of a dropped map go too, and makes one collection serve many maps. */
     void reclaimSoon() {
-        if (!reclaiming.getAndSet(true)) {
-            CompletableFuture.delayedExecutor(RECLAIM_DELAY_SECONDS, TimeUnit.SECONDS)
-                    .execute(() -> {
-                        reclaiming.set(false);
+        if (folders.get() > 0 && !reclaiming.getAndSet(true)) {
+            after(RECLAIM_DELAY_SECONDS, () -> {
+                reclaiming.set(false);
+                long collection = collections.incrementAndGet();
+                System.gc();
+                LATER_RECLAIM_SECONDS.forEach(seconds -> after(seconds, () -> {
+                    if (collections.get() == collection) {
                         System.gc();
-                    });
+                    }
+                }));
+            });
         }
+    }
+
+    private static void after(int seconds, Runnable action) {
+        CompletableFuture.delayedExecutor(seconds, TimeUnit.SECONDS).execute(action);
     }
 
     RocksMap create() {
@@ -112,17 +126,10 @@ final class RocksMaps {
             Files.createDirectories(folder);
             for (SavedFile saved : files) {
                 Path file = placeOf.apply(saved.name());
-                if (!Files.exists(file)
-                        || Files.size(file) != saved.size()
-                        || checksumOf(saved.name(), file) != saved.checksum()) {
+                if (!adopt(saved, file, folder.resolve(saved.name()))) {
                     LOG.warn("{} is damaged or missing. Check the disk.", file);
                     FileTrees.delete(folder);
                     return null;
-                }
-                if (isTable(saved.name())) {
-                    Files.createLink(folder.resolve(saved.name()), file);
-                } else {
-                    Files.copy(file, folder.resolve(saved.name()));
                 }
             }
             return openVerified(folder);
@@ -141,6 +148,20 @@ final class RocksMaps {
             options = newOptions();
         }
         return options;
+    }
+
+    /** Returns false if the file is damaged or missing. A checkpoint that is replaced loses its files at any instant. */
+    private static boolean adopt(SavedFile saved, Path file, Path own) throws IOException {
+        try {
+            if (isTable(saved.name())) {
+                Files.createLink(own, file);
+            } else {
+                Files.copy(file, own);
+            }
+        } catch (NoSuchFileException e) {
+            return false;
+        }
+        return Files.size(own) == saved.size() && checksumOf(saved.name(), own) == saved.checksum();
     }
 
     private @Nullable RocksMap openVerified(Path folder) throws IOException, RocksDBException {

@@ -2,6 +2,9 @@ package io.freshet.runtime.real;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.CompletableFuture;
 import io.freshet.core.storage.DiskMap;
 import io.freshet.runtime.disk.Disk;
 import java.io.IOException;
@@ -98,6 +101,23 @@ class RocksMapTest {
             Thread.sleep(10);
         }
         assertThat(folder.resolve("scratch")).isDirectoryNotContaining(Files::isDirectory);
+    }
+
+    @Test
+    void aSavedMapThatIsDeletedWhileItIsOpenedIsMerelyMissing() throws IOException {
+        Disk disk = new FolderDisk(folder);
+        DiskMap map = disk.newMap();
+        write(map, 1, "value");
+        List<DiskMap.SavedFile> files = disk.saveMap(map, SAVED);
+        for (int round = 0; round < 200; round++) {
+            Path file = folder.resolve(SAVED + files.get(round % files.size()).name());
+            byte[] bytes = Files.readAllBytes(file);
+            CompletableFuture<?> opening = CompletableFuture.runAsync(() -> disk.openMap(SAVED, files));
+            LockSupport.parkNanos(round * 2000L);
+            Files.delete(file);
+            assertThat(opening).succeedsWithin(Duration.ofMinutes(1));
+            Files.write(file, bytes);
+        }
     }
 
     private static void write(DiskMap map, int stride, String value) {

@@ -36,6 +36,7 @@ final class Checkpoints {
 
     private long logBytesAtLast;
     private long logBytesAtSync;
+    private boolean holdsDroppedFiles;
     private @Nullable Writer writer;
 
     Checkpoints(Env env, Storage storage, ReplicaLog log) {
@@ -45,6 +46,7 @@ final class Checkpoints {
         this.files = new CheckpointLog(env, "checkpoints", SEGMENT_BYTES);
         this.retention = new Retention(env, log);
         this.leastLogBytes = env.config().get(ClusterSetting.SOURCE_REPLICA_CHECKPOINT_BYTES);
+        storage.whenShrunk(() -> holdsDroppedFiles = true);
     }
 
     /** Gives the latest checkpoint's database and the log's marks up to it, or an empty database if there is none. */
@@ -81,8 +83,9 @@ final class Checkpoints {
         }
         long grown = log.bytesAdded() - logBytesAtLast;
         CheckpointLog.Manifest latest = files.latest();
-        if (writer == null && (inTheWay || grown >= Math.max(leastLogBytes, latest == null ? 0 : latest.bytes()))) {
+        if (writer == null && (inTheWay || holdsDroppedFiles || grown >= Math.max(leastLogBytes, latest == null ? 0 : latest.bytes()))) {
             logBytesAtLast = log.bytesAdded();
+            holdsDroppedFiles = false;
             Writer started = new Writer(new DatabaseImage(database, DatabaseImage.Purpose.CHECKPOINT));
             writer = started;
             // The log must reach the checkpoint on disk, or a restart would have to throw its past away.

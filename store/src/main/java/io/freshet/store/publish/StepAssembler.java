@@ -106,6 +106,8 @@ final class StepAssembler {
             version = to.seq();
             if (spools.containsKey(version)) {
                 step.forEach(this::spool);
+                // The spool is let go once the stores have the step.
+                env.disk().reclaimMaps();
                 output.accept(
                         new ComputedStep(from, to, spools.remove(version).deltas(), step.size() > 1, digests(step)));
                 continue;
