@@ -33,7 +33,9 @@ public final class StreamedRows extends AbstractList<RowBatch> {
         this.removed = query.removed().bags();
         long bytes = query.added().byteSize() + query.removed().byteSize();
         this.stretches = Math.toIntExact(Math.ceilDiv(bytes, Batches.PIECE_BYTES));
-        added.stream().filter(bag -> bag.byteSize() < bytes / 8).forEach(this::raiseErrorsIn);
+        // A view keeps its errors apart from its rows, but its changes have both.
+        query.added().bags().stream().filter(StreamedRows::startsWithError).forEach(this::raiseErrorsIn);
+        query.removed().plus(Changes.of(loose)).bags().forEach(this::raiseErrorsIn);
     }
 
     /** How much of the heap an answer takes. */
@@ -80,7 +82,12 @@ public final class StreamedRows extends AbstractList<RowBatch> {
         return rows.take();
     }
 
-    /** A view's errors are kept apart from its rows, so looking through the small bags finds them before any row is sent. */
+    private static boolean startsWithError(RowCounts bag) {
+        RowBatch first = RowBag.piecesOf(bag).next();
+        return first != null && ErrorRows.anyIn(first);
+    }
+
+    /** An error must be found before any row is sent, since a reader may stop early. */
     private void raiseErrorsIn(RowCounts bag) {
         Pieces<RowBatch> pieces = RowBag.piecesOf(bag);
         for (RowBatch batch = pieces.next(); batch != null; batch = pieces.next()) {

@@ -1,5 +1,6 @@
 package io.freshet.mirror.delivery;
 
+import java.util.concurrent.Future;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
@@ -20,6 +21,9 @@ final class Mailbox {
     private static final long MAX_QUEUED_BYTES = 1 << 20;
     private static final long MAX_MERGED_BYTES = 1 << 20;
 
+    /** Of differences between snapshots, whose size is not known when they are queued. */
+    private static final int MAX_BIG_DIFFERENCES = 3;
+
     private final Backlog backlog;
     private final Runnable onReady;
     private final Runnable onEmptied;
@@ -35,6 +39,13 @@ final class Mailbox {
     record Entry(CompletableFuture<Update> update, long bytes) {
         static Entry of(Update update) {
             return new Entry(CompletableFuture.completedFuture(update), Batches.byteSize(update.changes()));
+        }
+
+        /** Whether it has turned out to take much memory that {@link #bytes} doesn't count. */
+        boolean isUnexpectedlyBig() {
+            return bytes == 0
+                    && update.state() == Future.State.SUCCESS
+                    && (update.resultNow().isStreamed() || update.resultNow().heapBytes() > MAX_QUEUED_BYTES / 4);
         }
     }
 
@@ -109,7 +120,7 @@ final class Mailbox {
     }
 
     private synchronized boolean add(Entry entry) {
-        if ((!queue.isEmpty() || merged != null) && backlog.isFull()) {
+        if ((!queue.isEmpty() || merged != null) && (backlog.isFull() || pilesUp(entry))) {
             overflowed = true;
             return false;
         }
@@ -122,6 +133,7 @@ final class Mailbox {
         RowBag sum = merged == null ? new RowBag() : merged.changes;
         if (!isComputed(entry)
                 || entry.update.isCompletedExceptionally()
+|| entry.isUnexpectedlyBig()
                 || sum.byteSize() + entry.bytes > MAX_MERGED_BYTES) {
             overflowed = true;
             return false;
@@ -131,6 +143,10 @@ final class Mailbox {
         merged = new Merged(update.moment(), sum);
         account();
         return true;
+    }
+
+    private boolean pilesUp(Entry entry) {
+        return !isComputed(entry) && queue.stream().filter(Entry::isUnexpectedlyBig).count() >= MAX_BIG_DIFFERENCES;
     }
 
     /** Forgets everything, once the reader has gone. */

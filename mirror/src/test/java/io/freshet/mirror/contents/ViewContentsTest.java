@@ -1,7 +1,11 @@
 package io.freshet.mirror.contents;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshet.store.rows.RowBag;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBatch;
@@ -80,6 +84,36 @@ class ViewContentsTest {
 
         add(-1, 2, "1", "five");
         assertThat(ids(condition)).containsExactly(1L);
+    }
+
+    @Test
+    void aStreamedReadOfAnEarlierVersionFailsBeforeItsFirstRowIfThatHadAnError() {
+        RowBag rows = new RowBag();
+        RowBatch mending = error(-1, "mended since");
+        RowBag later = new RowBag();
+        later.add(mending);
+        rows.add(RowBatch.builder().add(1, new RowBuilder().addBytes(new byte[1000])).build());
+
+        assertFailsAtOnce(Changes.of(rows), Changes.of(later));
+        assertFailsAtOnce(Changes.of(rows), Changes.of(List.of(mending, rows.image().toBatch())));
+    }
+
+    @Test
+    void aStreamedReadFailsBeforeItsFirstRowHoweverLongTheError() {
+        RowBag errors = new RowBag();
+        errors.add(error(1, "x".repeat(1 << 20)));
+
+        assertFailsAtOnce(Changes.of(errors), Changes.NONE);
+    }
+
+    private static void assertFailsAtOnce(Changes added, Changes removed) {
+        assertThatThrownBy(() -> new StreamedRows(new Query(Filter.compile(VIEW, Exprs.TRUE), added, removed)))
+                .isInstanceOf(SqlException.class);
+    }
+
+    private static RowBatch error(long diff, String message) {
+        SqlError error = new SqlError(SqlState.DIVISION_BY_ZERO, message);
+        return RowBatch.builder().add(diff, new RowBuilder().addError(error)).build();
     }
 
     private void add(long diff, long id, String amount, String name) {
