@@ -4,6 +4,7 @@ import static io.freshet.source.SimulatedSource.REPLICAS;
 import static io.freshet.source.SimulatedSource.position;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Stream;
 import io.freshet.core.KeyRange;
 import io.freshet.sim.Simulation;
 import java.time.Duration;
@@ -246,6 +247,31 @@ class ReaderTest {
         sim.runUntil(rows::hasEnded);
         assertThat(rows.entries).isEqualTo(MANY);
         assertThat(rows.rows).hasSize(MANY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 150, 400})
+    void replicasKeepTheirLogWhenEveryNodeLosesPower(int commits) {
+        SimulatedSource busy = new SimulatedSource(commits, Ledger.SCHEMA, "consensus.checkpoint_bytes", 2000);
+        busy.load("accounts", 1, 1, id -> new long[] {id, id, 0});
+        for (int commit = 0; commit < commits; commit++) {
+            busy.sim.runFor(Duration.ofMillis(40));
+            position(busy.commit(CREDIT));
+        }
+        List<String> nodes = Stream.concat(SimulatedSource.VOTERS.stream(), REPLICAS.stream()).toList();
+        nodes.forEach(node -> busy.sim.node(node).losePower());
+        nodes.forEach(node -> busy.sim.node(node).restart());
+
+        Selection balances = new Selection(
+                List.of(new Selection.TableColumns(busy.sql.table("accounts").id(), new int[] {2})), KeyRange.ALL);
+        for (String paused : REPLICAS) {
+            busy.sim.node(paused).pause();
+            Collected changes = new Collected();
+            busy.reader.open(balances).changes(1, 1 + commits, changes);
+            busy.sim.runUntil(changes::hasEnded);
+            assertThat(changes.rows).isEqualTo(Map.of(List.of(0L), -1L, List.of((long) commits), 1L));
+            busy.sim.node(paused).resume();
+        }
     }
 
     @Test

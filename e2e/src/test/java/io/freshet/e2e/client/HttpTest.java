@@ -43,19 +43,31 @@ class HttpTest {
     }
 
     static HttpRequest.Builder anonymous(String path) {
+        return anonymous(TestCluster.shared(), path);
+    }
+
+    private static HttpRequest.Builder anonymous(TestCluster cluster, String path) {
         return HttpRequest.newBuilder(URI.create("http://127.0.0.1:"
-                + TestCluster.shared().config().node("gateway-2").httpPort() + path));
+                + cluster.config().node("gateway-2").httpPort() + path));
     }
 
     static HttpRequest.Builder request(String path, String user, String password) {
-        return anonymous(path)
+        return signed(anonymous(path), user, password);
+    }
+
+    static HttpRequest.Builder request(TestCluster cluster, String path) {
+        return signed(anonymous(cluster, path), "freshet", cluster.gateway(2).password());
+    }
+
+    private static HttpRequest.Builder signed(HttpRequest.Builder request, String user, String password) {
+        return request
                 .header(
                         "Authorization",
                         "Basic " + Base64.getEncoder().encodeToString((user + ":" + password).getBytes(UTF_8)));
     }
 
     private static HttpRequest.Builder request(String path) {
-        return request(path, "freshet", TestCluster.shared().gateway(2).password());
+        return request(TestCluster.shared(), path);
     }
 
     static HttpResponse<String> send(HttpRequest.Builder request) throws IOException, InterruptedException {

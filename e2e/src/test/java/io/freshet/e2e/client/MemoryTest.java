@@ -2,6 +2,15 @@ package io.freshet.e2e.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import io.freshet.cli.cluster.Poll;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpRequest;
+import java.net.http.HttpClient;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.freshet.e2e.TestCluster;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -51,6 +60,17 @@ class MemoryTest {
         try (var _ = cluster) {
             watching = false;
             bystander.join();
+            // Every big table and view has been dropped.
+            Poll.until(() -> mapFiles().isEmpty(), Duration.ofMinutes(1));
+            assertThat(mapFiles()).isEmpty();
+        }
+    }
+
+    private static List<Path> mapFiles() {
+        try (Stream<Path> files = Files.walk(cluster.dir())) {
+            return files.filter(file -> file.toString().endsWith(".sst")).toList();
+        } catch (IOException | UncheckedIOException e) {
+            return List.of(cluster.dir()); // A folder has just been deleted.
         }
     }
 
@@ -122,7 +142,7 @@ class MemoryTest {
     }
 
     @Test
-    void aJoinGrowsAfterItsFill() throws SQLException, IOException {
+    void aJoinGrowsAfterItsFill() throws SQLException, IOException, InterruptedException {
         long rows = 1_000_000L * TIMES;
         client.run(
                 "CREATE TABLE a.facts (id bigint PRIMARY KEY, k bigint, note text)",
@@ -144,6 +164,7 @@ class MemoryTest {
             }
             assertThat(first).isEqualTo(rows);
         }
+        assertThat(firstEventOf("joined/changes?name=renamed").get("changes")).hasSize(Math.toIntExact(rows / 2));
         client.run("DROP TABLE a.facts, c.keys CASCADE");
     }
 
@@ -165,6 +186,17 @@ class MemoryTest {
         for (int i = 0; i < 15_000; i++) {
             assertThat(client.value("SELECT %d + least(n, 0) AS c%1$d FROM counted WHERE n >= -%1$d".formatted(i)))
                     .isEqualTo("" + i);
+        }
+    }
+
+    private static JsonNode firstEventOf(String path) throws IOException, InterruptedException {
+        HttpRequest request = HttpTest.request(cluster, "/views/" + path).build();
+        try (HttpClient http = HttpClient.newHttpClient();
+                Stream<String> lines = http.send(request, BodyHandlers.ofLines()).body()) {
+            String data = lines.filter(line -> line.startsWith("data: {\"frontier")).findFirst().orElseThrow();
+            return new ObjectMapper()
+                    .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                    .readTree(data.substring("data: ".length()));
         }
     }
 

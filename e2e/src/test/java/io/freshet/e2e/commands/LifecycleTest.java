@@ -2,6 +2,10 @@ package io.freshet.e2e.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import io.freshet.e2e.Program;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.freshet.core.Frontier;
 import io.freshet.e2e.TestCluster;
@@ -83,13 +87,48 @@ class LifecycleTest {
                 .valueStream()
                 .map(node -> ProcessHandle.of(node.get("pid").asLong()).orElseThrow())
                 .toList();
+        List<ProcessHandle> keepers =
+                processes.stream().map(node -> node.parent().orElseThrow()).toList();
+        assertThat(keepers).allMatch(keeper -> argumentsOf(keeper).contains("freshet-keeper"));
 
         cluster.freshet("down").succeeded();
-        assertThat(processes).allMatch(process -> process.info().arguments().isEmpty());
+        assertThat(processes).allMatch(LifecycleTest::hasEnded);
+        assertThat(keepers).allMatch(LifecycleTest::hasEnded);
         cluster.freshet("up", "--allow-faults").succeeded();
 
         assertThat(frontier().covers(before)).isTrue();
         assertServes();
+    }
+
+    @Test
+    void aNodeThatEndsByItselfComesBackAndOneThatIsKilledDoesNot() {
+        ProcessHandle aborted = processOf("worker-1");
+        ProcessHandle keeper = aborted.parent().orElseThrow();
+
+        Program.run(List.of("sh", "-c", "kill -s ABRT " + aborted.pid())).succeeded();
+        TestCluster.await("worker-1 is back", () -> {
+            JsonNode node = cluster.status("worker-1");
+            return node.get("up").asBoolean() && node.get("pid").asLong(aborted.pid()) != aborted.pid();
+        });
+        assertServes();
+
+        processOf("worker-1").destroyForcibly();
+        TestCluster.await("its keeper ends", () -> hasEnded(keeper));
+        assertThat(cluster.status("worker-1").get("pid").isNull()).isTrue();
+        cluster.restart("worker-1");
+    }
+
+    @Test
+    void theMemoryThatUpWasGivenHoldsForALaterStart() {
+        List<String> unplanned = heapOf("shop-r1");
+        cluster.freshet("down").succeeded();
+        runWithMemory("5555", "up", "--allow-faults");
+        List<String> planned = heapOf("shop-r1");
+
+        cluster.kill("shop-r1");
+        runWithMemory("", "start", "shop-r1");
+
+        assertThat(heapOf("shop-r1")).isEqualTo(planned).isNotEqualTo(unplanned);
     }
 
     @Test
@@ -173,6 +212,36 @@ class LifecycleTest {
         assertThat(cluster.freshet("fault", "lag", "worker-1", "1").failed()).contains("worker-1", "replica");
         assertThat(cluster.freshet("fault", "isolate", "nobody").failed()).contains("no node named nobody");
         assertThat(cluster.freshet("up", "--sources", "other").failed()).contains("made with --sources shop");
+    }
+
+    private static ProcessHandle processOf(String node) {
+        return ProcessHandle.of(cluster.status(node).get("pid").asLong()).orElseThrow();
+    }
+
+    private static boolean hasEnded(ProcessHandle process) {
+        return process.info().arguments().isEmpty();
+    }
+
+    /** The JDK gives no more than the first 4 kB of them. */
+    private static List<String> argumentsOf(ProcessHandle process) {
+        try {
+            return List.of(Files.readString(Path.of("/proc/" + process.pid(), "cmdline")).split("\0"));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static List<String> heapOf(String node) {
+        return argumentsOf(processOf(node)).stream()
+                .filter(option -> option.startsWith("-Xmx"))
+                .toList();
+    }
+
+    private static void runWithMemory(String megabytes, String... arguments) {
+        List<String> command = new ArrayList<>(List.of("env", "FRESHET_MEMORY_MB=" + megabytes, Program.FRESHET));
+        command.addAll(List.of(arguments));
+        command.addAll(List.of("--dir", cluster.dir().toString()));
+        Program.run(command).succeeded();
     }
 
     private static Frontier frontier() {
