@@ -10,8 +10,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DroppedViewTest {
-    private final StoreCluster cluster = new StoreCluster(
-            1, 1, Map.of("storage.memory_bytes", 10_000L, "consensus.checkpoint_bytes", 100_000L));
+    private final StoreCluster cluster =
+            new StoreCluster(1, 1, Map.of("storage.memory_bytes", 10_000L, "consensus.checkpoint_bytes", 100_000L));
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -19,7 +19,8 @@ class DroppedViewTest {
         List<ViewDef> views = List.of(Oracle.view("bulky", 1, Kind.BULKY));
         cluster.declare(views);
         cluster.startWorker(1, views, 1);
-        cluster.sim.runUntil(() -> cluster.stores().stream().noneMatch(store -> savedFilesOf(store).isEmpty()));
+        cluster.sim.runUntil(() ->
+                cluster.stores().stream().noneMatch(store -> savedFilesOf(store).isEmpty()));
         cluster.sim.node("worker-1").kill();
         cluster.runSeconds(2);
         if (restarted) {

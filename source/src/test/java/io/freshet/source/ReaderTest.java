@@ -4,7 +4,6 @@ import static io.freshet.source.SimulatedSource.REPLICAS;
 import static io.freshet.source.SimulatedSource.position;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.Stream;
 import io.freshet.core.KeyRange;
 import io.freshet.sim.Simulation;
 import java.time.Duration;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -258,7 +258,8 @@ class ReaderTest {
             busy.sim.runFor(Duration.ofMillis(40));
             position(busy.commit(CREDIT));
         }
-        List<String> nodes = Stream.concat(SimulatedSource.VOTERS.stream(), REPLICAS.stream()).toList();
+        List<String> nodes = Stream.concat(SimulatedSource.VOTERS.stream(), REPLICAS.stream())
+                .toList();
         nodes.forEach(node -> busy.sim.node(node).losePower());
         nodes.forEach(node -> busy.sim.node(node).restart());
 

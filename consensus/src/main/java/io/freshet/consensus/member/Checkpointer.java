@@ -141,8 +141,8 @@ final class Checkpointer {
             onPaused = () -> {};
             done.run();
             if (requested) {
- startIfDue();
-}
+                startIfDue();
+            }
         }
     }
 }

@@ -47,8 +47,8 @@ class HttpTest {
     }
 
     private static HttpRequest.Builder anonymous(TestCluster cluster, String path) {
-        return HttpRequest.newBuilder(URI.create("http://127.0.0.1:"
-                + cluster.config().node("gateway-2").httpPort() + path));
+        return HttpRequest.newBuilder(URI.create(
+                "http://127.0.0.1:" + cluster.config().node("gateway-2").httpPort() + path));
     }
 
     static HttpRequest.Builder request(String path, String user, String password) {
@@ -60,10 +60,9 @@ class HttpTest {
     }
 
     private static HttpRequest.Builder signed(HttpRequest.Builder request, String user, String password) {
-        return request
-                .header(
-                        "Authorization",
-                        "Basic " + Base64.getEncoder().encodeToString((user + ":" + password).getBytes(UTF_8)));
+        return request.header(
+                "Authorization",
+                "Basic " + Base64.getEncoder().encodeToString((user + ":" + password).getBytes(UTF_8)));
     }
 
     private static HttpRequest.Builder request(String path) {

@@ -2,19 +2,19 @@ package io.freshet.e2e.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.UncheckedIOException;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import io.freshet.e2e.Program;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.freshet.core.Frontier;
+import io.freshet.e2e.Program;
 import io.freshet.e2e.TestCluster;
 import io.freshet.runtime.real.FileTrees;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -225,7 +225,8 @@ class LifecycleTest {
     /** The JDK gives no more than the first 4 kB of them. */
     private static List<String> argumentsOf(ProcessHandle process) {
         try {
-            return List.of(Files.readString(Path.of("/proc/" + process.pid(), "cmdline")).split("\0"));
+            return List.of(Files.readString(Path.of("/proc/" + process.pid(), "cmdline"))
+                    .split("\0"));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

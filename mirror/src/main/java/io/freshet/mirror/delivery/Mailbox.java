@@ -1,6 +1,5 @@
 package io.freshet.mirror.delivery;
 
-import java.util.concurrent.Future;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
@@ -10,6 +9,7 @@ import io.freshet.store.rows.RowBag;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -133,7 +133,7 @@ final class Mailbox {
         RowBag sum = merged == null ? new RowBag() : merged.changes;
         if (!isComputed(entry)
                 || entry.update.isCompletedExceptionally()
-|| entry.isUnexpectedlyBig()
+                || entry.isUnexpectedlyBig()
                 || sum.byteSize() + entry.bytes > MAX_MERGED_BYTES) {
             overflowed = true;
             return false;
@@ -146,7 +146,8 @@ final class Mailbox {
     }
 
     private boolean pilesUp(Entry entry) {
-        return !isComputed(entry) && queue.stream().filter(Entry::isUnexpectedlyBig).count() >= MAX_BIG_DIFFERENCES;
+        return !isComputed(entry)
+                && queue.stream().filter(Entry::isUnexpectedlyBig).count() >= MAX_BIG_DIFFERENCES;
     }
 
     /** Forgets everything, once the reader has gone. */

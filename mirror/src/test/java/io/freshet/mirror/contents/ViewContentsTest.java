@@ -3,12 +3,11 @@ package io.freshet.mirror.contents;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.freshet.store.rows.RowBag;
-import io.freshet.core.row.RowBuilder;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBatch;
+import io.freshet.core.row.RowBuilder;
 import io.freshet.expr.Comparison;
 import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
@@ -22,6 +21,7 @@ import io.freshet.runtime.Env;
 import io.freshet.sim.SimClusters;
 import io.freshet.sim.Simulation;
 import io.freshet.storage.Storage;
+import io.freshet.store.rows.RowBag;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -92,10 +92,13 @@ class ViewContentsTest {
         RowBatch mending = error(-1, "mended since");
         RowBag later = new RowBag();
         later.add(mending);
-        rows.add(RowBatch.builder().add(1, new RowBuilder().addBytes(new byte[1000])).build());
+        rows.add(RowBatch.builder()
+                .add(1, new RowBuilder().addBytes(new byte[1000]))
+                .build());
 
         assertFailsAtOnce(Changes.of(rows), Changes.of(later));
-        assertFailsAtOnce(Changes.of(rows), Changes.of(List.of(mending, rows.image().toBatch())));
+        assertFailsAtOnce(
+                Changes.of(rows), Changes.of(List.of(mending, rows.image().toBatch())));
     }
 
     @Test

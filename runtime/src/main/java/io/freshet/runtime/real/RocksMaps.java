@@ -1,12 +1,12 @@
 package io.freshet.runtime.real;
 
-import java.nio.file.NoSuchFileException;
 import io.freshet.core.Hashing;
 import io.freshet.core.Heap;
 import io.freshet.core.storage.DiskMap.SavedFile;
 import io.freshet.runtime.disk.DiskException;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -83,7 +83,10 @@ final class Checkpoints {
         }
         long grown = log.bytesAdded() - logBytesAtLast;
         CheckpointLog.Manifest latest = files.latest();
-        if (writer == null && (inTheWay || holdsDroppedFiles || grown >= Math.max(leastLogBytes, latest == null ? 0 : latest.bytes()))) {
+        if (writer == null
+                && (inTheWay
+                        || holdsDroppedFiles
+                        || grown >= Math.max(leastLogBytes, latest == null ? 0 : latest.bytes()))) {
             logBytesAtLast = log.bytesAdded();
             holdsDroppedFiles = false;
             Writer started = new Writer(new DatabaseImage(database, DatabaseImage.Purpose.CHECKPOINT));

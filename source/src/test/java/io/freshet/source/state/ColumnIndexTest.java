@@ -45,7 +45,8 @@ class ColumnIndexTest {
 
     private void changeRows(int keyBytes, int percentKept) {
         for (int change = 0; change < 2 * KEYS; change++) {
-            Slice key = Slice.of(new RowBuilder().addWord(sim.random().nextInt(KEYS)).addBytes(new byte[keyBytes]));
+            Slice key = Slice.of(
+                    new RowBuilder().addWord(sim.random().nextInt(KEYS)).addBytes(new byte[keyBytes]));
             Slice row = sim.random().nextInt(100) < percentKept
                     ? rowOf(sim.random().nextInt(sim.random().nextInt(10) == 0 ? VALUES : 2))
                     : null;
