@@ -60,3 +60,9 @@ Each controller voter set its monotonic clock from every moment that it applied,
 outage, not only when all three restarted but also when two were paused and woke to find the last moments waiting: 25 s
 behind read as 4.4 to 5.0 s. The voters now pass the clock among themselves, and only move it forward. The wall clocks
 bridge the gap only when no voter has kept it, since one wild jump would otherwise age every view's history at once.
+
+## What the lease costs
+
+Nothing that we could measure. At scale 0.1, asked for 70,000 commits a second on a fresh 32-core machine, three runs each averaged 43,000,
+72,000 and 67,000 without it, and 63,000, 80,000 and 83,000 with it. These are 12 seconds of a warm-up that was working off a backlog, so they are noisy.
+On another machine the rate with the lease has stuck near 37,000 in some runs, and we have not found why.
