@@ -75,5 +75,5 @@ and nothing else in the log or the replicas had to learn of counts.
 Seeds 100,000 to 109,999 passed in 17 minutes on PostgreSQL 18: 77,058 views were equal, and 4,055 had rightly failed, through 599 outages. So did 240 sequences on
 PostgreSQL 16, without ICU. It compares at the end of each phase, and not at the frontiers in between.
 
-Can it fail? With the test for rewrites taken out, 5 of 160 sequences did. With the test of labels' stamps taken out, none of 160 did: a swap of labels shows only if
+Can it fail? With the test for rewrites taken out, 5 of 160 sequences did, and 4 without the stamps of membership. With the test of labels' stamps taken out, none of 160 did: a swap of labels shows only if
 no other change has the table copied. `PostgresMigrationsTest` has that case.

@@ -110,6 +110,9 @@ setting the trigger off. A loop inside one session had put that at 5 µs, which 
 | no condition, so it runs for every row | 10% (-1 to 14) | 3.1 times |
 | no condition, and a function that does nothing | 4% (-7 to 10) | |
 
+One run of Lumen at 20,000 commits a second with the new hold, on one machine at a load of 50, had nothing wrong, and a freshness of 112 ms, 413 at p99. Its commits fell
+4 s behind while it warmed up, and took two minutes to catch up. Whether that was the hold or the machine is not known.
+
 An empty deferred trigger takes about the whole allowance, so the condition stayed. Locking the user's tables in `SHARE` mode needs no trigger, but waits for every open
 transaction and every vacuum, and was not built. The cost of following without the hold was not brought down, nor split between the standby's decoding and the probe.
 
