@@ -2,6 +2,7 @@ package io.freshet.checker.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.file.NoSuchFileException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.File;
@@ -190,14 +191,15 @@ public final class Cluster implements AutoCloseable {
     public void down() throws IOException {
         // The command takes a second to start, which would miss the moment.
         for (File file : Folders.children(folder.resolve("run").toFile())) {
-            String pid = file.getName().endsWith(".pid")
-                    ? Files.readString(file.toPath()).strip()
-                    : "";
-            if (pid.matches("\\d+")) {
-                ProcessHandle.of(Long.parseLong(pid))
-                        .filter(process ->
-                                process.info().commandLine().orElse("").contains(folder.toString()))
-                        .ifPresent(ProcessHandle::destroyForcibly);
+            try {
+                String pid = file.getName().endsWith(".pid") ? Files.readString(file.toPath()).strip() : "";
+                if (pid.matches("\\d+")) {
+                    ProcessHandle.of(Long.parseLong(pid))
+                            .filter(process -> process.info().commandLine().orElse("").contains(folder.toString()))
+                            .ifPresent(ProcessHandle::destroyForcibly);
+                }
+            } catch (NoSuchFileException _) {
+                // Its node has ended meanwhile.
             }
         }
         freshet(List.of("down"), List.of());
