@@ -6,7 +6,7 @@ Each fault had passed alone, but two hours of random ones at `b93aa5b` had not: 
 no known reason, and Lumen's driver ended with 43 commits unsettled. The logs said nothing about time, so nodes now log a
 disk operation or a thread that is held up for 250 ms.
 
-## The runs
+## The first runs
 
 All at scale 0.25 and seed 5, on five 8-core machines and one for the clients. None had a wrong answer.
 
@@ -32,3 +32,73 @@ megabyte chunks into JSON there. That may also have been the four stalls at `b93
 - *A timetable that fits the faults fits the cluster.* Work now moves back to a worker some 10 s after it returns, and the
   checker leaves out a fault that falls due meanwhile: 4 of 50. The hour is better run on one quiet machine, where each
   fault waits for the last.
+
+## Judging promise 8 and lag
+
+Both judges use only what a client can prove. A commit in doubt is late if the log has it after one that was sent once it had its error.
+A frontier's moment lies between the sending of the last commit that it holds and the acknowledgement of the first that it lacks.
+
+| on release 0.1.0 | found |
+| --- | --- |
+| `isolate:gateway`, `pause:gateway` | Commits 0.4 to 6.8 s late in every run; 15 s in `three-failures`. A short `statement_timeout` gave one 3 ms late with no fault at all. |
+| the checker's `partition`, three times, `standbys=0` | 105 reports of late commits of Lumen's, and three of its views differed from the driver's history. That is the symptom that had been unexplained. |
+| `controller-outage` | Lag too small by 12 to 13.6 s, in the setting, the catalog, the notices and the events. |
+| `bench --scenario partition --scale 0.25 --set standbys=0` | 0, 26 and 21 wrong in three runs. At `9903aec`, none in six runs with 665 commits in doubt. |
+| 30 faults during changes to roles, grants and tables | Nothing. That half of the judge has never been seen to fail on real processes; the simulator finds the replay. |
+
+Wrong guesses:
+
+- *The benchmark's `partition` will show a late commit.* It left no commit in doubt, since the cut gateway served only the cut source. With a
+  fiftieth of the other connections on it there were 0 to 10, because the pools reuse their newest connections. It now has a fifth.
+- *An acknowledged commit is never `in progress`.* A gateway that is cut off can't tell that from a source with no quorum. The checker now first has it read the source.
+- *A notice is about the last frontier or the next.* In a catch-up the view can be many ahead, so such a notice has only an upper bound.
+- *A stale delta as the zombie wakes is the zombie's.* Only if no lease moves then. That holds in `zombie`, and often not in `three-failures`.
+
+Three earlier changes of the checker to itself were reviewed, and stand. `72000` is excused only for frontiers from before a restore ended, as the manual has it.
+Freezing the worker before the lag is what gives it a delta, and the lag still outlasts 30 s. The 4 s of grace make a late machine play a fault, and excuse no wait.
+
+## Nine more hours
+
+None passed. None had a wrong row, a lost or late commit, or a false lag. *Six* is six virtual machines of 8 cores, and *one* is everything on one such machine.
+A run that had failed was stopped when its machines were needed.
+
+| commit | machines, scale, seed | ran | failed on | change |
+| --- | --- | --- | --- | --- |
+| `34f28c6` | six, 0.1, 101 | 23 faults | A writer waited 1.1 s, twice. No node logged a stall, and no probe watched the network. | |
+| `34f28c6` | six, 0.25, 102 | 60 minutes, 89 faults | Writers waited 1.0 to 1.8 s, seven times: two in silences of the network, four with a gateway's loop held for 0.3 to 0.6 s, one unexplained. | |
+| `34f28c6` | one, 0.05, 103 | 35 faults | Writers waited 1.01 s twice, and `status` passed 3 s once. A gateway's 800 MB heap had the serial collector. | G1 for small heaps (`adf097b`) |
+| `34f28c6` | one, 0.05, 104, 4 MB for storage | 48 faults | A cut-off gateway caught up in 15 s; a subscriber waited 3.3 s and a writer 1.08. | |
+| `34f28c6` | one, 0.1, 105 | 34 faults | `status` passed 3 s three times, and a writer 1 s once. | `status` keeps a second for its start |
+| `fa72058` | six, 0.1, 106 | 72 faults | Writers waited 1.56 and 1.09 s, in silences of the network of 1.52 and 1.04 s. | |
+| `adf097b` | six, 0.05, 107 | 69 faults | Both replicas of a source lost their disks, ten minutes apart, and with them the kept log. No time limit was missed. | An empty replica takes its peer's log (`fae4e07`) |
+| `adf097b` | one slow one, 0.05, 108 | 27 faults | `status` took up to 5.4 s. Subscribers stayed on a cut-off gateway for 9 s, probably because its notices of lag broke the silence. | It holds them back once (`99c3007`) |
+| `adf097b` | one, 0.05, 109, 40 MB heap plans | 162 faults | `72000` for frontiers 6 s old, since the stores then keep only 5 s. | They keep 15 s (`9500049`) |
+
+| seed | median memory in each ten minutes, GB | disk |
+| --- | --- | --- |
+| 102 | 26.7, 26.2, 25.7, 26.7, 26.1, 25.6 | 4.2, 5.5, 5.9, 5.5, 5.6, 7.4 |
+
+A probe that sent a datagram between every two machines each 50 ms saw 36 silences of over 0.3 s in the hour at 0.25, five of them over 1 s, with neither machine
+held up. They come with the load, and at 0.05 none passed 0.31 s. A limit of 1 s can't be shown on such a network, and on one 8-core machine `status` lacks the CPU.
+The hour needs a quiet machine of 32 cores, or a better network.
+
+## Shorter runs
+
+| commit | what | found |
+| --- | --- | --- |
+| `779b418` | Random faults | A false notice of lag as a view is replaced, within minutes. Fixed in `724fc39`. |
+| `779b418` | Power loss on every machine | Both replicas of a source dropped their logs, since the restarted primary lacked its last seconds. One first replayed for 50 s, and views waited 65. Fixed, and not seen in two losses at `6aab447`. The driver waited for ever on dead connections, and now has keepalives. |
+| `6aab447` | The same, with a gateway's saved catalog torn | It listed no views until the controller was back. Fixed in `2cf331f`. |
+| `8885e0a` | 101 million rows, four workers | Two groups were 64% filled when the driver gave up, after 15 minutes. |
+| `fa72058` | 101 million rows on 12 machines, 10,000 commits a second | Loaded in 662 s and filled in 585. 2,098 answers were right, and p99 was 117 ms. The driver took 4.4 GB, and 7.4 with DuckDB. Packing its rows made a commit cost it 3.3 µs, from 1.1. |
+| `6aab447`, `a0b0c29` | `bench --on` at full size on six machines: `three-failures`, and 120 s of `steady` | Nothing wrong in either, and recovery in 6.5 s. They reached only 34,000 and 22,000 commits a second, with the driver and three gateways on one machine. |
+| `a0b0c29` | `upgrade` from 0.1.0 | The release broke `NEVER_LATE` and `TRUE_LAG` before the upgrade, so the run failed. Nothing was broken after it. |
+
+## Not repeated since `aadd6c8`
+
+| fault | what clients see | worst freshness | writes | recovery |
+| --- | --- | --- | --- | --- |
+| Two workers are killed | Views that lose holder and standby stall | 7.1 | 0.36 | 2.9, 7.8 |
+| One machine is cut off one way | A pause | 1.4 | 1.05 | at once |
+| 1% of packets are lost, 2% repeated and 5% reordered | Slower | 0.75 | 0.69 | at once |
+| Clocks jump an hour either way, on one machine or all | Nothing | 0.10 | 0.29 | at once |

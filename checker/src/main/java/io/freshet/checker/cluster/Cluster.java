@@ -2,13 +2,13 @@ package io.freshet.checker.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.file.NoSuchFileException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -192,10 +192,13 @@ public final class Cluster implements AutoCloseable {
         // The command takes a second to start, which would miss the moment.
         for (File file : Folders.children(folder.resolve("run").toFile())) {
             try {
-                String pid = file.getName().endsWith(".pid") ? Files.readString(file.toPath()).strip() : "";
+                String pid = file.getName().endsWith(".pid")
+                        ? Files.readString(file.toPath()).strip()
+                        : "";
                 if (pid.matches("\\d+")) {
                     ProcessHandle.of(Long.parseLong(pid))
-                            .filter(process -> process.info().commandLine().orElse("").contains(folder.toString()))
+                            .filter(process ->
+                                    process.info().commandLine().orElse("").contains(folder.toString()))
                             .ifPresent(ProcessHandle::destroyForcibly);
                 }
             } catch (NoSuchFileException _) {
