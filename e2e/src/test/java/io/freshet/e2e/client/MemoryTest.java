@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.freshet.cli.cluster.Poll;
 import io.freshet.e2e.TestCluster;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
@@ -14,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -57,6 +60,19 @@ class MemoryTest {
         try (var _ = cluster) {
             watching = false;
             bystander.join();
+            // Every big view has been dropped. Sources and workers may keep what it read for longer.
+            Poll.until(() -> mapFiles().isEmpty(), Duration.ofMinutes(1));
+            assertThat(mapFiles()).isEmpty();
+        }
+    }
+
+    private static List<Path> mapFiles() {
+        try (Stream<Path> files = Files.walk(cluster.dir())) {
+            return files.filter(
+                            file -> cluster.dir().relativize(file).toString().matches("(gateway|store)-.*\\.sst"))
+                    .toList();
+        } catch (IOException | UncheckedIOException e) {
+            return List.of(cluster.dir()); // A folder has just been deleted.
         }
     }
 

@@ -177,6 +177,7 @@ public final class ShardFeed {
     private void onConfirmed() {
         confirmed = asked;
         Set<FollowedView> ready = confirming;
+        confirming = Set.of();
         askForConfirmation();
         ready.forEach(FollowedView::answerWaiting);
     }
