@@ -125,6 +125,9 @@ public final class LocalCluster {
             await(started, readiness::whyNotServing);
         }
         keep(started);
+        for (NodeSpec node : config.nodes()) {
+            processes.keepRunning(node.name());
+        }
     }
 
     /** Returns when the cluster serves, whoever starts its nodes. */
@@ -173,7 +176,7 @@ public final class LocalCluster {
 
     private void keep(Map<String, Process> started) throws IOException {
         for (Map.Entry<String, Process> node : started.entrySet()) {
-            processes.keep(node.getKey(), node.getValue());
+            processes.keep(node.getKey(), node.getValue().toHandle());
         }
     }
 

@@ -72,8 +72,16 @@ public final class NodeProcesses {
                 Poll.until(() -> find(node).isPresent() || !keeper.isAlive(), EXIT_LIMIT), node + " didn't start");
     }
 
-    void keep(String node, Process keeper) throws IOException {
+    void keep(String node, ProcessHandle keeper) throws IOException {
         ClusterFolder.writePrivately(folder.keeperFile(node), keeper.pid() + "\n");
+    }
+
+    /** Also keeps a running node whose start was interrupted before its keeper was told to. */
+    void keepRunning(String node) throws IOException {
+        Optional<ProcessHandle> parent = find(node).flatMap(ProcessHandle::parent);
+        if (parent.isPresent() && find(node, folder.keeperFile(node)).isEmpty()) {
+            keep(node, parent.get());
+        }
     }
 
     /** Ends the keepers of these nodes, so that none of them is started again. */

@@ -105,17 +105,30 @@ class LifecycleTest {
         ProcessHandle aborted = processOf("worker-1");
         ProcessHandle keeper = aborted.parent().orElseThrow();
 
-        Program.run(List.of("sh", "-c", "kill -s ABRT " + aborted.pid())).succeeded();
-        TestCluster.await("worker-1 is back", () -> {
-            JsonNode node = cluster.status("worker-1");
-            return node.get("up").asBoolean() && node.get("pid").asLong(aborted.pid()) != aborted.pid();
-        });
-        assertServes();
+        abortAndAwaitReturn(aborted);
 
         processOf("worker-1").destroyForcibly();
         TestCluster.await("its keeper ends", () -> hasEnded(keeper));
         assertThat(cluster.status("worker-1").get("pid").isNull()).isTrue();
         cluster.restart("worker-1");
+    }
+
+    @Test
+    void upKeepsTheNodesThatAnInterruptedUpLeftRunning() throws IOException {
+        ProcessHandle aborted = processOf("worker-1");
+        Files.delete(cluster.dir().resolve("run/worker-1.keeper"));
+        cluster.freshet("up", "--allow-faults").succeeded();
+
+        abortAndAwaitReturn(aborted);
+    }
+
+    private static void abortAndAwaitReturn(ProcessHandle worker) {
+        Program.run(List.of("sh", "-c", "kill -s ABRT " + worker.pid())).succeeded();
+        TestCluster.await("worker-1 is back", () -> {
+            JsonNode node = cluster.status("worker-1");
+            return node.get("up").asBoolean() && node.get("pid").asLong(worker.pid()) != worker.pid();
+        });
+        assertServes();
     }
 
     @Test
