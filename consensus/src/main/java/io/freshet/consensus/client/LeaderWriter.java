@@ -72,6 +72,9 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
     private @Nullable Reading reading;
     private boolean readingEchoed;
 
+    /** Readings that ended a silence, and since which the sockets have not been read again. Nothing is sent meanwhile. */
+    private int wakings;
+
     /** By then every lease that this writer has asked for has run out. */
     private long leaseEndNanos;
 
@@ -183,7 +186,8 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
 
     private void sendWaiting() {
         revokeLapsed();
-        if (reading == null || env.nanoTime() - reading.receivedNanos() > FRESH_NANOS || unanswered.isEmpty()) {
+        if (reading == null || isStale(reading) || wakings > 0 || unanswered.isEmpty()) {
+
             return;
         }
         if (!readingEchoed) {
@@ -199,8 +203,16 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
     /** After a pause or a cut, the sockets get another look first: clients may have left meanwhile. */
     private void sendWaitingSoon() {
         if (!unanswered.isEmpty()) {
-            env.execute(() -> env.schedule(Duration.ZERO, this::sendWaiting));
+            afterNextPoll(this::sendWaiting);
         }
+    }
+
+    private void afterNextPoll(Runnable task) {
+        env.execute(() -> env.schedule(Duration.ZERO, task));
+    }
+
+    private boolean isStale(Reading last) {
+        return env.nanoTime() - last.receivedNanos() > FRESH_NANOS;
     }
 
     private void transmit(WriteRequest<Q, R> request) {
@@ -300,9 +312,18 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
 
         @Override
         public void onReading(long leaderNanos) {
+            boolean endsSilence = reading == null || isStale(reading);
             reading = new Reading(leaderNanos, env.nanoTime());
             readingEchoed = false;
-            sendWaitingSoon();
+            if (endsSilence) {
+                wakings++;
+                afterNextPoll(() -> {
+                    wakings--;
+                    sendWaiting();
+                });
+            } else {
+                sendWaitingSoon();
+            }
         }
 
         @Override
