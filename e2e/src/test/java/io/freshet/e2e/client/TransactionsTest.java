@@ -40,7 +40,7 @@ class TransactionsTest {
         String position = first.reported("freshet.last_commit");
         assertThat(position).matches("orders:\\d+").isEqualTo(first.value("SHOW freshet.last_commit"));
 
-        second.run("SET freshet.min_frontier = '" + position + ",elsewhere:99'");
+        second.run("SET freshet.min_frontier = '" + position + ",shipments:999999999'");
         assertThat(second.value("SELECT n FROM tx_orders WHERE id = 1")).isEqualTo("10");
         assertThat(second.reported("freshet.frontier")).isEqualTo(position);
         assertThat(second.reported("freshet.lag_ms")).matches("\\d+").isEqualTo(second.value("SHOW freshet.lag_ms"));
