@@ -69,17 +69,20 @@ A run that had failed was stopped when its machines were needed.
 | `34f28c6` | one, 0.05, 103 | 35 faults | Writers waited 1.01 s twice, and `status` passed 3 s once. A gateway's 800 MB heap had the serial collector. | G1 for small heaps (`adf097b`) |
 | `34f28c6` | one, 0.05, 104, 4 MB for storage | 48 faults | A cut-off gateway caught up in 15 s; a subscriber waited 3.3 s and a writer 1.08. | |
 | `34f28c6` | one, 0.1, 105 | 34 faults | `status` passed 3 s three times, and a writer 1 s once. | `status` keeps a second for its start |
-| `fa72058` | six, 0.1, 106 | 72 faults | Writers waited 1.56 and 1.09 s, in silences of the network of 1.52 and 1.04 s. | |
-| `adf097b` | six, 0.05, 107 | 69 faults | Both replicas of a source lost their disks, ten minutes apart, and with them the kept log. No time limit was missed. | An empty replica takes its peer's log (`fae4e07`) |
+| `fa72058` | six, 0.1, 106 | 60 minutes, 79 faults | Writers waited 1.56 and 1.09 s, in silences of the network of 1.52 and 1.04 s. Two machines' disks were not level, after a load of 5 million rows. | |
+| `adf097b` | six, 0.05, 107 | 60 minutes, 86 faults | Both replicas of a source lost their disks, ten minutes apart, and with them the kept log. One machine's disk was not level. No time limit was missed. | An empty replica takes its peer's log (`fae4e07`) |
 | `adf097b` | one slow one, 0.05, 108 | 27 faults | `status` took up to 5.4 s. Subscribers stayed on a cut-off gateway for 9 s, probably because its notices of lag broke the silence. | It holds them back once (`99c3007`) |
-| `adf097b` | one, 0.05, 109, 40 MB heap plans | 162 faults | `72000` for frontiers 6 s old, since the stores then keep only 5 s. | They keep 15 s (`9500049`) |
+| `adf097b` | one, 0.05, 109, 40 MB heap plans | 60 minutes, 198 faults | `72000` for frontiers 6 s old, since the stores then keep only 5 s. The kept log was lost too. | They keep 15 s (`9500049`) |
 
 | seed | median memory in each ten minutes, GB | disk |
 | --- | --- | --- |
 | 102 | 26.7, 26.2, 25.7, 26.7, 26.1, 25.6 | 4.2, 5.5, 5.9, 5.5, 5.6, 7.4 |
+| 106 | 21.8, 23.3, 22.7, 22.5, 25.0, 23.7 | 2.2, 3.7, 3.9, 3.9, 5.7, 5.7 |
+| 107 | 19.6, 21.7, 21.1, 22.5, 23.1, 21.7 | 1.2, 2.6, 2.8, 3.1, 3.3, 3.4 |
+| 109 | 12.4, 11.9, 11.6, 11.4, 13.1, 13.7 | 1.5, 2.7, 4.2, 4.1, 3.2, 3.4 |
 
 A probe that sent a datagram between every two machines each 50 ms saw 36 silences of over 0.3 s in the hour at 0.25, five of them over 1 s, with neither machine
-held up. They come with the load, and at 0.05 none passed 0.31 s. A limit of 1 s can't be shown on such a network, and on one 8-core machine `status` lacks the CPU.
+held up. They come with the load, and at 0.05 none passed 0.54 s. A limit of 1 s can't be shown on such a network, and on one 8-core machine `status` lacks the CPU.
 The hour needs a quiet machine of 32 cores, or a better network.
 
 ## Shorter runs
@@ -93,6 +96,8 @@ The hour needs a quiet machine of 32 cores, or a better network.
 | `fa72058` | 101 million rows on 12 machines, 10,000 commits a second | Loaded in 662 s and filled in 585. 2,098 answers were right, and p99 was 117 ms. The driver took 4.4 GB, and 7.4 with DuckDB. Packing its rows made a commit cost it 3.3 µs, from 1.1. |
 | `6aab447`, `a0b0c29` | `bench --on` at full size on six machines: `three-failures`, and 120 s of `steady` | Nothing wrong in either, and recovery in 6.5 s. They reached only 34,000 and 22,000 commits a second, with the driver and three gateways on one machine. |
 | `a0b0c29` | `upgrade` from 0.1.0 | The release broke `NEVER_LATE` and `TRUE_LAG` before the upgrade, so the run failed. Nothing was broken after it. |
+| `c741d33` | All six replicas lose their disks in four minutes | The kept log was whole. |
+| `3e5b001` | 22 named faults on two clusters of six, power loss on a third, and PostgreSQL in both modes | **One late commit**, in `pause:gateway`: sent just before the pause, given up 0.3 s later, and logged as the gateway woke, 3.7 s past the allowance. By reading, a send that was queued before the pause took the piled-up readings for fresh before the client's socket was polled. `21e9dfb` polls first. All else passed. |
 
 ## Not repeated since `aadd6c8`
 
