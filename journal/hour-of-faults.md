@@ -98,6 +98,7 @@ The hour needs a quiet machine of 32 cores, or a better network.
 | `a0b0c29` | `upgrade` from 0.1.0 | The release broke `NEVER_LATE` and `TRUE_LAG` before the upgrade, so the run failed. Nothing was broken after it. |
 | `c741d33` | All six replicas lose their disks in four minutes | The kept log was whole. |
 | `3e5b001` | 22 named faults on two clusters of six, power loss on a third, and PostgreSQL in both modes | **One late commit**, in `pause:gateway`: sent just before the pause, given up 0.3 s later, and logged as the gateway woke, 3.7 s past the allowance. By reading, a send that was queued before the pause took the piled-up readings for fresh before the client's socket was polled. `21e9dfb` polls first. All else passed. |
+| `21e9dfb` | `pause:gateway` 106 times, on single machines | No late commit. But 66 pauses at `3e5b001` showed none either, so this doesn't prove the cause. `LeaderWriterTest` fails without the change. |
 
 ## Not repeated since `aadd6c8`
 
