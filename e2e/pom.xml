@@ -80,16 +80,4 @@
       </dependencies>
     </profile>
   </profiles>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <!-- One class at a time for every ten cores, since most start a cluster. -->
-          <forkCount>0.1C</forkCount>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>
