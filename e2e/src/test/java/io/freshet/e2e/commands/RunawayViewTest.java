@@ -35,7 +35,7 @@ class RunawayViewTest {
             assertThat(cluster.psql(
                                     "CREATE OR REPLACE MATERIALIZED VIEW total AS SELECT count(DISTINCT (id * 10000 + other)) FROM pairs")
                             .failed())
-                    .contains("total was not replaced", "limit of 16 MB");
+                    .contains("total was not replaced", "limit of 8 MB of disk");
             assertThat(cluster.psql(
                                     "CREATE OR REPLACE MATERIALIZED VIEW pairs AS SELECT id, id AS other FROM shop.t",
                                     "SELECT * FROM total",
