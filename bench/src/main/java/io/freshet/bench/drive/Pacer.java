@@ -14,7 +14,8 @@ final class Pacer {
         /** Whether to make no more requests for now, because too many are waiting. Their due times don't move. */
         boolean isFull();
 
-        void send(long due);
+        /** Returns false if the request can't be made just now, and is to be tried again. */
+        boolean send(long due);
 
         /** A request was still not made when the schedule stopped. */
         default void abandon(long due) {}
@@ -63,8 +64,7 @@ final class Pacer {
         }
         long now = Clock.now();
         double meanGap = Clock.SECOND / load.perSecond();
-        for (int sent = 0; nextDue <= now && sent < MAX_PER_TURN && !load.isFull(); sent++) {
-            load.send(nextDue);
+        for (int sent = 0; nextDue <= now && sent < MAX_PER_TURN && !load.isFull() && load.send(nextDue); sent++) {
             nextDue += (long) (random.nextExponential() * meanGap);
         }
         Loops.later(loop, Math.max(MIN_SLEEP, nextDue - Clock.now()), turn);

@@ -57,12 +57,13 @@ final class Readers implements Pacer.Load {
     }
 
     @Override
-    public void send(long due) {
+    public boolean send(long due) {
         boolean isSampled = due >= nextSample && run.takesSamplesAt(due);
         if (isSampled) {
             nextSample = due + sampleInterval;
         }
         pool.submit(new Read(desks.get(random.nextInt(desks.size())), due, isSampled ? new Bag() : null));
+        return true;
     }
 
     private final class Read implements Pool.Job {

@@ -48,12 +48,14 @@ public final class Writers implements AutoCloseable {
 
     private static final int MAX_UNFINISHED_SECONDS = 30;
     private static final long RETRY_NANOS = 10 * Clock.MILLISECOND;
+    private static final long BUSY_NANOS = Clock.MILLISECOND / 10;
     private static final int BULK_PIECE = 500;
     private static final String LAST_COMMIT = "freshet.last_commit";
     private static final String DUPLICATE_KEY = "23505";
 
     private final Run run;
     private final Commits traffic;
+    private final SharedTraffic shared;
     private final Gateways gateways;
     private final int rate;
     private final boolean toPostgres;
@@ -73,6 +75,7 @@ public final class Writers implements AutoCloseable {
     Writers(Run run, Commits traffic, Gateways gateways, int rate, ToLongBiFunction<PgConnection, Source> positions) {
         this.run = run;
         this.traffic = traffic;
+        this.shared = new SharedTraffic(traffic);
         this.gateways = gateways;
         this.rate = rate;
         this.toPostgres = gateways.primaries() != null;
@@ -108,7 +111,10 @@ public final class Writers implements AutoCloseable {
             Frontier saved = Setup.copy(connection, run.copy().table(Table.SHIPMENTS), lines.toString());
             long position = saved.position(run.copy().source(Source.SHIPMENTS));
             notePosition(Source.SHIPMENTS, position, Clock.now());
-            pieces.forEach(piece -> release(piece, position));
+            for (Commit piece : pieces) {
+                record(piece, position);
+                traffic.acknowledge(piece);
+            }
         }
     }
 
@@ -170,11 +176,10 @@ public final class Writers implements AutoCloseable {
         }
     }
 
-    private List<Commit> release(Commit commit, long position) {
+    private void record(Commit commit, long position) {
         if (run.history() != null) {
             run.history().committed(position, commit);
         }
-        return traffic.acknowledge(commit);
     }
 
     /** One loop's part of the schedule. Each source has connections of its own, so a stalled one delays no other. */
@@ -210,8 +215,12 @@ public final class Writers implements AutoCloseable {
         }
 
         @Override
-        public void send(long due) {
-            submit(traffic.next(), due);
+        public boolean send(long due) {
+            Commit commit = shared.tryNext();
+            if (commit != null) {
+                submit(commit, due);
+            }
+            return commit != null;
         }
 
         @Override
@@ -358,9 +367,17 @@ public final class Writers implements AutoCloseable {
             long now = Clock.now();
             notePosition(commit.source(), position, now);
             run.meters().commits().finished(due, now);
-            for (Commit dependent : release(commit, position)) {
-                lane.submit(dependent, now);
+            record(commit, position);
+            release(now);
+        }
+
+        private void release(long savedAt) {
+            List<Commit> dependents = shared.tryAcknowledge(commit);
+            if (dependents == null) {
+                Loops.later(lane.loop, BUSY_NANOS, run.supervisor().watched(() -> release(savedAt)));
+                return;
             }
+            dependents.forEach(dependent -> lane.submit(dependent, savedAt));
             unfinished.decrementAndGet();
         }
     }

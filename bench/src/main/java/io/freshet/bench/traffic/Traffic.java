@@ -18,7 +18,7 @@ public final class Traffic implements Commits {
     /** The part of the usual mix that is sent on the clock. The rest follows acknowledgements. */
     private final double usualScheduledShare;
 
-    private double hotRowShare;
+    private volatile double hotRowShare;
 
     public Traffic(LumenData data) {
         world = new World(data);
@@ -59,7 +59,7 @@ public final class Traffic implements Commits {
     }
 
     @Override
-    public synchronized double scheduledShare() {
+    public double scheduledShare() {
         return hotRowShare + (1 - hotRowShare) * usualScheduledShare;
     }
 
@@ -79,7 +79,7 @@ public final class Traffic implements Commits {
     }
 
     /** From now on, this part of all commits move the eta of one late shipment. */
-    public synchronized void setHotRowShare(double share) {
+    public void setHotRowShare(double share) {
         hotRowShare = share;
     }
 

@@ -1,0 +1,51 @@
+package io.freshet.bench.drive;
+
+import io.freshet.bench.traffic.Commit;
+import io.freshet.bench.traffic.Commits;
+import java.util.List;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One traffic for many loops, none of which ever sleeps for it. Waking a thread takes far longer than a commit holds
+ * the traffic, so loops that slept in turn spent half their time asleep, and capped the rate.
+ */
+final class SharedTraffic {
+    /** Some microseconds, which outlasts most holders. */
+    private static final int SPINS = 200;
+
+    private final Commits traffic;
+    private final Lock turn = new ReentrantLock();
+
+    SharedTraffic(Commits traffic) {
+        this.traffic = traffic;
+    }
+
+    /** Like {@link Commits#next}, or null if another loop has the traffic. */
+    @Nullable
+    Commit tryNext() {
+        return ifFree(traffic::next);
+    }
+
+    /** Like {@link Commits#acknowledge}, or null if another loop has the traffic. */
+    @Nullable
+    List<Commit> tryAcknowledge(Commit commit) {
+        return ifFree(() -> traffic.acknowledge(commit));
+    }
+
+    private <T> @Nullable T ifFree(Supplier<T> work) {
+        for (int spin = 0; spin < SPINS; spin++) {
+            if (turn.tryLock()) {
+                try {
+                    return work.get();
+                } finally {
+                    turn.unlock();
+                }
+            }
+            Thread.onSpinWait();
+        }
+        return null;
+    }
+}
