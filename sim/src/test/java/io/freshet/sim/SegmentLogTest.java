@@ -79,6 +79,26 @@ class SegmentLogTest {
         assertThat(List.of(log().baseKey(), log().lastKey())).containsExactly(7L, 7L);
     }
 
+    @Property(tries = 5)
+    void bigRecordsAreCompressedAndPagesCountTheirPlainSize(@ForAll long seed) {
+        start(seed);
+        node.kill();
+        node.start(env -> SegmentLog.openCompressing(env, "log", 1 << 20, 1000));
+        byte[] noise = new byte[5000];
+        sim.random().nextBytes(noise);
+        List<byte[]> payloads = List.of(new byte[100_000], new byte[200_000], noise, new byte[999]);
+        payloads.forEach(payload -> log().append(log().lastKey() + 1, payload));
+        sync();
+        assertThat(log().sizeBytes()).isBetween(6000L, 7000L);
+
+        node.restart();
+        for (int maxBytes : List.of(50_000, 1_000_000)) {
+            Page.Entries page = (Page.Entries) sim.<Page>await(done -> log().read(0, maxBytes, done));
+            assertThat(page.entries().stream().map(Entry::payload))
+                    .containsExactlyElementsOf(maxBytes == 50_000 ? payloads.subList(0, 1) : payloads);
+        }
+    }
+
     private void start(long seed) {
         appended.clear();
         sim = new Simulation(seed, SimClusters.of(List.of(), 0, 1, 0));

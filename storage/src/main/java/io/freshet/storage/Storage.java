@@ -29,6 +29,9 @@ public final class Storage {
     /** The maps are measured whenever this share of the memory has been written. */
     private static final int MEASURED_SHARE = 32;
 
+    /** Losing less than this, in memory, is not worth a checkpoint. */
+    private static final long LEAST_SHRINKAGE_BYTES = 64 << 20;
+
     private final Env env;
     private final LongSupplier limit;
     private final List<MapOwner> owners = new ArrayList<>();
@@ -39,6 +42,9 @@ public final class Storage {
 
     /** The size of the maps on disk when they were last saved, or the most that it has been if they have not. */
     private long savedBytes;
+
+    /** The most that all maps have held, in memory or on disk, since they last shrank. */
+    private long peakBytes;
 
     private boolean hasSaved;
     private long spilledBytes;
@@ -67,7 +73,7 @@ public final class Storage {
         return () -> owners.remove(owner);
     }
 
-    /** Says when half of what was saved has gone, so that only another checkpoint would free its files. */
+    /** Says when half of what was saved or held has gone, so that only another checkpoint would free its files. */
     public void whenShrunk(Runnable action) {
         onShrunk = action;
     }
@@ -141,8 +147,10 @@ public final class Storage {
         }
         onDisk = census.onDisk;
         spilledBytes = census.spilledBytes;
-        if (spilledBytes < savedBytes / 2) {
+        peakBytes = Math.max(peakBytes, census.bytes);
+        if (spilledBytes < savedBytes / 2 || peakBytes - census.bytes > Math.max(census.bytes, LEAST_SHRINKAGE_BYTES)) {
             savedBytes = spilledBytes;
+            peakBytes = census.bytes;
             env.execute(onShrunk);
         } else if (!hasSaved) {
             savedBytes = Math.max(savedBytes, spilledBytes);
@@ -163,6 +171,7 @@ public final class Storage {
 
     private static final class Census implements Consumer<SpillingMap> {
         final Set<DiskMap> onDisk = new HashSet<>();
+        long bytes;
         long heapBytes;
         long spilledBytes;
         long biggestBytes;
@@ -172,11 +181,12 @@ public final class Storage {
 
         @Override
         public void accept(SpillingMap map) {
-            long bytes = map.heapBytes();
-            heapBytes += bytes;
-            if (bytes > biggestBytes) {
+            bytes += map.byteSize();
+            long inMemory = map.heapBytes();
+            heapBytes += inMemory;
+            if (inMemory > biggestBytes) {
                 biggest = map;
-                biggestBytes = bytes;
+                biggestBytes = inMemory;
             }
             DiskMap spilled = map.onDisk();
             if (spilled != null && onDisk.add(spilled)) {

@@ -8,6 +8,7 @@ import io.freshet.consensus.storage.LogEntry;
 import io.freshet.consensus.storage.LogPosition;
 import io.freshet.runtime.Env;
 import io.freshet.storage.Storage;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +19,12 @@ import org.slf4j.LoggerFactory;
  */
 final class Checkpointer {
     private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
+
+    /**
+     * The checkpoint that follows a big delete keeps that delete's log, and may hold its last seconds too. Another one
+     * after this long frees both, which a quiet group would otherwise keep until it had logged as much again.
+     */
+    private static final Duration AFTERMATH = Duration.ofSeconds(30);
 
     private final Env env;
     private final StateMachine<?> machine;
@@ -43,8 +50,8 @@ final class Checkpointer {
         this.ledger = parts.ledger();
         this.leastLogBytes = leastLogBytes;
         storage.whenShrunk(() -> {
-            requested = true;
-            startIfDue();
+            takeOne();
+            env.schedule(AFTERMATH, this::takeOne);
         });
     }
 
@@ -74,6 +81,11 @@ final class Checkpointer {
         paused = false;
         // Members that checkpointed together would all be slow together.
         stretch = env.random().nextDouble(1, 1.5);
+    }
+
+    private void takeOne() {
+        requested = true;
+        startIfDue();
     }
 
     private void startIfDue() {

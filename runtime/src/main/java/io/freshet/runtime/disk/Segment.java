@@ -11,12 +11,14 @@ import java.util.zip.CRC32C;
  * One file of a {@link SegmentLog}, used by one thread at a time.
  *
  * <p>The file is a row of records: checksum, format, payload length, the previous record's key, this record's key, and
- * the payload. The checksum covers all that follows it. The previous key makes a missing record as plain as a bad one.
+ * the payload, which the format may say is compressed. The checksum covers all that follows it. The previous key makes a missing record as plain as a bad one.
  * Zeros may follow the last record.
  */
 final class Segment {
     static final int HEADER_BYTES = 4 + 1 + 4 + 8 + 8;
-    private static final byte FORMAT = 1;
+    private static final byte PLAIN = 1;
+    private static final byte COMPRESSED = 2;
+    private static final int FORMAT_AT = 4;
     private static final int LENGTH_AT = 5;
     private static final int PREVIOUS_KEY_AT = 9;
     private static final int KEY_AT = 17;
@@ -51,16 +53,20 @@ final class Segment {
         return count == 0 ? baseKey : keys[count - 1];
     }
 
-    /** Writes records, of which the first follows {@code previousKey}. */
-    void append(long previousKey, List<Entry> entries) {
+    /** Writes records, of which the first follows {@code previousKey}, and compresses those of a size. */
+    void append(long previousKey, List<Entry> entries, int compressedFromBytes) {
         index();
         ByteBuffer out =
                 ByteBuffer.allocate(entries.stream().mapToInt(Segment::sizeOf).sum());
         long previous = previousKey;
         for (Entry entry : entries) {
             int start = out.position();
-            out.putInt(0).put(FORMAT).putInt(entry.payload().length);
-            out.putLong(previous).putLong(entry.key()).put(entry.payload());
+            byte[] plain = entry.payload();
+            byte[] compressed = plain.length < compressedFromBytes ? plain : Zstd.compress(plain);
+            boolean isSmaller = compressed.length < plain.length;
+            byte[] payload = isSmaller ? compressed : plain;
+            out.putInt(0).put(isSmaller ? COMPRESSED : PLAIN).putInt(payload.length);
+            out.putLong(previous).putLong(entry.key()).put(payload);
             out.putInt(start, checksum(out, start, out.position()));
             remember(entry.key(), Math.toIntExact(size + out.position()));
             previous = entry.key();
@@ -78,12 +84,15 @@ final class Segment {
         }
         ByteBuffer in = ByteBuffer.wrap(file.read(start(first), start(end) - start(first)));
         List<Entry> entries = new ArrayList<>();
-        for (int i = first, at = 0; i < end; i++) {
+        long bytes = 0;
+        for (int i = first, at = 0; i < end && (i == first || bytes < maxBytes); i++) {
             int next = endOfSoundRecord(in, at, i == 0 ? baseKey : keys[i - 1]);
             if (next < 0) {
                 break;
             }
-            entries.add(new Entry(keys[i], Arrays.copyOfRange(in.array(), at + HEADER_BYTES, next)));
+            byte[] payload = Arrays.copyOfRange(in.array(), at + HEADER_BYTES, next);
+            entries.add(new Entry(keys[i], in.get(at + FORMAT_AT) == COMPRESSED ? Zstd.decompress(payload) : payload));
+            bytes += entries.getLast().payload().length;
             at = next;
         }
         return entries;
@@ -160,8 +169,8 @@ final class Segment {
         if (in.getInt(start) != checksum(in, start, end)) {
             return -1;
         }
-        byte format = in.get(start + Integer.BYTES);
-        if (format != FORMAT) {
+        byte format = in.get(start + FORMAT_AT);
+        if (format != PLAIN && format != COMPRESSED) {
             throw new DiskException("a log has records of format " + format + ", which this build cannot read", null);
         }
         return in.getLong(start + PREVIOUS_KEY_AT) == previousKey ? end : -1;

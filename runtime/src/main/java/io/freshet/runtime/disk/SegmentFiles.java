@@ -14,15 +14,17 @@ final class SegmentFiles {
     private final Disk disk;
     private final String folder;
     private final int segmentBytes;
+    private final int compressedFromBytes;
     private final TreeMap<Long, Segment> segments = new TreeMap<>();
     private final List<Entry> unwritten = new ArrayList<>();
     private long unwrittenBytes;
     private long lastWrittenKey;
 
-    SegmentFiles(Disk disk, String folder, int segmentBytes) {
+    SegmentFiles(Disk disk, String folder, int segmentBytes, int compressedFromBytes) {
         this.disk = disk;
         this.folder = folder;
         this.segmentBytes = segmentBytes;
+        this.compressedFromBytes = compressedFromBytes;
         for (String name : disk.list(folder)) {
             if (name.matches("\\d{19}\\" + SUFFIX)) {
                 openSegment(Long.parseLong(name.substring(0, name.length() - SUFFIX.length())));
@@ -59,7 +61,7 @@ final class SegmentFiles {
 
     void write() {
         if (!unwritten.isEmpty()) {
-            last().append(lastWrittenKey, unwritten);
+            last().append(lastWrittenKey, unwritten, compressedFromBytes);
             lastWrittenKey = unwritten.getLast().key();
             unwritten.clear();
             unwrittenBytes = 0;

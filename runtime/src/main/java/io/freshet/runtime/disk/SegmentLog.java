@@ -62,7 +62,12 @@ public final class SegmentLog {
      * @param segmentBytes the size at which a new file is begun, and the unit in which space is freed; 16 MB is good
      */
     public static SegmentLog open(Env env, String folder, int segmentBytes) {
-        return new SegmentLog(env, new SegmentFiles(env.disk(), folder, segmentBytes));
+        return openCompressing(env, folder, segmentBytes, Integer.MAX_VALUE);
+    }
+
+    /** Opens a log that compresses its records from some size on. That suits one which no commit waits for. */
+    public static SegmentLog openCompressing(Env env, String folder, int segmentBytes, int compressedFromBytes) {
+        return new SegmentLog(env, new SegmentFiles(env.disk(), folder, segmentBytes, compressedFromBytes));
     }
 
     /** The key after which every record is kept. It starts at 0, and may be lower after a restart than before. */

@@ -191,6 +191,7 @@ final class Follower {
             switch (reply) {
                 case FeedProtocol.Entries entries -> receive(entries.entries(), true);
                 case FeedProtocol.Unavailable _ -> startBackfill();
+                case FeedProtocol.Ages _ -> throw new IllegalStateException("the primary was not asked for its past");
                 case FeedProtocol.ImagePart part -> receive(part);
                 case FeedProtocol.ImageEnd _ -> {
                     Database copied = Check.notNull(copy, "the copy").finish();

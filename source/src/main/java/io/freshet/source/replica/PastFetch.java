@@ -9,6 +9,9 @@ import io.freshet.source.log.LogPoint;
 import io.freshet.source.wire.FeedProtocol;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
@@ -24,6 +27,9 @@ final class PastFetch implements Link.Listener<FeedProtocol.Reply> {
     private final Consumer<Boolean> done;
     private final Link<FeedProtocol.Request> link;
     private final Timer watchdog;
+    /** When the peer had each stretch, by its last sequence number. Otherwise the past would be kept for twice as long. */
+    private final NavigableMap<Long, Long> arrivals = new TreeMap<>();
+
     private boolean begun;
     private boolean heard;
     private boolean waitingForDisk;
@@ -42,6 +48,10 @@ final class PastFetch implements Link.Listener<FeedProtocol.Reply> {
     @Override
     public void onMessage(FeedProtocol.Reply reply) {
         heard = true;
+        if (reply instanceof FeedProtocol.Ages(List<FeedProtocol.Age> ages)) {
+            ages.forEach(age -> arrivals.put(age.sequence(), log.nowMicros() - age.micros()));
+            return;
+        }
         if (!(reply instanceof FeedProtocol.Entries(List<CommittedEntry> entries))) {
             end(false);
             return;
@@ -68,7 +78,8 @@ final class PastFetch implements Link.Listener<FeedProtocol.Reply> {
             begun = true;
             log.reset(entry.point());
         } else if (entry.follows(log.received())) {
-            log.append(entry);
+            Map.Entry<Long, Long> arrival = arrivals.ceilingEntry(entry.point().sequence());
+            log.append(entry, arrival == null ? log.nowMicros() : arrival.getValue());
         } else {
             end(false);
             return;

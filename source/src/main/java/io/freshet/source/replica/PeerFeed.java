@@ -36,6 +36,11 @@ final class PeerFeed implements Link.Listener<FeedProtocol.Request> {
             case FeedProtocol.Copy _ -> null;
         };
         if (sent != null && vouchedFor.getAsBoolean()) {
+            if (request instanceof FeedProtocol.Past) {
+                link.send(new FeedProtocol.Ages(log.marks().stream()
+                        .map(mark -> new FeedProtocol.Age(mark.sequence(), log.nowMicros() - mark.wallMicros()))
+                        .toList()));
+            }
             onWritable();
         } else {
             end();

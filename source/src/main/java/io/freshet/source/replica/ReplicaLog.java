@@ -23,6 +23,9 @@ final class ReplicaLog {
     private static final Codec<Stored> RECORDS = Codec.of(Stored.class);
     private static final int VERSION = 1;
     private static final int SEGMENT_BYTES = 16 << 20;
+    /** The pieces of a big transaction are above this, and ordinary batches of commits below. */
+    private static final int COMPRESSED_FROM_BYTES = 64 << 10;
+
     private static final int PAGE_BYTES = 1 << 20;
     private static final long MARK_MICROS = 1_000_000;
     private static final long MARK_BYTES = 2 << 20;
@@ -48,7 +51,7 @@ final class ReplicaLog {
     ReplicaLog(Env env, Storage storage) {
         this.storage = storage;
         this.env = env;
-        this.segments = SegmentLog.open(env, "log", SEGMENT_BYTES);
+        this.segments = SegmentLog.openCompressing(env, "log", SEGMENT_BYTES, COMPRESSED_FROM_BYTES);
         this.window = new EntryWindow(env);
         this.pages = new SharedPages(env, this::readPage);
         this.clockOffsetMicros = env.wallMicros() - TimeUnit.NANOSECONDS.toMicros(env.nanoTime());
@@ -77,7 +80,12 @@ final class ReplicaLog {
     }
 
     void append(CommittedEntry entry) {
-        Stored stored = new Stored(VERSION, nowMicros(), entry);
+        append(entry, nowMicros());
+    }
+
+    /** Adds an entry that arrived at another replica at this time, and is kept for only as long as it is there. */
+    void append(CommittedEntry entry, long wallMicros) {
+        Stored stored = new Stored(VERSION, wallMicros, entry);
         remember(stored);
         segments.append(entry.point().sequence(), RECORDS.encode(stored));
     }

@@ -53,4 +53,11 @@ public final class FeedProtocol {
 
     @Tag(4)
     public record ImageEnd() implements Reply {}
+
+    /** Comes first in the answer to {@link Past}, oldest first. */
+    @Tag(5)
+    public record Ages(List<Age> ages) implements Reply {}
+
+    /** How long the feeder has had the entries up to a sequence number, at least. */
+    public record Age(long sequence, long micros) {}
 }

@@ -1,0 +1,69 @@
+package io.freshet.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.core.KeyRange;
+import io.freshet.sim.SimNode;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What a burst of writes leaves on disk must go again, however little is written after it. */
+class DiskUseTest {
+    private static final String SCHEMA = "CREATE TABLE s.notes (id bigint PRIMARY KEY, body text)";
+
+    @Test
+    void votersLetGoOfATruncatedTableAndReplicasKeepItsLogSmall() {
+        SimulatedSource source = new SimulatedSource(1, SCHEMA, "storage.memory_bytes", 1 << 30);
+        for (int id = 0; id < 80; id++) {
+            SimulatedSource.position(
+                    source.commit("INSERT INTO s.notes VALUES (%d, repeat('ab', 500000))".formatted(id)));
+        }
+        source.sim.runFor(Duration.ofSeconds(5));
+        SimulatedSource.position(source.commit("TRUNCATE s.notes"));
+        source.sim.runFor(Duration.ofSeconds(45));
+
+        assertThat(SimulatedSource.VOTERS)
+                .allSatisfy(voter -> assertThat(used(source, voter)).isLessThan(50 << 20));
+        assertThat(SimulatedSource.REPLICAS)
+                .allSatisfy(replica -> assertThat(used(source, replica)).isLessThan(25 << 20));
+    }
+
+    @Test
+    void aLogThatWasTakenFromAPeerIsKeptOnlyAsLongAsThere() {
+        SimulatedSource source =
+                new SimulatedSource(1, Ledger.SCHEMA, "source.window_bytes", 50_000, "source.retention_seconds", 30);
+        source.load("accounts", 1, 20_000, id -> new long[] {id, id, id});
+        tick(source, 60);
+        SimNode wiped = source.sim.node("s-r1");
+        wiped.kill();
+        wiped.disk().wipe();
+        wiped.restart();
+        source.sim.runUntil(() -> source.status("s-r1").ready());
+        tick(source, 15);
+        source.sim.node("s-r2").kill();
+
+        assertThat(isKept(source, 40)).as("35 s old").isFalse();
+        assertThat(isKept(source, 53)).as("under 30 s old").isTrue();
+    }
+
+    private static boolean isKept(SimulatedSource source, long position) {
+        Selection ids = new Selection(
+                List.of(new Selection.TableColumns(source.sql.table("accounts").id(), new int[] {0})), KeyRange.ALL);
+        Collected rows = new Collected();
+        source.reader.open(ids).changes(position, position + 1, rows);
+        source.sim.runUntil(rows::hasEnded);
+        return !rows.notKept;
+    }
+
+    private static void tick(SimulatedSource source, int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            source.commit("UPDATE s.accounts SET balance = balance + 1 WHERE id = 1");
+            source.sim.runFor(Duration.ofSeconds(1));
+        }
+    }
+
+    private static long used(SimulatedSource source, String node) {
+        return source.sim.node(node).disk().usedBytes();
+    }
+}
