@@ -1,6 +1,7 @@
 package io.freshet.postgres;
 
 import io.freshet.core.storage.DiskMap;
+import io.freshet.core.storage.ScratchFile;
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.log.CaptureProtocol;
 import io.freshet.runtime.Env;
@@ -204,6 +205,21 @@ final class Guest extends ForwardingEnv {
         @Override
         public void reclaimMaps() {
             disk.reclaimMaps();
+        }
+
+        @Override
+        public ScratchFile newFile() {
+            return disk.newFile();
+        }
+
+        @Override
+        public void saveFile(ScratchFile file, String path) {
+            disk.saveFile(file, pathOf(path));
+        }
+
+        @Override
+        public ScratchFile openFile(String path) {
+            return disk.openFile(pathOf(path));
         }
 
         private String nameOf(String path) {

@@ -2,6 +2,7 @@ package io.freshet.sim;
 
 import io.freshet.core.Check;
 import io.freshet.core.storage.DiskMap;
+import io.freshet.core.storage.ScratchFile;
 import io.freshet.runtime.disk.Disk;
 import io.freshet.runtime.disk.DiskException;
 import io.freshet.runtime.disk.DiskFile;
@@ -117,6 +118,21 @@ public final class SimDisk implements Disk {
 
     @Override
     public void reclaimMaps() {}
+
+    @Override
+    public ScratchFile newFile() {
+        return new SimScratchFile();
+    }
+
+    @Override
+    public void saveFile(ScratchFile file, String path) {
+        ((SimScratchFile) file).save(this, path);
+    }
+
+    @Override
+    public ScratchFile openFile(String path) {
+        return SimScratchFile.open(this, path);
+    }
 
     void losePower() {
         files.values().forEach(file -> file.losePower(random));

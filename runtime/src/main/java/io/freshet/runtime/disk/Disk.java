@@ -2,6 +2,8 @@ package io.freshet.runtime.disk;
 
 import io.freshet.core.storage.DiskMap;
 import io.freshet.core.storage.Scratch;
+import io.freshet.core.storage.ScratchFile;
+import io.freshet.core.storage.ScratchFiles;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Calls block, may come from any thread, and throw {@link DiskException}. Creating, renaming and deleting a file are
  * durable when they return. What is written to a file is durable only after {@link DiskFile#sync}.
  */
-public interface Disk extends Scratch {
+public interface Disk extends Scratch, ScratchFiles {
     /** Opens a file for reading and writing. It is created, with its folders, if it is missing. */
     DiskFile open(String path);
 
@@ -33,4 +35,10 @@ public interface Disk extends Scratch {
     /** A map that starts equal to a saved one and leaves its files alone, or null if they are damaged or missing. */
     @Nullable
     DiskMap openMap(String prefix, List<DiskMap.SavedFile> files);
+
+    /** Gives one of this disk's finished scratch files a path too, without copying or syncing it. */
+    void saveFile(ScratchFile file, String path);
+
+    /** A scratch file that is equal to a saved one, and leaves that alone. */
+    ScratchFile openFile(String path);
 }

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.freshet.core.Check;
 import io.freshet.core.storage.DiskMap;
+import io.freshet.core.storage.ScratchFile;
 import io.freshet.runtime.disk.Disk;
 import io.freshet.runtime.disk.DiskException;
 import io.freshet.runtime.disk.DiskFile;
@@ -18,6 +19,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,7 +30,7 @@ final class FolderDisk implements Disk {
     private static final String SCRATCH = "scratch";
 
     // The JDK copies each transfer through a direct buffer of its size, and each thread keeps its largest.
-    private static final int TRANSFER_BYTES = 256 << 10;
+    static final int TRANSFER_BYTES = 256 << 10;
     private static final long SLOW_MILLIS = 250;
     private static final Logger LOG = LoggerFactory.getLogger(FolderDisk.class);
 
@@ -42,6 +44,7 @@ final class FolderDisk implements Disk {
 
     private final Path root;
     private final RocksMaps maps;
+    private final AtomicLong scratchFiles = new AtomicLong();
 
     FolderDisk(Path root) {
         this.root = root.toAbsolutePath();
@@ -130,6 +133,30 @@ final class FolderDisk implements Disk {
     @Override
     public void reclaimMaps() {
         maps.reclaimSoon();
+    }
+
+    @Override
+    public ScratchFile newFile() {
+        return query("create a file in", root, () -> new ChannelFile(nextScratchFile()));
+    }
+
+    @Override
+    public void saveFile(ScratchFile file, String path) {
+        Path link = root.resolve(path);
+        perform("create", link, () -> {
+            createFolder(parentOf(link));
+            Files.createLink(link, ((ChannelFile) file).path());
+        });
+    }
+
+    @Override
+    public ScratchFile openFile(String path) {
+        Path saved = root.resolve(path);
+        return query("open", saved, () -> new ChannelFile(Files.createLink(nextScratchFile(), saved)));
+    }
+
+    private Path nextScratchFile() throws IOException {
+        return Files.createDirectories(root.resolve(SCRATCH)).resolve(scratchFiles.incrementAndGet() + ".sorted");
     }
 
     /** Deletes what an earlier process left of its maps. Only the holder of the folder's lock may. */
