@@ -1,5 +1,6 @@
 package io.freshet.cli.cluster;
 
+import java.util.Collection;
 import static io.freshet.cli.CommandException.require;
 
 import io.freshet.cli.CommandException;
@@ -102,7 +103,7 @@ public final class LocalCluster {
             keep(spawn(names.stream()
                     .filter(name -> processes.find(name).isEmpty())
                     .map(config::node)
-                    .toList()));
+                    .toList()).keySet());
         }
     }
 
@@ -124,10 +125,8 @@ public final class LocalCluster {
         try (Readiness readiness = new Readiness(config)) {
             await(started, readiness::whyNotServing);
         }
-        keep(started);
-        for (NodeSpec node : config.nodes()) {
-            processes.keepRunning(node.name());
-        }
+        // An earlier command may have been interrupted between starting a node and keeping it.
+        keep(config.nodes().stream().map(NodeSpec::name).toList());
     }
 
     /** Returns when the cluster serves, whoever starts its nodes. */
@@ -148,7 +147,7 @@ public final class LocalCluster {
         try (Readiness readiness = new Readiness(config)) {
             await(started, () -> readiness.whyNotAnswering(name));
         }
-        keep(started);
+        processes.keep(name);
     }
 
     public void down() throws IOException {
@@ -174,9 +173,9 @@ public final class LocalCluster {
         return started;
     }
 
-    private void keep(Map<String, Process> started) throws IOException {
-        for (Map.Entry<String, Process> node : started.entrySet()) {
-            processes.keep(node.getKey(), node.getValue().toHandle());
+    private void keep(Collection<String> nodes) throws IOException {
+        for (String node : nodes) {
+            processes.keep(node);
         }
     }
 

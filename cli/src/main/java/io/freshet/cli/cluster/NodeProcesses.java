@@ -72,15 +72,11 @@ public final class NodeProcesses {
                 Poll.until(() -> find(node).isPresent() || !keeper.isAlive(), EXIT_LIMIT), node + " didn't start");
     }
 
-    void keep(String node, ProcessHandle keeper) throws IOException {
-        ClusterFolder.writePrivately(folder.keeperFile(node), keeper.pid() + "\n");
-    }
-
-    /** Also keeps a running node whose start was interrupted before its keeper was told to. */
-    void keepRunning(String node) throws IOException {
-        Optional<ProcessHandle> parent = find(node).flatMap(ProcessHandle::parent);
-        if (parent.isPresent() && find(node, folder.keeperFile(node)).isEmpty()) {
-            keep(node, parent.get());
+    /** Tells the keeper of a running node to start it again when it ends by itself. */
+    void keep(String node) throws IOException {
+        Optional<ProcessHandle> keeper = find(node).flatMap(ProcessHandle::parent);
+        if (keeper.isPresent()) {
+            ClusterFolder.writePrivately(folder.keeperFile(node), keeper.get().pid() + "\n");
         }
     }
 
