@@ -37,7 +37,7 @@ public final class SpillingMap implements RowMap {
         long size;
         long byteSize;
 
-        /** Reads through to the live layers. Its totals and its floor are not kept up. */
+        /** Reads through to the live layers. Its totals are not kept up. */
         MapImage reader = new MapImage(List.of(), null, 0, 0, 0);
 
         Lower(long size, long byteSize) {
@@ -73,27 +73,17 @@ public final class SpillingMap implements RowMap {
 
     @Override
     public @Nullable Slice get(Slice key) {
-        if (lower == null) {
-            return rows.get(key);
-        }
-        return lower.floor > 0 && key.place() < lower.floor ? null : lower.reader.get(key);
+        return reader().get(key);
     }
 
     @Override
     public long pageEnd(long place) {
-        if (lower == null) {
-            return rows.pageEnd(place);
-        }
-        return place < lower.floor ? lower.floor : lower.reader.pageEnd(place);
+        return reader().pageEnd(place);
     }
 
     @Override
     public void scan(long from, long to, Visitor visitor) {
-        if (lower == null) {
-            rows.scan(from, to, visitor);
-        } else {
-            lower.reader.scan(Math.max(from, lower.floor), to, visitor);
-        }
+        reader().scan(from, to, visitor);
     }
 
     @Override
@@ -165,6 +155,7 @@ public final class SpillingMap implements RowMap {
             visitor.visit(key, value);
         });
         below.floor = end;
+        layOn(below, below.frozen, below.spilled);
         return end;
     }
 
@@ -224,10 +215,14 @@ public final class SpillingMap implements RowMap {
                 });
     }
 
+    private RowMapView reader() {
+        return lower == null ? rows : lower.reader;
+    }
+
     private void layOn(Lower below, List<Layer> frozen, @Nullable Spilled spilled) {
         below.frozen = frozen;
         below.spilled = spilled;
-        below.reader = new MapImage(stack(new Layer(rows, below.removed), frozen), spilled, 0, 0, 0);
+        below.reader = new MapImage(stack(new Layer(rows, below.removed), frozen), spilled, below.floor, 0, 0);
         lower = below;
     }
 
