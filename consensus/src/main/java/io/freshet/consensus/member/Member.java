@@ -170,6 +170,7 @@ public final class Member<R> implements ReplicatedGroup<R> {
     private void recover() {
         phase = Phase.RECOVERING;
         recovery.run(() -> {
+            LOG.info("Recovered up to entry {}", ledger.last().index());
             phase = Phase.REJOINING;
             rejoin.ask();
             runIfAdmitted();

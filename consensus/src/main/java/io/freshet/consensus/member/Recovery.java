@@ -26,6 +26,7 @@ record Recovery(
         if (checkpoint == null) {
             rewind(LogPosition.START, done);
         } else {
+            LOG.info("Loading a checkpoint of {} MB, with {} MB of files", checkpoint.bytes() >> 20, (checkpoint.totalBytes() - checkpoint.bytes()) >> 20);
             Restore restore = machine.restore();
             restore.open(checkpoints.takeMaps());
             Runnable unwatch = storage.watch(restore);
@@ -59,6 +60,7 @@ record Recovery(
             LOG.warn("The checkpoint is damaged or missing. Its contents will be fetched from another member."
                     + " Check the disk.");
         }
+        LOG.info("Replaying the log after entry {}", position.index());
         applier.restoredTo(position);
         ledger.rewind(position, () -> replay(done));
     }

@@ -56,7 +56,9 @@ public final class Replica {
         env.network().serve(ReadProtocol.PROTOCOL, this::acceptReader);
         env.every(ReadProtocol.HEARTBEAT, this::beat);
         checkpoints.load((loaded, marks) -> {
+            LOG.info("Replaying the log after entry {}", loaded.point().sequence());
             database = loaded;
+            housekeeper.wake();
             log.recover(loaded.point(), marks, this::apply, this::onRecovered);
         });
     }
@@ -130,6 +132,7 @@ public final class Replica {
     /** Gives up the state for this one, at which the log ends. */
     void goOnFrom(Database replacement) {
         database = replacement;
+        housekeeper.wake();
         vouchedFor = false;
         forgetReadsInProgress();
         checkpoints.invalidate();
@@ -159,6 +162,7 @@ public final class Replica {
     }
 
     private void onRecovered() {
+        LOG.info("Recovered up to entry {}", log.received().sequence());
         follower = new Follower(env, log, this);
         env.network().serve(FeedProtocol.PROTOCOL, this::acceptPeer);
         env.every(UPKEEP, () -> checkpoints.keepUp(database));
