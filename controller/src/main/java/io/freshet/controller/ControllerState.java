@@ -16,8 +16,10 @@ import io.freshet.core.codec.Tag;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.runtime.config.Membership;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +57,10 @@ final class ControllerState {
         /** Does nothing unless the epoch is later than the logged one. */
         @Tag(8)
         record SetMembership(Membership membership) implements Command {}
+
+        /** A dropped table's source has freed its rows. */
+        @Tag(9)
+        record TableFreed(long id) implements Command {}
     }
 
     /** What a command did. */
@@ -73,6 +79,8 @@ final class ControllerState {
         record Placed() implements Effect {}
 
         record MembershipSet() implements Effect {}
+
+        record TableFreed() implements Effect {}
     }
 
     /** A checkpoint. Each version of the format is a case of its own. */
@@ -85,11 +93,13 @@ final class ControllerState {
                 MomentLog.Image moments,
                 Placement placement,
                 Membership membership,
-                CatalogReceipts.@Nullable Image receipts)
+                CatalogReceipts.@Nullable Image receipts,
+                @Nullable Map<Long, String> unfreedTables)
                 implements Image {}
     }
 
     private final Consumer<Membership> onMembership;
+    private final Map<Long, String> unfreedTables = new TreeMap<>();
     private Catalog catalog;
     private MomentLog moments = new MomentLog();
     private Placement placement = Placement.EMPTY;
@@ -119,6 +129,11 @@ final class ControllerState {
         return membership;
     }
 
+    /** The built-in source of each dropped table whose rows it may still hold, by the table's id. */
+    Map<Long, String> unfreedTables() {
+        return Collections.unmodifiableMap(unfreedTables);
+    }
+
     Effect apply(Command command) {
         return switch (command) {
             case Command.AddMoment add ->
@@ -136,6 +151,10 @@ final class ControllerState {
                 yield new Effect.MembershipSet();
             }
             case Command.SwitchViews(List<Long> drafts) -> changeCatalog(List.of(switchHere(drafts)));
+            case Command.TableFreed(long id) -> {
+                unfreedTables.remove(id);
+                yield new Effect.TableFreed();
+            }
             case Command.Place place -> {
                 placement = placement.apply(place.change());
                 yield new Effect.Placed();
@@ -184,6 +203,11 @@ final class ControllerState {
             before.sources().stream()
                     .filter(name -> !catalog.sources().contains(name))
                     .forEach(moments::forget);
+            for (CatalogChange change : changes) {
+                if (change instanceof CatalogChange.DropTable(long id)) {
+                    before.table(id).ifPresent(table -> unfreedTables.put(id, table.source()));
+                }
+            }
             return new Effect.CatalogChanged(changes, catalog.version());
         } catch (SqlException e) {
             return new Effect.CatalogRefused(e.error());
@@ -191,8 +215,8 @@ final class ControllerState {
     }
 
     Checkpoint checkpoint() {
-        return Checkpoint.of(Image.CODEC.encode(
-                new Image.V1(catalog.snapshot(), moments.image(), placement, membership, receipts.image())));
+        return Checkpoint.of(Image.CODEC.encode(new Image.V1(
+                catalog.snapshot(), moments.image(), placement, membership, receipts.image(), unfreedTables)));
     }
 
     Restore restore() {
@@ -203,6 +227,8 @@ final class ControllerState {
                     moments = new MomentLog(image.moments());
                     placement = image.placement();
                     receipts = new CatalogReceipts(image.receipts());
+                    unfreedTables.clear();
+                    unfreedTables.putAll(Objects.requireNonNullElse(image.unfreedTables(), Map.of()));
                     membership = image.membership();
                     onMembership.accept(membership);
                 }

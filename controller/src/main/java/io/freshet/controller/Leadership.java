@@ -71,6 +71,7 @@ final class Leadership {
     private final ScheduleFeeds schedules;
     private final Workers workers;
     private final TableSizes sizes;
+    private final DroppedTables droppedTables;
     private final Planner planner;
     private final Succession succession = new Succession();
     private final Dispatcher dispatcher;
@@ -115,6 +116,7 @@ final class Leadership {
                 standbys > 0 ? PATIENCE_WITH_STANDBY : PATIENCE_ALONE,
                 Cadence.of(env.config()).grace());
         sizes = new TableSizes(env, probes);
+        droppedTables = new DroppedTables(env, state, probes, command -> propose(command, _ -> {}));
         planner = new Planner(state.moments(), 1 + standbys, env.random());
         dispatcher = new Dispatcher(
                 workers, succession, planner.saved(), () -> env.config().epoch());
@@ -165,7 +167,7 @@ final class Leadership {
                 dispatcher.dispatch(groups(), state.catalog(), state.moments().lastSeq());
             }
             case Effect.MembershipSet _ -> watchers.membershipChanged();
-            case Effect.CatalogRefused _, Effect.Answered _, Effect.Told _ -> {}
+            case Effect.CatalogRefused _, Effect.Answered _, Effect.Told _, Effect.TableFreed _ -> {}
         }
     }
 
@@ -208,6 +210,7 @@ final class Leadership {
         ticker.cancel();
         finder.close();
         sizes.close();
+        droppedTables.close();
         watchers.close();
         stores.close();
         switchovers.close();

@@ -32,6 +32,15 @@ public interface SourceProbe {
      */
     void summarize(Duration timeout, Consumer<Optional<Summary>> callback);
 
+    /**
+     * Has the source free the rows of a table that the catalog has dropped, and refuse it from then on. The callback runs
+     * once that is committed, or never if the primary is missing or changes. A source that only follows its tables has
+     * nothing to do.
+     */
+    default void free(long tableId, Runnable done) {
+        done.run();
+    }
+
     /** Whether a primary has been heard from in the last 300 ms or so. If not, an attempt is futile. */
     boolean isResponsive();
 

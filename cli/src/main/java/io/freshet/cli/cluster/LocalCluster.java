@@ -1,6 +1,5 @@
 package io.freshet.cli.cluster;
 
-import java.util.Collection;
 import static io.freshet.cli.CommandException.require;
 
 import io.freshet.cli.CommandException;
@@ -14,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -101,9 +101,10 @@ public final class LocalCluster {
     public void startStopped(List<String> names) throws IOException {
         try (FileChannel _ = folder.lock()) {
             keep(spawn(names.stream()
-                    .filter(name -> processes.find(name).isEmpty())
-                    .map(config::node)
-                    .toList()).keySet());
+                            .filter(name -> processes.find(name).isEmpty())
+                            .map(config::node)
+                            .toList())
+                    .keySet());
         }
     }
 

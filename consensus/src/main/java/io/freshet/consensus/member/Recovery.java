@@ -26,7 +26,10 @@ record Recovery(
         if (checkpoint == null) {
             rewind(LogPosition.START, done);
         } else {
-            LOG.info("Loading a checkpoint of {} MB, with {} MB of files", checkpoint.bytes() >> 20, (checkpoint.totalBytes() - checkpoint.bytes()) >> 20);
+            LOG.info(
+                    "Loading a checkpoint of {} MB, with {} MB of files",
+                    checkpoint.bytes() >> 20,
+                    (checkpoint.totalBytes() - checkpoint.bytes()) >> 20);
             Restore restore = machine.restore();
             restore.open(checkpoints.takeMaps());
             Runnable unwatch = storage.watch(restore);

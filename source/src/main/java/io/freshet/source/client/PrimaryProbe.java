@@ -7,6 +7,7 @@ import io.freshet.runtime.Timer;
 import io.freshet.source.SourceProbe;
 import io.freshet.source.wire.ProbeProtocol;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ public final class PrimaryProbe implements SourceProbe {
     private final LeaderLink<ProbeProtocol.Request, ProbeProtocol.Reply> link;
     private final Map<Long, Round> attempts = new LinkedHashMap<>();
     private final Map<Long, Question> questions = new LinkedHashMap<>();
+    private final Map<Long, Runnable> freeing = new HashMap<>();
     private long nextId;
 
     public PrimaryProbe(Env env, String source) {
@@ -46,6 +48,12 @@ public final class PrimaryProbe implements SourceProbe {
     }
 
     @Override
+    public void free(long tableId, Runnable done) {
+        freeing.put(tableId, done);
+        link.send(new ProbeProtocol.Free(tableId));
+    }
+
+    @Override
     public boolean isResponsive() {
         return link.isResponsive();
     }
@@ -54,6 +62,7 @@ public final class PrimaryProbe implements SourceProbe {
     public void close() {
         link.close();
         attempts.clear();
+        freeing.clear();
         questions.values().forEach(question -> question.deadline().cancel());
         questions.clear();
     }
@@ -125,6 +134,8 @@ public final class PrimaryProbe implements SourceProbe {
                     }
                 }
                 case ProbeProtocol.Verdict verdict -> conclude(verdict.id(), verdict.stillTheHead());
+                case ProbeProtocol.Freed(long tableId) ->
+                    Optional.ofNullable(freeing.remove(tableId)).ifPresent(Runnable::run);
                 case ProbeProtocol.Summarized summarized -> answer(summarized.id(), Optional.of(summarized.summary()));
             }
         }

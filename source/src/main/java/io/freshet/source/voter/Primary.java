@@ -58,7 +58,7 @@ final class Primary {
     }
 
     Link.Listener<ProbeProtocol.Request> acceptProbe(Link<ProbeProtocol.Reply> link) {
-        return new ProbeSession(link, group, acknowledgements, feeds, this::summarize);
+        return new ProbeSession(link, group, acknowledgements, feeds, scheduler, this::summarize);
     }
 
     Link.Listener<FeedProtocol.Request> acceptReplica(Link<FeedProtocol.Reply> link) {

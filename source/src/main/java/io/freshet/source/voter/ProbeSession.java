@@ -16,6 +16,7 @@ final class ProbeSession implements Link.Listener<ProbeProtocol.Request> {
     private final ReplicatedGroup<LogPoint> group;
     private final Acknowledgements acknowledgements;
     private final Feeds feeds;
+    private final Scheduler scheduler;
     private final Consumer<Consumer<SourceProbe.Summary>> summaries;
     private final Map<Long, Acknowledgements.Hold> holds = new LinkedHashMap<>();
 
@@ -24,10 +25,12 @@ final class ProbeSession implements Link.Listener<ProbeProtocol.Request> {
             ReplicatedGroup<LogPoint> group,
             Acknowledgements acknowledgements,
             Feeds feeds,
+            Scheduler scheduler,
             Consumer<Consumer<SourceProbe.Summary>> summaries) {
         this.link = link;
         this.group = group;
         this.feeds = feeds;
+        this.scheduler = scheduler;
         this.summaries = summaries;
         this.acknowledgements = acknowledgements;
     }
@@ -43,6 +46,8 @@ final class ProbeSession implements Link.Listener<ProbeProtocol.Request> {
             case ProbeProtocol.Confirm confirm -> confirm(confirm);
             case ProbeProtocol.Release release -> release(release.id());
             case ProbeProtocol.Summarize summarize -> summarize(summarize.id());
+            case ProbeProtocol.Free(long tableId) ->
+                scheduler.free(tableId, () -> link.send(new ProbeProtocol.Freed(tableId)));
         }
     }
 

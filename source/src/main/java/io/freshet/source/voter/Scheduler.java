@@ -96,6 +96,20 @@ final class Scheduler {
         }
     }
 
+    /**
+     * Finishes a drop that its gateway may have left undone, and calls back once that is committed. An entry is logged
+     * even if the table looks freed, since that may be this primary's uncommitted doing.
+     */
+    void free(long tableId, Runnable done) {
+        Table table = context.database().table(tableId);
+        table.retire();
+        // A table that was emptied through the log keeps its past, which a backup may be reading.
+        if (table.rowCount() > 0) {
+            table.purge();
+        }
+        proposer.proposeLast(table.isPurged() ? new LogEntry.Purge(tableId) : new LogEntry.Retire(tableId), done);
+    }
+
     void submit(Submission submission) {
         Stamp stamp = submission.run().stamp();
         if (stamp.attempt() == Stamp.Attempt.INQUIRY) {

@@ -28,6 +28,10 @@ public final class ProbeProtocol {
     @Tag(4)
     public record Summarize(long id) implements Request {}
 
+    /** The catalog has dropped this table. */
+    @Tag(5)
+    public record Free(long tableId) implements Request {}
+
     /** What the primary sends. */
     public sealed interface Reply {}
 
@@ -39,4 +43,7 @@ public final class ProbeProtocol {
 
     @Tag(3)
     public record Summarized(long id, SourceProbe.Summary summary) implements Reply {}
+
+    @Tag(4)
+    public record Freed(long tableId) implements Reply {}
 }

@@ -1,0 +1,46 @@
+package io.freshet.controller;
+
+import io.freshet.controller.ControllerState.Command;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.Timer;
+import io.freshet.source.SourceProbe;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Sees to it that sources free the tables that the catalog has dropped. The gateway that dropped one tells its source
+ * too, and has a period's start, but it may die first or find no primary.
+ */
+final class DroppedTables {
+    private static final Duration PERIOD = Duration.ofSeconds(5);
+
+    private final ControllerState state;
+    private final Map<String, SourceProbe> probes;
+    private final Consumer<Command> log;
+    private final Timer ticker;
+    private Set<Long> seenBefore = Set.of();
+
+    DroppedTables(Env env, ControllerState state, Map<String, SourceProbe> probes, Consumer<Command> log) {
+        this.state = state;
+        this.probes = probes;
+        this.log = log;
+        this.ticker = env.every(PERIOD, this::tellSources);
+    }
+
+    void close() {
+        ticker.cancel();
+    }
+
+    private void tellSources() {
+        Map<Long, String> unfreed = state.unfreedTables();
+        unfreed.forEach((id, source) -> {
+            SourceProbe probe = probes.get(source);
+            if (probe != null && seenBefore.contains(id)) {
+                probe.free(id, () -> log.accept(new Command.TableFreed(id)));
+            }
+        });
+        seenBefore = Set.copyOf(unfreed.keySet());
+    }
+}
