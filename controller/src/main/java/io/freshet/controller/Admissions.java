@@ -27,7 +27,7 @@ final class Admissions {
     /** A draining gateway lets its clients go over ten seconds. */
     private static final Duration GATEWAY_GRACE = Duration.ofSeconds(15);
 
-    private record Request(Membership.Change change, Consumer<Reply> reply) {}
+    private record Request(ControllerCalls.ChangeMembership call, Consumer<Reply> reply) {}
 
     private final Env env;
     private final ControllerState state;
@@ -43,8 +43,7 @@ final class Admissions {
         this.log = log;
     }
 
-    void change(Membership.Change change, Consumer<Reply> reply) {
-        waiting.add(new Request(change, reply));
+    void change(ControllerCalls.ChangeMembership call, Consumer<Reply> reply) { waiting.add(new Request(call, reply));
         proceed();
     }
 
@@ -68,7 +67,8 @@ final class Admissions {
                 .map(NodeSpec::name)
                 .toList();
         if (!drained.isEmpty() && !logging) {
-            waiting.add(new Request(Membership.Change.removing(drained), _ -> {}));
+            var removal = new ControllerCalls.ChangeMembership(Membership.Change.removing(drained), env.config().epoch());
+waiting.add(new Request(removal, _ -> {}));
         }
         proceed();
     }
@@ -99,7 +99,7 @@ final class Admissions {
     private void decide(Request request, Membership current) {
         Membership next;
         try {
-            next = current.apply(request.change());
+            next = current.apply(request.call().change());
         } catch (IllegalArgumentException e) {
             request.reply()
                     .accept(new ControllerCalls.Rejected(
@@ -107,7 +107,11 @@ final class Admissions {
                                     .error()));
             return;
         }
-        // Even an unchanged membership is logged, which proves that this is still the leader.
+        if (next.epoch() != current.epoch() && request.call().epoch() != current.epoch()) {
+request.reply().accept(new ControllerCalls.Overtaken(current.epoch()));
+return;
+}
+// Even an unchanged membership is logged, which proves that this is still the leader.
         record(next, () -> request.reply().accept(new ControllerCalls.Members(next)));
     }
 

@@ -176,7 +176,7 @@ final class Leadership {
         switch (request) {
             case ControllerCalls.NewSeries _ -> tell(new Command.NewSeries(firstSeries()), reply);
             case ControllerCalls.Decide decide -> tell(new Command.Decide(decide.transaction()), reply);
-            case ControllerCalls.ChangeMembership change -> admissions.change(change.change(), reply);
+            case ControllerCalls.ChangeMembership change -> admissions.change(change, reply);
             case ControllerCalls.GetCatalogVersion _ ->
                 confirmed(() -> reply.accept(
                         new ControllerCalls.CatalogVersion(state.catalog().version())));

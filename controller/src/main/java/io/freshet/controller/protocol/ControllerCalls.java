@@ -34,9 +34,13 @@ public final class ControllerCalls {
     @Tag(4)
     public record TakeMoment() implements Request {}
 
-    /** Answered with {@link Members} or {@link Rejected}. A change of nothing asks for the current membership. */
+    /**
+     * Answered with {@link Members}, {@link Overtaken} or {@link Rejected}. A change of nothing asks for the current membership.
+     *
+     * @param epoch the only one to which the change may be made, so that no copy of it lands after a later change
+     */
     @Tag(5)
-    public record ChangeMembership(Membership.Change change) implements Request {}
+    public record ChangeMembership(Membership.Change change, long epoch) implements Request {}
 
     /** Asks for the {@link Load}. */
     @Tag(6)
@@ -57,8 +61,11 @@ public final class ControllerCalls {
     @Tag(4)
     public record Members(Membership membership) implements Reply {}
 
-    @Tag(5)
-    public record CatalogVersion(long version) implements Reply {}
+    /** The membership has another epoch by now, and the change is not in effect. */
+@Tag(8)
+public record Overtaken(long epoch) implements Reply {}
+
+@Tag(5) public record CatalogVersion(long version) implements Reply {}
 
     @Tag(6)
     public record Rejected(SqlError error) implements Reply {}
