@@ -45,7 +45,7 @@ class FunctionsTest {
     private static final Set<String> GROWING = Set.of("repeat", "lpad", "rpad", "round", "trunc", "right");
 
     /** They refuse some inputs by name. */
-    private static final Set<String> PARTIAL = Set.of("to_char", "to_number", "abbrev");
+    private static final Set<String> PARTIAL = Set.of("to_char", "to_number");
 
     private static final List<SqlType> ELEMENTS = List.of(SqlType.INT4, SqlType.NUMERIC, SqlType.TEXT);
 
@@ -70,7 +70,7 @@ class FunctionsTest {
                             .mapToObj(place ->
                                     argument(name, place, draw(signature.parameter(place), element), signature))
                             .toList();
-                    oracle.check(Term.call(name, arguments), agreement(name));
+                    oracle.check(Term.call(name, arguments), agreement(name, signature));
                 }
             }
         }
@@ -87,15 +87,22 @@ class FunctionsTest {
                     List<Term> arguments = signature.parameters().stream()
                             .map(parameter -> nullNear(draw(parameter, element)))
                             .toList();
-                    oracle.check(
-                            Term.call(name, arguments),
-                            (ours, theirs) -> ours.equals(theirs) || isOtherRefusal(ours, theirs));
+                    boolean open = leavesRangeOpen(signature, arguments);
+oracle.check(Term.call(name, arguments), (ours, theirs) -> ours.equals(theirs) || (open && isOtherRefusal(ours, theirs)));
                 }
             }
         }
     }
 
-    /** We have an overload for each range, where PostgreSQL has one that is polymorphic. */
+    /** Whether the overload takes a range, and only quoted literals stand where it does. */
+private static boolean leavesRangeOpen(Signature signature, List<Term> arguments) {
+List<Term> ranges = IntStream.range(0, arguments.size())
+.filter(place -> signature.parameter(place) instanceof TypePattern.Exact(SqlType type) && type.kind().category() == 'R')
+.mapToObj(arguments::get).toList();
+return !ranges.isEmpty() && ranges.stream().allMatch(range -> range.sql().equals(Term.unknown(null).sql()));
+}
+
+/** We have an overload for each range, where PostgreSQL has one that is polymorphic. */
     private static boolean isOtherRefusal(Oracle.Answer ours, Oracle.Answer theirs) {
         return ours.failedWith(SqlState.AMBIGUOUS_FUNCTION) && theirs.failedWith(SqlState.DATATYPE_MISMATCH);
     }
@@ -112,7 +119,11 @@ class FunctionsTest {
         return Term.literal(null, samples.random.nextBoolean() ? type : samples.pick(near));
     }
 
-    private static BiPredicate<Oracle.Answer, Oracle.Answer> agreement(String name) {
+    private static BiPredicate<Oracle.Answer, Oracle.Answer> agreement(String name, Signature signature) {
+if (name.equals("abbrev") && signature.parameter(0) instanceof TypePattern.Exact(SqlType type) && type.kind() == TypeKind.CIDR) {
+// Only an IPv6 cidr is refused.
+return (ours, theirs) -> String.valueOf(theirs.text()).contains(":") ? ours.failedWith(SqlState.FEATURE_NOT_SUPPORTED) : ours.equals(theirs);
+}
         return APPROXIMATE.contains(name)
                 ? Oracle.Answer::isCloseTo
                 : (ours, theirs) -> ours.equals(theirs)

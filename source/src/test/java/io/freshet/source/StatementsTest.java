@@ -1,5 +1,7 @@
 package io.freshet.source;
 
+import java.util.function.Supplier;
+import java.util.ArrayList;
 import static io.freshet.source.SimulatedSource.count;
 import static io.freshet.source.SimulatedSource.position;
 import static io.freshet.source.SimulatedSource.state;
@@ -179,5 +181,30 @@ class StatementsTest {
         assertThat(outcome.apply(small.sql.load("accounts", 1, 8000, row))).isEqualTo("ok");
         assertThat(outcome.apply(small.sql.load("accounts", 8001, 16_000, row))).isEqualTo("53200");
         assertThat(count(small.commit("DELETE FROM s.accounts"))).isEqualTo(8000);
+    }
+
+    @Test
+    void openTransactionsThatAreEachTooSmallToSpillAreRefusedBeforeTheyFillTheMemory() {
+        SimulatedSource small = new SimulatedSource(1, SCHEMA, "storage.memory_bytes", 64 << 20);
+        LongFunction<long[]> row = id -> new long[] {id, id, id};
+        List<Transaction> open = new ArrayList<>();
+        Supplier<TransactionResult> openAnother = () -> {
+            open.add(small.writer.begin());
+            long first = 4000L * open.size();
+            Operation rows = small.sql.load("accounts", first + 1, first + 4000, row);
+            return small.sim.await(done -> open.getLast().execute(List.of(rows), done));
+        };
+
+        TransactionResult result = openAnother.get();
+        while (state(result).equals("ok") && open.size() < 2000) {
+            result = openAnother.get();
+        }
+
+        assertThat(state(result)).isEqualTo("53200");
+        assertThat(result.toString()).contains("Too many are open");
+        assertThat(count(small.commit("INSERT INTO s.accounts VALUES (1, 1, 1)"))).isEqualTo(1);
+        open.forEach(Transaction::abandon);
+        small.sim.runFor(Duration.ofSeconds(1));
+        assertThat(state(openAnother.get())).isEqualTo("ok");
     }
 }
