@@ -43,7 +43,8 @@ final class Admissions {
         this.log = log;
     }
 
-    void change(ControllerCalls.ChangeMembership call, Consumer<Reply> reply) { waiting.add(new Request(call, reply));
+    void change(ControllerCalls.ChangeMembership call, Consumer<Reply> reply) {
+        waiting.add(new Request(call, reply));
         proceed();
     }
 
@@ -67,8 +68,9 @@ final class Admissions {
                 .map(NodeSpec::name)
                 .toList();
         if (!drained.isEmpty() && !logging) {
-            var removal = new ControllerCalls.ChangeMembership(Membership.Change.removing(drained), env.config().epoch());
-waiting.add(new Request(removal, _ -> {}));
+            var removal = new ControllerCalls.ChangeMembership(
+                    Membership.Change.removing(drained), env.config().epoch());
+            waiting.add(new Request(removal, _ -> {}));
         }
         proceed();
     }
@@ -108,10 +110,10 @@ waiting.add(new Request(removal, _ -> {}));
             return;
         }
         if (next.epoch() != current.epoch() && request.call().epoch() != current.epoch()) {
-request.reply().accept(new ControllerCalls.Overtaken(current.epoch()));
-return;
-}
-// Even an unchanged membership is logged, which proves that this is still the leader.
+            request.reply().accept(new ControllerCalls.Overtaken(current.epoch()));
+            return;
+        }
+        // Even an unchanged membership is logged, which proves that this is still the leader.
         record(next, () -> request.reply().accept(new ControllerCalls.Members(next)));
     }
 

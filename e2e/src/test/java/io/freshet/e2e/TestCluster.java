@@ -37,7 +37,7 @@ public final class TestCluster implements AutoCloseable {
         try {
             dir = Files.createTempDirectory("freshet-test");
             Runtime.getRuntime().addShutdownHook(cleanUp);
-            int port = Ports.anywhereFree(new Layout(sources, 2, 2, Layout.USUAL_GATEWAYS, Layout.DEFAULT_PORT))
+            int port = onFreePorts(new Layout(sources, 2, 2, Layout.USUAL_GATEWAYS, Layout.DEFAULT_PORT))
                     .port();
             List<?> options = List.of(
                     "up", "--sources", String.join(",", sources), "--workers", 2, "--port", port, "--allow-faults");
@@ -60,6 +60,12 @@ public final class TestCluster implements AutoCloseable {
      */
     public static TestCluster shared() {
         return Shared.CLUSTER;
+    }
+
+    /** The layout on ports that are free, and that no test in another of this build's JVMs will choose. */
+    public static Layout onFreePorts(Layout layout) throws IOException {
+        int forks = Integer.getInteger("e2e.forks", 1);
+        return Ports.anywhereFree(layout, Integer.getInteger("e2e.fork", 0) % forks, forks);
     }
 
     /** Waits, generously, for something that must come about. */

@@ -88,21 +88,27 @@ class FunctionsTest {
                             .map(parameter -> nullNear(draw(parameter, element)))
                             .toList();
                     boolean open = leavesRangeOpen(signature, arguments);
-oracle.check(Term.call(name, arguments), (ours, theirs) -> ours.equals(theirs) || (open && isOtherRefusal(ours, theirs)));
+                    oracle.check(
+                            Term.call(name, arguments),
+                            (ours, theirs) -> ours.equals(theirs) || (open && isOtherRefusal(ours, theirs)));
                 }
             }
         }
     }
 
     /** Whether the overload takes a range, and only quoted literals stand where it does. */
-private static boolean leavesRangeOpen(Signature signature, List<Term> arguments) {
-List<Term> ranges = IntStream.range(0, arguments.size())
-.filter(place -> signature.parameter(place) instanceof TypePattern.Exact(SqlType type) && type.kind().category() == 'R')
-.mapToObj(arguments::get).toList();
-return !ranges.isEmpty() && ranges.stream().allMatch(range -> range.sql().equals(Term.unknown(null).sql()));
-}
+    private static boolean leavesRangeOpen(Signature signature, List<Term> arguments) {
+        List<Term> ranges = IntStream.range(0, arguments.size())
+                .filter(place -> signature.parameter(place) instanceof TypePattern.Exact(SqlType type)
+                        && type.kind().category() == 'R')
+                .mapToObj(arguments::get)
+                .toList();
+        return !ranges.isEmpty()
+                && ranges.stream()
+                        .allMatch(range -> range.sql().equals(Term.unknown(null).sql()));
+    }
 
-/** We have an overload for each range, where PostgreSQL has one that is polymorphic. */
+    /** We have an overload for each range, where PostgreSQL has one that is polymorphic. */
     private static boolean isOtherRefusal(Oracle.Answer ours, Oracle.Answer theirs) {
         return ours.failedWith(SqlState.AMBIGUOUS_FUNCTION) && theirs.failedWith(SqlState.DATATYPE_MISMATCH);
     }
@@ -120,10 +126,14 @@ return !ranges.isEmpty() && ranges.stream().allMatch(range -> range.sql().equals
     }
 
     private static BiPredicate<Oracle.Answer, Oracle.Answer> agreement(String name, Signature signature) {
-if (name.equals("abbrev") && signature.parameter(0) instanceof TypePattern.Exact(SqlType type) && type.kind() == TypeKind.CIDR) {
-// Only an IPv6 cidr is refused.
-return (ours, theirs) -> String.valueOf(theirs.text()).contains(":") ? ours.failedWith(SqlState.FEATURE_NOT_SUPPORTED) : ours.equals(theirs);
-}
+        if (name.equals("abbrev")
+                && signature.parameter(0) instanceof TypePattern.Exact(SqlType type)
+                && type.kind() == TypeKind.CIDR) {
+            // Only an IPv6 cidr is refused.
+            return (ours, theirs) -> String.valueOf(theirs.text()).contains(":")
+                    ? ours.failedWith(SqlState.FEATURE_NOT_SUPPORTED)
+                    : ours.equals(theirs);
+        }
         return APPROXIMATE.contains(name)
                 ? Oracle.Answer::isCloseTo
                 : (ours, theirs) -> ours.equals(theirs)

@@ -1,17 +1,17 @@
 package io.freshet.source;
 
-import java.util.function.Supplier;
-import java.util.ArrayList;
 import static io.freshet.source.SimulatedSource.count;
 import static io.freshet.source.SimulatedSource.position;
 import static io.freshet.source.SimulatedSource.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** What single statements do. */
@@ -202,7 +202,8 @@ class StatementsTest {
 
         assertThat(state(result)).isEqualTo("53200");
         assertThat(result.toString()).contains("Too many are open");
-        assertThat(count(small.commit("INSERT INTO s.accounts VALUES (1, 1, 1)"))).isEqualTo(1);
+        assertThat(count(small.commit("INSERT INTO s.accounts VALUES (1, 1, 1)")))
+                .isEqualTo(1);
         open.forEach(Transaction::abandon);
         small.sim.runFor(Duration.ofSeconds(1));
         assertThat(state(openAnother.get())).isEqualTo("ok");

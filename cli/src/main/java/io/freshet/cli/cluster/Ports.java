@@ -22,18 +22,25 @@ public final class Ports {
 
     /** The layout on random free ports below those of outgoing connections, one of which could take a node's. */
     public static Layout anywhereFree(Layout layout) throws IOException {
+        return anywhereFree(layout, 0, 1);
+    }
+
+    /** The same within one part of those ports, for callers that choose at the same time and must not collide. */
+    public static Layout anywhereFree(Layout layout, int part, int parts) throws IOException {
+        int span = SPAN / parts;
         int outgoing =
                 Integer.parseInt(Files.readAllLines(OUTGOING_PORTS).getFirst().split("\\s", -1)[0]);
-        int first = Math.max(LEAST_PORT, outgoing - Layout.MAX_PORTS - SPAN);
+        int first = Math.max(LEAST_PORT, outgoing - Layout.MAX_PORTS - SPAN) + part * span;
+        int last = first + Math.max(1, parts == 1 ? span : span - Layout.MAX_PORTS);
         for (int i = 0; i < ATTEMPTS; i++) {
             Layout moved =
-                    layout.choosing(null, null, ThreadLocalRandom.current().nextInt(first, first + SPAN));
+                    layout.choosing(null, null, ThreadLocalRandom.current().nextInt(first, last));
             if (areFree(moved)) {
                 return moved;
             }
         }
         throw new CommandException(
-                "no run of ports is free from " + first + " to " + (first + SPAN) + ": choose one with --port");
+                "no run of ports is free from " + first + " to " + last + ": choose one with --port");
     }
 
     public static boolean areFree(Layout layout) {

@@ -125,27 +125,39 @@ public final class ControllerClient {
      * Commits a change of the nodes at most once, and gives the membership that has it. A refusal is 22023, with the reason.
      * It fails with 40003 if so much has changed meanwhile that it may have been made and undone.
      */
-public CompletableFuture<Membership> changeMembership(Membership.Change change) {
-Membership.Change nothing = Membership.Change.joining(List.of());
-CompletableFuture<Membership> current = changeMembership(nothing, 0);
-return change.equals(nothing) ? current : current.thenCompose(before -> changeMembership(change, before.epoch()));
-}
+    public CompletableFuture<Membership> changeMembership(Membership.Change change) {
+        Membership.Change nothing = Membership.Change.joining(List.of());
+        CompletableFuture<Membership> current = changeMembership(nothing, 0);
+        return change.equals(nothing)
+                ? current
+                : current.thenCompose(before -> changeMembership(change, before.epoch()));
+    }
 
-private CompletableFuture<Membership> changeMembership(Membership.Change change, long epoch) {
-return this.<Reply>call(new ControllerCalls.ChangeMembership(change, epoch), CHANGE_TIMEOUT, (reply, result) -> result.complete(reply))
-.thenComposeAsync(reply -> switch (reply) {
-case ControllerCalls.Members(Membership membership) -> {
-env.current().adopt(membership);
-yield CompletableFuture.completedFuture(membership);
-}
-// The one change in between was not this one, which would still be in effect.
-case ControllerCalls.Overtaken(long now) when now == epoch + 1 -> changeMembership(change, now);
-case ControllerCalls.Overtaken _ -> throw new SqlException(SqlState.STATEMENT_COMPLETION_UNKNOWN, "the cluster's nodes were changed meanwhile: look at them, and ask again");
-default -> throw ((ControllerCalls.Rejected) reply).error().toException();
-}, env);
-}
+    private CompletableFuture<Membership> changeMembership(Membership.Change change, long epoch) {
+        return this.<Reply>call(
+                        new ControllerCalls.ChangeMembership(change, epoch),
+                        CHANGE_TIMEOUT,
+                        (reply, result) -> result.complete(reply))
+                .thenComposeAsync(
+                        reply -> switch (reply) {
+                            case ControllerCalls.Members(Membership membership) -> {
+                                env.current().adopt(membership);
+                                yield CompletableFuture.completedFuture(membership);
+                            }
+                            // The one change in between was not this one, which would still be in effect.
+                            case ControllerCalls.Overtaken(long now)
+                            when now == epoch + 1 -> changeMembership(change, now);
+                            case ControllerCalls.Overtaken _ ->
+                                throw new SqlException(
+                                        SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                                        "the cluster's nodes were changed meanwhile: look at them, and ask again");
+                            default ->
+                                throw ((ControllerCalls.Rejected) reply).error().toException();
+                        },
+                        env);
+    }
 
-/**
+    /**
      * Gives what every run cost a second or two ago, standbys and runs that are being built included. Each call asks
      * the leader. It fails with 57P03 if that can't be reached.
      */

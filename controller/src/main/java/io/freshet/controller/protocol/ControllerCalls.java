@@ -62,10 +62,11 @@ public final class ControllerCalls {
     public record Members(Membership membership) implements Reply {}
 
     /** The membership has another epoch by now, and the change is not in effect. */
-@Tag(8)
-public record Overtaken(long epoch) implements Reply {}
+    @Tag(8)
+    public record Overtaken(long epoch) implements Reply {}
 
-@Tag(5) public record CatalogVersion(long version) implements Reply {}
+    @Tag(5)
+    public record CatalogVersion(long version) implements Reply {}
 
     @Tag(6)
     public record Rejected(SqlError error) implements Reply {}

@@ -91,8 +91,9 @@ class TroubleTest {
                     .isEqualTo(end.equals("COMMIT") ? "committed" : "aborted");
         }
         assertThat(second.value("SELECT pg_xact_status('3') IS NULL")).isEqualTo("t");
-        assertThat(second.error("SELECT txid_status(id) FROM (VALUES (3::bigint)) known (id)")).isEqualTo("0A000");
-assertThat(second.error("SELECT txid_status(9000000000000000000)")).isEqualTo("22023");
+        assertThat(second.error("SELECT txid_status(id) FROM (VALUES (3::bigint)) known (id)"))
+                .isEqualTo("0A000");
+        assertThat(second.error("SELECT txid_status(9000000000000000000)")).isEqualTo("22023");
     }
 
     @Test

@@ -3,7 +3,6 @@ package io.freshet.e2e.commands;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.cli.cluster.Layout;
-import io.freshet.cli.cluster.Ports;
 import io.freshet.e2e.Program;
 import io.freshet.e2e.TestCluster;
 import io.freshet.runtime.config.ClusterConfig;
@@ -43,7 +42,7 @@ class KeptFolderTest {
         cluster = folder.resolve("cluster");
         Path file = cluster.resolve(ClusterConfig.FILE_NAME);
         ClusterConfig kept = ClusterConfig.load(file);
-        Layout moved = Ports.anywhereFree(Layout.of(kept));
+        Layout moved = TestCluster.onFreePorts(Layout.of(kept));
         kept.withNodes(moved.nodes()).save(file);
         port = moved.port();
     }

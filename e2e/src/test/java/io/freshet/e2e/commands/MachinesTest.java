@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.cli.cluster.Layout;
 import io.freshet.cli.cluster.LocalCluster;
-import io.freshet.cli.cluster.Ports;
 import io.freshet.cli.status.Admin;
 import io.freshet.cli.status.Logins;
 import io.freshet.e2e.Program;
@@ -45,7 +44,7 @@ class MachinesTest {
 
     @Test
     void formsGrowsShrinksAndRestartsWhileItServes() throws IOException, SQLException {
-        int port = Ports.anywhereFree(new Layout(List.of("s"), 3, 9, 2, Layout.DEFAULT_PORT))
+        int port = TestCluster.onFreePorts(new Layout(List.of("s"), 3, 9, 2, Layout.DEFAULT_PORT))
                 .port();
         freshet(
                         "init",

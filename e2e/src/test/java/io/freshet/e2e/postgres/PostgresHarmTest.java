@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.bench.wire.Endpoint;
 import io.freshet.cli.cluster.Layout;
-import io.freshet.cli.cluster.Ports;
 import io.freshet.e2e.Program;
 import io.freshet.e2e.TestCluster;
 import io.freshet.plan.access.ScramVerifier;
@@ -206,8 +205,8 @@ class PostgresHarmTest {
             Following.freshet()
                     .freshet("backup", "--to", folder.resolve("backup"))
                     .succeeded();
-            int port =
-                    Ports.anywhereFree(Layout.of(Following.freshet().config())).port();
+            int port = TestCluster.onFreePorts(Layout.of(Following.freshet().config()))
+                    .port();
             Program.freshet(
                             "restore",
                             "--new-history",

@@ -38,7 +38,9 @@ class RacesSimulationTest {
         SqlClient admin = SqlClient.patient(sim, gateways, "gateway-1");
         SqlClient writer = SqlClient.patient(sim, gateways, "gateway-2");
         assertThat(writer.run("SELECT * FROM a.raced").state()).isNull();
-        assertThat(admin.run("BEGIN; ALTER TABLE a.raced ADD must int NOT NULL; " + alongside).state()).isNull();
+        assertThat(admin.run("BEGIN; ALTER TABLE a.raced ADD must int NOT NULL; " + alongside)
+                        .state())
+                .isNull();
 
         sim.network().cut((from, to) -> from.equals("gateway-1") && to.startsWith("controller-"));
         List<SqlClient.Answer> commit = new ArrayList<>();
@@ -64,12 +66,13 @@ class RacesSimulationTest {
         assertThat(change(controller, drain).nodes()).anyMatch(NodeSpec::draining);
         Membership restored = change(controller, Membership.Change.joining(List.of(node)));
 
-        Outcome<ControllerCalls.Reply> late = sim.await(done -> env.execute(
-                () -> new LeaderClient<>(env, env.config().names(Role.CONTROLLER), ControllerCalls.PROTOCOL)
+        Outcome<ControllerCalls.Reply> late = sim.await(done ->
+                env.execute(() -> new LeaderClient<>(env, env.config().names(Role.CONTROLLER), ControllerCalls.PROTOCOL)
                         .callIdempotent(copy, Duration.ofSeconds(5), done::accept)));
 
         assertThat(late).isEqualTo(new Outcome.Done<>(new ControllerCalls.Overtaken(restored.epoch())));
-        assertThat(change(controller, Membership.Change.joining(List.of())).nodes()).noneMatch(NodeSpec::draining);
+        assertThat(change(controller, Membership.Change.joining(List.of())).nodes())
+                .noneMatch(NodeSpec::draining);
     }
 
     private Membership change(ControllerClient controller, Membership.Change change) {

@@ -9,7 +9,6 @@ import io.freshet.bench.Demo;
 import io.freshet.cli.cluster.Layout;
 import io.freshet.cli.cluster.Machine;
 import io.freshet.cli.cluster.Poll;
-import io.freshet.cli.cluster.Ports;
 import io.freshet.e2e.Program;
 import io.freshet.e2e.TestCluster;
 import io.freshet.testkit.PostgresCluster;
@@ -43,7 +42,7 @@ class DemoTest {
     @BeforeAll
     static void start() throws IOException {
         Layout layout = Layout.suiting(Machine.current(), null, 2, null).withGateways(Demo.WIDEST.gatewayCount());
-        int port = Ports.anywhereFree(layout).port();
+        int port = TestCluster.onFreePorts(layout).port();
         site = new Site(port + 1, "freshet", PASSWORD);
         demo = new Background(
                 scratch,
