@@ -150,7 +150,7 @@ public abstract class Client {
     final void told(ReportedLag.Route route, View view, Frontier frontier, long millis, long notBefore) {
         context.judge()
                 .told(new ReportedLag(
-                        label(), route, view.name(), frontier, false, millis, notBefore, System.nanoTime()));
+                        label(), route, view.name(), frontier, frontier, millis, notBefore, System.nanoTime()));
     }
 
     /** A setting that arrives as a ParameterStatus message. */

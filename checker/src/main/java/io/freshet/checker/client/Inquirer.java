@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks a gateway for the outcome of each transaction whose id a writer kept, until it has been decided. */
 final class Inquirer extends Client {
+    /** A gateway that answers sooner has not given up on a quorum, and has no excuse. */
+    private static final Duration WAIT_FOR_QUORUM = Duration.ofMillis(500);
+
     Inquirer(Context context, int home) {
         super(context, "inquirer", home, Duration.ofSeconds(2));
     }
@@ -20,10 +23,11 @@ final class Inquirer extends Client {
         Pause.millis(100);
         Inquiries inquiries = context.judge().inquiries();
         for (Inquiries.Inquiry inquiry : inquiries.undecided().reversed()) {
+            long askedAt = System.nanoTime();
             String status = ask(inquiry);
-            if (Inquiries.IN_PROGRESS.equals(status) && inquiry.isAcknowledged()) {
-                // A gateway that is cut off can't tell that from a source with no quorum. This read shows that it
-                // isn't.
+            boolean hasWaited = System.nanoTime() - askedAt > WAIT_FOR_QUORUM.toNanos();
+            if (Inquiries.IN_PROGRESS.equals(status) && inquiry.isAcknowledged() && hasWaited) {
+                // A cut-off gateway can't tell that from a source with no quorum. This read shows that it isn't.
                 Reader.query(
                         connection(),
                         "SELECT count(*) FROM "

@@ -12,7 +12,9 @@ import io.freshet.checker.model.View;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** Sums a subscription's lines, and resumes on the other gateway after an error or 1.5 s of silence. */
@@ -22,6 +24,9 @@ public final class Subscriber extends Client implements Meter.Waiter {
     private static final Duration SURELY_RESUMABLE = Duration.ofSeconds(10);
 
     private static final Duration VISIT = Duration.ofSeconds(2);
+
+    /** The longest that a frontier may take from a gateway to its subscriber. */
+    private static final Duration DELIVERY = Duration.ofSeconds(2);
 
     /** How the lines arrive. */
     public enum Route {
@@ -45,6 +50,7 @@ public final class Subscriber extends Client implements Meter.Waiter {
     private final Style style;
     private final @Nullable Integer branch;
     private final Witness witness;
+    private final Queue<ReportedLag> lagsOfLaterFrontiers = new ArrayDeque<>();
     private Rows sum = Rows.NONE;
     private boolean canResume;
     private long heardAt;
@@ -132,23 +138,25 @@ public final class Subscriber extends Client implements Meter.Waiter {
         };
     }
 
-    /** A notice names no frontier. It is about the last that was closed, unless a later one comes next. */
+    /**
+     * A notice names no frontier. It is about the last that was closed, unless a later one comes next. Then the view may
+     * be many ahead, but not beyond those that have arrived once a subscriber must have caught up with it.
+     */
     private void passOnLags(Feed.Update update) {
         ReportedLag.Route by = route == Route.HTTP ? ReportedLag.Route.HTTP_EVENT : ReportedLag.Route.SQL_NOTICE;
         for (int i = 0; i < update.lags().size(); i++) {
             Feed.Lag lag = update.lags().get(i);
-            boolean mayBeOfLater =
-                    i == update.lags().size() - 1 && !update.frontier().equals(frontier);
-            context.judge()
-                    .told(new ReportedLag(
-                            label(),
-                            by,
-                            view.name(),
-                            frontier,
-                            mayBeOfLater,
-                            lag.millis(),
-                            lag.notBefore(),
-                            lag.notAfter()));
+            ReportedLag report = new ReportedLag(
+                    label(), by, view.name(), frontier, frontier, lag.millis(), lag.notBefore(), lag.notAfter());
+            if (i == update.lags().size() - 1 && !update.frontier().equals(frontier)) {
+                lagsOfLaterFrontiers.add(report);
+            } else {
+                context.judge().told(report);
+            }
+        }
+        while (!lagsOfLaterFrontiers.isEmpty()
+                && System.nanoTime() - lagsOfLaterFrontiers.element().notAfter() > DELIVERY.toNanos()) {
+            context.judge().told(lagsOfLaterFrontiers.remove().upTo(update.frontier()));
         }
     }
 

@@ -38,7 +38,7 @@ final class Lags {
     void catchUp() {
         for (int left = waiting.size(); left > 0; left--) {
             ReportedLag lag = waiting.remove();
-            if (lag.frontier().positions().entrySet().stream()
+            if (lag.latest().positions().entrySet().stream()
                     .allMatch(entry -> ledgers.apply(entry.getKey()).readUpTo() >= entry.getValue())) {
                 judge(lag);
             } else {
@@ -49,9 +49,8 @@ final class Lags {
 
     private void judge(ReportedLag lag) {
         Window moment = Window.of(lag.frontier(), ledgers);
-        long least = !lag.mayBeOfLater() && moment.before() < lag.notBefore()
-                ? NANOSECONDS.toMillis(lag.notBefore() - moment.before())
-                : 0;
+        long before = Window.of(lag.latest(), ledgers).before();
+        long least = before < lag.notBefore() ? NANOSECONDS.toMillis(lag.notBefore() - before) : 0;
         long most = moment.after() == Long.MIN_VALUE
                 ? Long.MAX_VALUE
                 : NANOSECONDS.toMillis(lag.notAfter() - moment.after());

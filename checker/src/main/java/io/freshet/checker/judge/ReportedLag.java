@@ -5,7 +5,7 @@ import io.freshet.checker.model.Frontier;
 /**
  * How old a client was told that a frontier is.
  *
- * @param mayBeOfLater whether the view may have gone on from the frontier, by however much
+ * @param latest how far the view can have gone on from the frontier by then
  * @param notBefore the earliest monotonic time at which the gateway can have measured it
  * @param notAfter the latest
  */
@@ -14,7 +14,7 @@ public record ReportedLag(
         Route route,
         String view,
         Frontier frontier,
-        boolean mayBeOfLater,
+        Frontier latest,
         long millis,
         long notBefore,
         long notAfter) {
@@ -25,6 +25,11 @@ public record ReportedLag(
         CATALOG,
         SQL_NOTICE,
         HTTP_EVENT
+    }
+
+    /** The same report, for a view that may have reached this frontier when it was made. */
+    public ReportedLag upTo(Frontier reached) {
+        return new ReportedLag(client, route, view, frontier, reached, millis, notBefore, notAfter);
     }
 
     @Override
