@@ -161,12 +161,26 @@ class JudgeTest {
 
     /** Half a minute after the only commit, the frontier without it is at least that old, and that with it at most. */
     @ParameterizedTest
-    @CsvSource({"orders:1,orders:1,5900,false", "orders:1,orders:1,30000,true", "orders:1,orders:2,5900,true", "orders:2,orders:2,5900,true", "orders:2,orders:2,60000,false"})
-    void boundsALagByTheCommitsAroundItsFrontier(String frontier, String latest, long millis, boolean isRight) throws SQLException {
+    @CsvSource({
+        "orders:1,orders:1,5900,false",
+        "orders:1,orders:1,30000,true",
+        "orders:1,orders:2,5900,true",
+        "orders:2,orders:2,5900,true",
+        "orders:2,orders:2,60000,false"
+    })
+    void boundsALagByTheCommitsAroundItsFrontier(String frontier, String latest, long millis, boolean isRight)
+            throws SQLException {
         commit("orders");
         long later = System.nanoTime() + Duration.ofSeconds(30).toNanos();
         judge.told(new ReportedLag(
-                "test", ReportedLag.Route.CATALOG, "v", Frontier.parse(frontier), Frontier.parse(latest), millis, later, later));
+                "test",
+                ReportedLag.Route.CATALOG,
+                "v",
+                Frontier.parse(frontier),
+                Frontier.parse(latest),
+                millis,
+                later,
+                later));
         assertThat(broken()).isEqualTo(isRight ? Set.of() : Set.of(Promise.TRUE_LAG));
     }
 

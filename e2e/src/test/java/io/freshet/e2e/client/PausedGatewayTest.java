@@ -22,13 +22,17 @@ import org.junit.jupiter.api.Test;
  * then hangs up. Run more rounds with {@code -Dpauses=N}.
  */
 class PausedGatewayTest {
-    private static final int PAUSES = Integer.getInteger("pauses", 3);
+    private static final int PAUSES = Integer.getInteger("pauses", 4);
     private static final int WRITERS = 160;
-    private static final int COMMITS_BEFORE_PAUSE = 3000;
-    private static final int HANG_UP_MILLIS = 500;
+    private static final int CHATTERERS = 40;
+    private static final int COMMITS_BEFORE_PAUSE = 1000;
+    private static final int HANG_UP_MILLIS = 1000;
 
     /** How long after its connection broke a commit may still land. */
     private static final Duration ALLOWANCE = Duration.ofSeconds(2);
+
+    /** Keeps a loop among its sockets for most of each turn, where the pause must fall. */
+    private static final String CHATTER = "SELECT 1;".repeat(100);
 
     private static final String TOTAL = "SELECT sum(v) FROM a.t";
 
@@ -53,15 +57,16 @@ class PausedGatewayTest {
         }
     }
 
-    /** Returns once every writer has hung up. */
+    /** Returns once every client has hung up. */
     private static void pauseUnderLoad(TestCluster cluster) throws InterruptedException, ExecutionException {
-        CountDownLatch connected = new CountDownLatch(WRITERS);
+        CountDownLatch connected = new CountDownLatch(WRITERS + CHATTERERS);
         CountDownLatch commits = new CountDownLatch(COMMITS_BEFORE_PAUSE);
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             List<Future<SQLException>> ends = new ArrayList<>();
-            for (int id = 1; id <= WRITERS; id++) {
-                int row = id;
-                ends.add(threads.submit(() -> write(cluster, row, connected, commits)));
+            for (int id = 1; id <= WRITERS + CHATTERERS; id++) {
+                String sql = id <= WRITERS ? "UPDATE a.t SET v = v + 1 WHERE id = " + id : CHATTER;
+                Runnable onAnswer = id <= WRITERS ? commits::countDown : () -> {};
+                ends.add(threads.submit(() -> repeat(cluster, sql, connected, onAnswer)));
             }
             boolean isLoaded = commits.await(1, TimeUnit.MINUTES);
             cluster.pause("gateway-1");
@@ -72,18 +77,17 @@ class PausedGatewayTest {
         }
     }
 
-    private static SQLException write(TestCluster cluster, int row, CountDownLatch connected, CountDownLatch commits)
+    private static SQLException repeat(TestCluster cluster, String sql, CountDownLatch connected, Runnable onAnswer)
             throws InterruptedException {
         try (Connection connection = cluster.connect(1);
-                PreparedStatement update = connection.prepareStatement("UPDATE a.t SET v = v + 1 WHERE id = ?")) {
-            update.setInt(1, row);
-            update.execute();
+                PreparedStatement statement = connection.prepareStatement(sql)) {
+            statement.execute();
             connected.countDown();
             connected.await();
             connection.setNetworkTimeout(Runnable::run, HANG_UP_MILLIS);
             while (true) {
-                update.execute();
-                commits.countDown();
+                statement.execute();
+                onAnswer.run();
             }
         } catch (SQLException e) {
             connected.countDown();
