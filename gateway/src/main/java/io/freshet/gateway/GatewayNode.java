@@ -14,6 +14,7 @@ import io.freshet.gateway.monitor.Monitor;
 import io.freshet.gateway.net.ClientTls;
 import io.freshet.gateway.net.Listener;
 import io.freshet.gateway.session.CancelKeys;
+import io.freshet.gateway.session.CommitLoops;
 import io.freshet.gateway.session.SqlServer;
 import io.freshet.gateway.statement.Statements;
 import io.freshet.gateway.subscribe.Feeds;
@@ -54,13 +55,22 @@ public final class GatewayNode implements Node {
                 env.config().get(ClusterSetting.PASSWORD), env.config().secret());
         Optional<ClientTls> tls = ClientTls.of(env.config(), env.self());
         CancelKeys cancelKeys = new CancelKeys();
+        List<SqlServer> forWriters = new ArrayList<>();
+        for (int i = 1; i <= env.config().get(ClusterSetting.GATEWAY_LOOPS); i++) {
+            NettyEnv loop = env.fork("commits-" + i);
+            Cluster cluster = new Cluster(loop, controller, mirror, meters, throttle, ids);
+            loop.spaceTurns(() -> CommitLoops.spacingNanos(cluster.unansweredWrites()));
+            forWriters.add(new SqlServer(cluster, new Feeds(cluster), users, cancelKeys, tls));
+        }
+        CommitLoops commitLoops = new CommitLoops(env, forWriters);
         List<Listener.Server> sql = new ArrayList<>();
         List<Listener.Server> http = new ArrayList<>();
         for (int i = 1; i <= env.config().get(ClusterSetting.GATEWAY_LOOPS); i++) {
             NettyEnv loop = env.fork("clients-" + i);
             Cluster cluster = new Cluster(loop, controller, mirror, meters, throttle, ids);
             Feeds feeds = new Feeds(cluster);
-            sql.add(new Listener.Server(loop, new SqlServer(cluster, feeds, users, cancelKeys, tls)::serve));
+            SqlServer server = new SqlServer(cluster, feeds, users, cancelKeys, tls);
+            sql.add(new Listener.Server(loop, channel -> server.serve(channel, commitLoops::serverFor)));
             HttpServer web = new HttpServer(cluster, feeds, users, monitor, metrics, exhibitor);
             http.add(new Listener.Server(loop, channel -> {
                 tls.ifPresent(encryption -> encryption.start(channel));

@@ -64,6 +64,15 @@ final class LoopMirror implements Mirror {
     }
 
     @Override
+    public void afterTurn(Runnable task) {
+        if (env.inLoop()) {
+            env.execute(task);
+        } else {
+            task.run();
+        }
+    }
+
+    @Override
     public void adopt(Catalog catalog) {
         env.execute(() -> feeds.adopt(catalog));
     }

@@ -20,6 +20,9 @@ import java.util.concurrent.CompletableFuture;
  * row. Conjuncts of the form {@code column = constant} are answered from an index.
  */
 public interface Mirror {
+    /** Runs a task once the mirror has finished what it is doing, if it is the caller, and otherwise now. */
+    void afterTurn(Runnable task);
+
     /** Starts a mirror on a loop of its own. */
     static Mirror start(Env env) {
         return new LoopMirror(env.fork("mirror"));

@@ -56,6 +56,11 @@ public interface Env extends Executor {
     /** Whether the caller is running on this loop. */
     boolean inLoop();
 
+    /** Runs a task once the loop has read whatever is in its sockets now. Call it on the loop. */
+    default void afterNextPoll(Runnable task) {
+        execute(() -> schedule(Duration.ZERO, task));
+    }
+
     /** Runs the task once, after the delay. Even with no delay, messages that have arrived are handled first. */
     Timer schedule(Duration delay, Runnable task);
 

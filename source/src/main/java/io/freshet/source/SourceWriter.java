@@ -26,6 +26,9 @@ public interface SourceWriter {
      */
     void decide(TransactionId transaction, boolean bars, Duration timeout, Consumer<Fate> callback);
 
+    /** How many requests wait for their answers. */
+    int unanswered();
+
     /** Disconnects for good. No callback runs after this. */
     void close();
 }

@@ -159,6 +159,11 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
         unsent.clear();
     }
 
+    /** How many requests wait for their answers. */
+    public int unanswered() {
+        return unanswered.size();
+    }
+
     public boolean isClosed() {
         return closed;
     }
@@ -203,12 +208,8 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
     /** After a pause or a cut, the sockets get another look first: clients may have left meanwhile. */
     private void sendWaitingSoon() {
         if (!unanswered.isEmpty()) {
-            afterNextPoll(this::sendWaiting);
+            env.afterNextPoll(this::sendWaiting);
         }
-    }
-
-    private void afterNextPoll(Runnable task) {
-        env.execute(() -> env.schedule(Duration.ZERO, task));
     }
 
     private boolean isStale(Reading last) {
@@ -317,7 +318,7 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
             readingEchoed = false;
             if (endsSilence) {
                 wakings++;
-                afterNextPoll(() -> {
+                env.afterNextPoll(() -> {
                     wakings--;
                     sendWaiting();
                 });

@@ -17,7 +17,9 @@ import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.transport.Transport;
 import java.time.Duration;
 import java.time.ZoneOffset;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,7 @@ public final class RaftEngine {
     private static final Duration LEADER_PATIENCE = Duration.ofMillis(200);
     // A new leader meets every client's backlog with cold code. Replacing it would only hand that to the next one.
     private static final Duration NEW_LEADER_GRACE = Duration.ofMillis(500);
+    private static final Duration STREAM_GAP = Duration.ofMillis(15);
     private static final int ENTRIES_PER_APPEND = 256;
     private static final long NO_SEQUENCE = -1;
 
@@ -290,14 +293,26 @@ public final class RaftEngine {
                 .build();
     }
 
+    /** When a follower was last sent entries, and whether that was soon after the time before. */
+    private static final class Stream {
+        long lastEntryNanos;
+        boolean flows;
+    }
+
     private final class Outbox implements Transport {
+        private final Map<String, Stream> streams = new HashMap<>();
+
         @Override
         public void send(RaftEndpoint target, io.microraft.model.message.RaftMessage message) {
             String member = Endpoint.nameOf(target);
             switch (message) {
                 // A leader may send entries before it has synced them, since it counts itself only afterwards.
                 case AppendEntriesRequest request
-                when isInMemory(request) -> host.send(member, Models.fromLibrary(request));
+                when isInMemory(request) -> {
+                    if (isWorthSending(member, request)) {
+                        host.send(member, Models.fromLibrary(request));
+                    }
+                }
                 case AppendEntriesRequest _, InstallSnapshotRequest _ -> {
                     long index = Math.max(window.evictedUpTo(), state.log().snapshotIndex());
                     host.send(member, new RaftMessage.Behind(state.term(), index));
@@ -309,6 +324,22 @@ public final class RaftEngine {
         @Override
         public boolean isReachable(RaftEndpoint endpoint) {
             return true;
+        }
+
+        /**
+         * MicroRaft follows each commit with a message that only says so, which doubles a busy group's traffic. In a stream the
+         * next entry says it, and if the stream ends, the next beat does. Nothing waits for an answer to such a message.
+         */
+        private boolean isWorthSending(String member, AppendEntriesRequest request) {
+            Stream stream = streams.computeIfAbsent(member, _ -> new Stream());
+            long now = env.nanoTime();
+            boolean isSoon = now - stream.lastEntryNanos < STREAM_GAP.toNanos();
+            if (!request.getLogEntries().isEmpty()) {
+                stream.flows = isSoon;
+                stream.lastEntryNanos = now;
+                return true;
+            }
+            return !(stream.flows && isSoon && request.getFlowControlSequenceNumber() == 0);
         }
 
         private static boolean isInMemory(AppendEntriesRequest request) {

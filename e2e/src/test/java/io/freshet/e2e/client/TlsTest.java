@@ -73,6 +73,19 @@ class TlsTest {
     }
 
     @Test
+    void anEncryptedSessionCanMoveToTheLoopsForCommits() throws SQLException {
+        try (Client client = connect("sslmode=require")) {
+            String table = cluster.config().sources().getFirst() + ".moved";
+            client.run("CREATE TABLE " + table + " (id integer PRIMARY KEY)");
+            for (int id = 0; id < 20; id++) {
+                client.run("INSERT INTO " + table + " VALUES (" + id + ")");
+            }
+            assertThat(client.value("SELECT repeat('x', 100000 * count(*)::int) FROM " + table))
+                    .hasSize(2_000_000);
+        }
+    }
+
+    @Test
     void plainSqlIsRefusedBeforeAnyPassword() {
         assertThatThrownBy(() -> connect("sslmode=disable")).hasMessageContaining("only over TLS");
     }

@@ -133,6 +133,15 @@ public final class Cluster {
         return writers.computeIfAbsent(source, name -> SourceWriter.connect(env, name));
     }
 
+    /** How many of this loop's requests to sources wait for their answers. */
+    public int unansweredWrites() {
+        int count = 0;
+        for (SourceWriter writer : writers.values()) {
+            count += writer.unanswered();
+        }
+        return count;
+    }
+
     /** This loop has its own, so that a change is sent only if this loop's sockets show its client to be there. */
     public CatalogWriter catalogWriter() {
         if (catalogWriter == null) {

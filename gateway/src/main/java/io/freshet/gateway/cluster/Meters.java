@@ -17,7 +17,8 @@ public record Meters(
         Timer reads,
         Counter copiedRows,
         Counter errors,
-        Counter plans) {
+        Counter plans,
+        Counter moves) {
 
     public static Meters in(MeterRegistry registry) {
         Gauge.builder("freshet.gateway.claimed.bytes", Claim::takenBytes)
@@ -30,7 +31,8 @@ public record Meters(
                 timer(registry, "read", "From the start of a query until its first row is at hand"),
                 counter(registry, "copied.rows", "Rows read by COPY FROM"),
                 counter(registry, "errors", "Errors reported to SQL clients"),
-                counter(registry, "plans", "Statements that had to be planned"));
+                counter(registry, "plans", "Statements that had to be planned"),
+                counter(registry, "moves", "Sessions that have moved to another loop"));
     }
 
     private static AtomicInteger gauge(MeterRegistry registry, String name, String description) {

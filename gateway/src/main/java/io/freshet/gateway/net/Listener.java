@@ -74,9 +74,8 @@ public final class Listener {
         if (!draining) {
             draining = true;
             for (Channel client : clients) {
-                env.schedule(Duration.ofNanos(env.random().nextLong(DRAIN_TIME.toNanos())), () -> {
-                    var _ = client.close();
-                });
+                env.schedule(
+                        Duration.ofNanos(env.random().nextLong(DRAIN_TIME.toNanos())), () -> Channels.close(client));
             }
         }
     }

@@ -8,17 +8,19 @@ import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.auth.User;
 import io.freshet.gateway.copy.CopyException;
+import io.freshet.gateway.net.Channels;
 import io.freshet.gateway.net.Output;
 import io.freshet.gateway.settings.Settings;
 import io.freshet.gateway.wire.Backend;
 import io.freshet.gateway.wire.Frontend;
 import io.freshet.runtime.Timer;
+import io.freshet.runtime.real.NettyEnv;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** An authenticated client's connection: takes its messages in order, and recovers from errors as the protocol says. */
@@ -29,43 +31,101 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
     private static final SqlError IDLE_TOO_LONG = new SqlError(
             SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT, "terminating connection due to idle-in-transaction timeout");
 
-    private final Session session;
+    private final SqlServer home;
+    private final IntFunction<SqlServer> writers;
+    private final Channel channel;
     private final CancelKeys.Key key;
-    private final ChannelFuture closed;
-    private final SimpleProtocol simple;
-    private final ExtendedProtocol extended;
+
+    /** These belong to the loop that has the connection. */
+    private volatile Session session;
+
+    private SimpleProtocol simple;
+    private ExtendedProtocol extended;
 
     /** Owns the waits between messages. Cancelling it ends the session. */
-    private final Job life;
+    private Job life;
 
     /** After an error in the extended protocol, everything up to the next Sync is ignored. */
     private boolean skipping;
 
     private boolean gone;
+    private @Nullable SqlServer destination;
 
-    Connection(SqlServer server, Channel channel, Output output, User user, Settings settings) {
+    Connection(
+            SqlServer server,
+            IntFunction<SqlServer> writers,
+            Channel channel,
+            Output output,
+            User user,
+            Settings settings) {
+        this.home = server;
+        this.writers = writers;
+        this.channel = channel;
         key = server.cancelKeys().newKey();
-        session = new Session(server, new Inbox(channel), output, user, settings, key.processId());
-        StatementRunner runner = new StatementRunner(session);
-        simple = new SimpleProtocol(session, runner);
-        extended = new ExtendedProtocol(session, runner);
-        life = new Job(server.cluster().env());
-        closed = channel.closeFuture();
+        settle(new Session(server, new Inbox(channel), output, user, settings, key.processId()));
     }
 
     void start() {
-        session.server.cancelKeys().add(key, () -> session.cluster.env().execute(() -> session.cancel(CANCELED)));
+        home.cancelKeys().add(key, () -> {
+            Session now = session;
+            now.cluster.env().execute(() -> now.cancel(CANCELED));
+        });
         Backend.backendKey(session.output.buffer(), key.processId(), key.secret());
         session.readyForQuery();
-        var _ = Futures.repeat(this::next).whenComplete((_, failure) -> end(failure));
-        var _ = closed.addListener(_ -> onClosed());
+        run();
+        var _ = channel.closeFuture().addListener(_ -> onClosed());
+    }
+
+    private void settle(Session here) {
+        session = here;
+        StatementRunner runner = new StatementRunner(here);
+        simple = new SimpleProtocol(here, runner);
+        extended = new ExtendedProtocol(here, runner);
+        life = new Job(here.cluster.env());
+    }
+
+    /** Serves requests until the session ends, or belongs on another loop. */
+    private void run() {
+        var _ = Futures.repeat(this::next).whenComplete((_, failure) -> {
+            SqlServer target = destination;
+            destination = null;
+            if (target == null) {
+                end(failure);
+            } else {
+                moveTo(target);
+            }
+        });
+    }
+
+    /** A client may have sent a write and gone while no loop watched its socket, so the new one looks before it serves. */
+    private void moveTo(SqlServer target) {
+        NettyEnv loop = (NettyEnv) target.cluster().env();
+        Channels.move(
+                channel,
+                loop.eventLoop(),
+                () -> {
+                    settle(session.movedTo(target));
+                    target.cluster().meters().moves().increment();
+                    if (gone) {
+                        onClosed();
+                    }
+                    loop.afterNextPoll(this::run);
+                },
+                () -> end(null));
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Comparing their parts would only take longer.
+    private boolean wantsToMove() {
+        SqlServer wanted = session.habit.isWriter() ? writers.apply(key.processId()) : home;
+        destination = wanted != session.server && !skipping && session.canMove() ? wanted : null;
+        return destination != null;
     }
 
     private CompletableFuture<Boolean> next() {
         life.checkpoint();
         Frontend.Request request = session.inbox.poll();
         return switch (request) {
-            case null -> Futures.againAfter(awaitRequest());
+            case null -> wantsToMove() ? Futures.stop() : Futures.againAfter(awaitRequest());
             case Frontend.Terminate _ -> Futures.stop();
             case Frontend.Garbled(SqlException error) -> throw error;
             default ->

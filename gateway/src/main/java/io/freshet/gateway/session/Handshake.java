@@ -29,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a connection from its first byte through authentication, and then hands it to a {@link Connection}. */
@@ -38,6 +39,7 @@ final class Handshake extends SimpleChannelInboundHandler<Frontend.Greeting> {
     private static final String PROTOCOL_OPTION = "_pq_.";
 
     private final SqlServer server;
+    private final IntFunction<SqlServer> writers;
     private final FrontendDecoder decoder;
     private final Channel channel;
     private final Output output;
@@ -51,8 +53,9 @@ final class Handshake extends SimpleChannelInboundHandler<Frontend.Greeting> {
     private boolean encrypted;
     private boolean refused;
 
-    Handshake(SqlServer server, FrontendDecoder decoder, Channel channel) {
+    Handshake(SqlServer server, IntFunction<SqlServer> writers, FrontendDecoder decoder, Channel channel) {
         this.server = server;
+        this.writers = writers;
         this.decoder = decoder;
         this.channel = channel;
         this.output = new Output(channel);
@@ -148,7 +151,8 @@ final class Handshake extends SimpleChannelInboundHandler<Frontend.Greeting> {
                     SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + user + "\"");
         }
         Backend.authenticated(output.buffer(), outcome);
-        Connection connection = new Connection(server, channel, output, account.user(), settings(account.user()));
+        Connection connection =
+                new Connection(server, writers, channel, output, account.user(), settings(account.user()));
         deadline.cancel();
         decoder.authenticated();
         channel.pipeline().replace(this, "session", connection);

@@ -49,6 +49,10 @@ final class Portals {
         }
     }
 
+    boolean isEmpty() {
+        return byName.isEmpty();
+    }
+
     @Nullable
     Portal find(String name) {
         return byName.get(name);

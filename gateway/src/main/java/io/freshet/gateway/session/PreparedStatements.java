@@ -3,6 +3,8 @@ package io.freshet.gateway.session;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.gateway.limit.Claim;
+import io.freshet.gateway.statement.CachedStatement;
+import io.freshet.gateway.statement.Statements;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -12,6 +14,16 @@ final class PreparedStatements {
 
     private final Map<String, PreparedStatement> byName = new HashMap<>(2);
     private final Claim memory = new Claim();
+    private Statements statements;
+
+    PreparedStatements(Statements statements) {
+        this.statements = statements;
+    }
+
+    /** From now on the statements are those of another loop. Each is exchanged when it is next used. */
+    void moveTo(Statements others) {
+        statements = others;
+    }
 
     /** Adds a statement. Only the unnamed one may be replaced. */
     void add(String name, PreparedStatement statement) {
@@ -35,6 +47,11 @@ final class PreparedStatements {
                     SqlState.INVALID_SQL_STATEMENT_NAME,
                     (name.isEmpty() ? "unnamed prepared statement" : "prepared statement \"" + name + "\"")
                             + " does not exist");
+        }
+        CachedStatement cached = statement.statement();
+        if (cached != null && !statements.owns(cached)) {
+            statement = new PreparedStatement(statements.adopt(cached), statement.shape(), statement.bytes());
+            byName.put(name, statement);
         }
         return statement;
     }

@@ -32,7 +32,8 @@ final class Session {
     final Settings settings;
     final Transactions transactions;
     final Portals portals = new Portals();
-    final PreparedStatements prepared = new PreparedStatements();
+    final PreparedStatements prepared;
+    final Habit habit;
     final Caller caller;
 
     /** When the client's current request was taken up. */
@@ -42,6 +43,28 @@ final class Session {
     private @Nullable SqlError ended;
 
     Session(SqlServer server, Inbox inbox, Output output, User user, Settings settings, int processId) {
+        this(
+                server,
+                inbox,
+                output,
+                user,
+                settings,
+                processId,
+                new PreparedStatements(server.statements()),
+                new Habit());
+    }
+
+    private Session(
+            SqlServer server,
+            Inbox inbox,
+            Output output,
+            User user,
+            Settings settings,
+            int processId,
+            PreparedStatements prepared,
+            Habit habit) {
+        this.prepared = prepared;
+        this.habit = habit;
         this.server = server;
         this.cluster = server.cluster();
         this.inbox = inbox;
@@ -49,6 +72,17 @@ final class Session {
         this.settings = settings;
         this.transactions = new Transactions(cluster, user, settings, output, portals::endTransaction);
         this.caller = new Caller(cluster, user, settings, processId, transactions::current, () -> requestMicros);
+    }
+
+    /** Whether nothing that it holds belongs to its loop. */
+    boolean canMove() {
+        return transactions.isIdle() && portals.isEmpty() && output.size() == 0 && output.hasRoom();
+    }
+
+    /** The same session on another loop. Call it there. */
+    Session movedTo(SqlServer other) {
+        prepared.moveTo(other.statements());
+        return new Session(other, inbox, output, caller.user(), settings, caller.processId(), prepared, habit);
     }
 
     /** Runs one statement or message as a job, which the client can cancel and {@code statement_timeout} limits. */
@@ -126,6 +160,9 @@ final class Session {
     void readyForQuery() {
         settings.report((name, value) -> Backend.parameterStatus(output.buffer(), name, value));
         Backend.readyForQuery(output.buffer(), transactions.status());
+        if (!transactions.inBlock()) {
+            habit.endTransaction();
+        }
         output.flush();
     }
 }

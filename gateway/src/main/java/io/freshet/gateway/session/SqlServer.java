@@ -10,6 +10,7 @@ import io.freshet.gateway.wire.FrontendDecoder;
 import io.freshet.runtime.config.ClusterSetting;
 import io.netty.channel.Channel;
 import java.util.Optional;
+import java.util.function.IntFunction;
 
 /** Serves SQL on one loop, with what that loop's sessions share. */
 public record SqlServer(
@@ -24,7 +25,7 @@ public record SqlServer(
                 cluster,
                 feeds,
                 new Statements(
-                        Math.toIntExact(cluster.env().config().get(ClusterSetting.GATEWAY_LOOPS)),
+                        Math.toIntExact(2 * cluster.env().config().get(ClusterSetting.GATEWAY_LOOPS)),
                         SystemCatalog.OBJECTS,
                         cluster.meters(),
                         cluster.env().random()),
@@ -33,9 +34,14 @@ public record SqlServer(
                 tls);
     }
 
-    /** Takes a new connection. */
+    /** Takes a new connection, and keeps it. */
     public void serve(Channel channel) {
+        serve(channel, _ -> this);
+    }
+
+    /** Takes a new connection. While it is a writer it is served where {@code writers} says, given a number of its own. */
+    public void serve(Channel channel, IntFunction<SqlServer> writers) {
         FrontendDecoder decoder = new FrontendDecoder();
-        channel.pipeline().addLast(decoder, new Handshake(this, decoder, channel));
+        channel.pipeline().addLast(decoder, new Handshake(this, writers, decoder, channel));
     }
 }

@@ -41,6 +41,7 @@ final class Writes {
     }
 
     CompletableFuture<Result> modify(Job job, Bound.Modify modify, Bindings bindings) {
+        session.habit.noteWrite();
         Write first = modify.writes().getFirst();
         Transaction transaction = session.transactions.current();
         SourceWork source = transaction.write(first.table(), command(first));

@@ -1,11 +1,9 @@
 package io.freshet.gateway.statement;
 
-import io.freshet.expr.SqlType;
 import io.freshet.sql.ast.Command;
 import io.freshet.sql.ast.Parsed;
 import io.freshet.sql.ast.Statement;
 import java.lang.ref.SoftReference;
-import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -14,16 +12,18 @@ public final class CachedStatement {
     private static final Set<String> ACTING = Set.of("set_config", "pg_sleep");
 
     final Parsed parsed;
-    final List<SqlType> declared;
+    final Statements.Key key;
+    final Statements owner;
 
     /** A long statement, which belongs to one session, is planned off its loop. A plan keeps its whole catalog and the
      * values that it last computed, which nothing weighs, so it is let go when memory runs short.
      */
     private volatile SoftReference<@Nullable Planned> planned = new SoftReference<>(null);
 
-    CachedStatement(Parsed parsed, List<SqlType> declared) {
+    CachedStatement(Parsed parsed, Statements.Key key, Statements owner) {
         this.parsed = parsed;
-        this.declared = declared;
+        this.key = key;
+        this.owner = owner;
     }
 
     @Nullable

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +42,7 @@ public final class Statements {
     private long weight;
 
     /** Each time zone has its own entry, or sessions in two would keep replacing each other's plans. */
-    private record Key(
+    record Key(
             String text, List<SqlType> declared, @Nullable String zone) {
         long weight() {
             return Sql.memoryFor(text) + (long) Long.BYTES * declared.size() + ENTRY_BYTES;
@@ -77,15 +78,29 @@ public final class Statements {
                 return parse(key);
             });
         }
+        return CompletableFuture.completedFuture(cached(key, () -> parse(key)));
+    }
+
+    public boolean owns(CachedStatement statement) {
+        return equals(statement.owner);
+    }
+
+    /** This loop's own copy of another loop's statement, which was alone in its text. No plan may be shared between loops. */
+    public CachedStatement adopt(CachedStatement foreign) {
+        Supplier<List<CachedStatement>> copy = () -> List.of(new CachedStatement(foreign.parsed, foreign.key, this));
+        return (foreign.key.text.length() > LIGHT_TEXT_CHARACTERS ? copy.get() : cached(foreign.key, copy)).getFirst();
+    }
+
+    private List<CachedStatement> cached(Key key, Supplier<List<CachedStatement>> make) {
         List<CachedStatement> statements = cache.get(key);
         if (statements == null) {
-            statements = parse(key);
+            statements = make.get();
             // DDL doesn't repeat, and may hold a password.
             if (statements.stream().noneMatch(CachedStatement::isDefinition)) {
                 remember(key, statements);
             }
         }
-        return CompletableFuture.completedFuture(statements);
+        return statements;
     }
 
     private void remember(Key key, List<CachedStatement> statements) {
@@ -95,9 +110,9 @@ public final class Statements {
         }
     }
 
-    private static List<CachedStatement> parse(Key key) {
+    private List<CachedStatement> parse(Key key) {
         return Sql.parse(key.text).stream()
-                .map(parsed -> new CachedStatement(parsed, key.declared))
+                .map(parsed -> new CachedStatement(parsed, key, this))
                 .toList();
     }
 
@@ -127,7 +142,7 @@ public final class Statements {
                     Planned planned = Planned.of(
                             catalog,
                             zone,
-                            Sql.bind(statement.parsed, environment, statement.declared),
+                            Sql.bind(statement.parsed, environment, statement.key.declared),
                             transaction::isStored);
                     // A short text can hold big constants, which the cache doesn't weigh.
                     job.memory().add(Allowance.spent());

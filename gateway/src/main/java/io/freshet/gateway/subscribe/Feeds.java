@@ -83,7 +83,8 @@ public final class Feeds {
     private void wake(Feed feed) {
         woken.add(new Woken(feed, cluster.env().nanoTime()));
         if (!delivering.get() && delivering.compareAndSet(false, true)) {
-            cluster.env().execute(this::deliver);
+            // The loop is woken once for a whole step, and not whenever it has caught up with the mirror.
+            cluster.mirror().afterTurn(() -> cluster.env().execute(this::deliver));
         }
     }
 

@@ -59,6 +59,11 @@ public final class Transactions {
         return current != null && current.isExplicit() ? TransactionStatus.IN_BLOCK : TransactionStatus.IDLE;
     }
 
+    /** Whether no transaction is open, not even an implicit one. */
+    public boolean isIdle() {
+        return current == null && !failed;
+    }
+
     public boolean inBlock() {
         return status() != TransactionStatus.IDLE;
     }

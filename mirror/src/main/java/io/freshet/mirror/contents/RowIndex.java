@@ -33,7 +33,7 @@ final class RowIndex {
 
         List<RowBatch> seal() {
             if (!open.isEmpty()) {
-                sealed.add(open.build());
+                Batches.append(sealed, open.build());
                 open = RowBatch.builder();
             }
             return sealed;

@@ -31,7 +31,7 @@ public final class ViewContents implements MapOwner {
     private static final long MAX_LATER_BYTES = 1 << 20;
 
     /** Every read scans the recent changes, which takes some microseconds at this size. */
-    private static final long MAX_RECENT_BYTES = 32 << 10;
+    private static final long MAX_RECENT_BYTES = 8 << 10;
 
     private static final Duration UNUSED_AFTER = Duration.ofMinutes(1);
 
@@ -108,7 +108,7 @@ public final class ViewContents implements MapOwner {
             return;
         }
         boolean wasDue = recentBytes > MAX_RECENT_BYTES;
-        recent.add(takeErrors(changes));
+        Batches.append(recent, takeErrors(changes));
         recentBytes += changes.byteSize();
         if (recentBytes > 2L * Batches.PIECE_BYTES) {
             indexRecent();

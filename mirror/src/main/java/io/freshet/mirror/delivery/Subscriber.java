@@ -31,6 +31,9 @@ public final class Subscriber implements Subscription, Request {
     /** A stream whose frontier stands still repeats it, so that its reader can tell it from a dead gateway's. */
     private static final long REPEAT_NANOS = Duration.ofSeconds(1).toNanos();
 
+    /** Checks are put off to multiples of up to this, about 17 ms, so that one wake-up serves many subscribers. */
+    private static final long CHECK_GRID_NANOS = 1 << 24;
+
     private final Env env;
     private final SubscriptionRequest request;
     private final Function<ViewRef, ShardFeed> feeds;
@@ -315,7 +318,9 @@ public final class Subscriber implements Subscription, Request {
 
     private void checkAfter(long nanos) {
         cancelTimer();
-        timer = env.schedule(Duration.ofNanos(nanos), this::checkProgress);
+        long grid = Math.clamp(Math.max(nanos, intervalNanos) / 32, 1, CHECK_GRID_NANOS);
+        long wait = nanos + Math.floorMod(-(env.nanoTime() + nanos), Long.highestOneBit(grid));
+        timer = env.schedule(Duration.ofNanos(wait), this::checkProgress);
     }
 
     private void cancelTimer() {

@@ -66,7 +66,7 @@ public final class ClusterSetting<T> {
     public static final ClusterSetting<Long> PLACEMENT_MIN_RANGES =
             count("placement.min_ranges", 1, 1, Integer.MAX_VALUE);
 
-    public static final ClusterSetting<Duration> SOURCE_BATCH = time("source.batch_micros", "us", 2000, 0);
+    public static final ClusterSetting<Duration> SOURCE_BATCH = time("source.batch_micros", "us", 3000, 0);
     public static final ClusterSetting<Long> SOURCE_DATA_BYTES = bytes("source.data_bytes", ANY);
     public static final ClusterSetting<Long> SOURCE_TRANSACTION_BYTES = bytes("source.transaction_bytes", ANY);
     public static final ClusterSetting<Long> SOURCE_WINDOW_BYTES =

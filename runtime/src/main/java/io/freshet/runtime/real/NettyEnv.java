@@ -24,6 +24,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -41,11 +42,17 @@ public final class NettyEnv implements Env {
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean draining = new AtomicBoolean();
     private volatile boolean closed;
+    private volatile LongSupplier turnSpacing = () -> 0;
 
     NettyEnv(Host host, String name) {
         this.host = host;
         DefaultThreadFactory threads = new DefaultThreadFactory(host.self.name() + "/" + name, true);
-        this.loop = new MultiThreadIoEventLoopGroup(1, threads, Sockets.ioHandler()).next();
+        this.loop = new MultiThreadIoEventLoopGroup(
+                        1,
+                        threads,
+                        executor -> new SpacedTurns(
+                                Sockets.ioHandler().newHandler(executor), () -> turnSpacing.getAsLong()))
+                .next();
         this.network = new NettyNetwork(this, host);
         host.loops.add(this);
         if (host.self.role() != Role.TOOL) {
@@ -65,6 +72,11 @@ public final class NettyEnv implements Env {
     /** The Netty loop. Its channels must be of the classes that {@link Sockets} names. */
     public EventLoop eventLoop() {
         return loop;
+    }
+
+    /** Has the loop look at its sockets no oftener than this says, in nanoseconds. It is asked on the loop, in every turn. */
+    public void spaceTurns(LongSupplier nanos) {
+        turnSpacing = nanos;
     }
 
     @Override

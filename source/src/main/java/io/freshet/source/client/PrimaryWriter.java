@@ -47,6 +47,11 @@ public final class PrimaryWriter implements SourceWriter {
     }
 
     @Override
+    public int unanswered() {
+        return primary.unanswered();
+    }
+
+    @Override
     public void close() {
         primary.close();
     }

@@ -9,6 +9,8 @@ public final class Batches {
     /** A batch is closed once it has this many bytes: a few thousand rows, or about a millisecond of work. */
     public static final int PIECE_BYTES = 128 << 10;
 
+    private static final int JOINED_BYTES = 1 << 10;
+
     private final List<RowBatch> closed = new ArrayList<>();
     private final RowBatch.Builder open = RowBatch.builder();
 
@@ -18,6 +20,18 @@ public final class Batches {
             bytes += batch.byteSize();
         }
         return bytes;
+    }
+
+    /** Adds a batch to a list. A tiny one joins the last if that is small too, since each batch costs its readers a miss of the cache. */
+    public static void append(List<RowBatch> batches, RowBatch batch) {
+        if (!batches.isEmpty() && batches.getLast().byteSize() + batch.byteSize() <= JOINED_BYTES) {
+            batches.add(RowBatch.builder()
+                    .addAll(batches.removeLast())
+                    .addAll(batch)
+                    .build());
+        } else {
+            batches.add(batch);
+        }
     }
 
     /** The same rows in small batches, none of them empty. */

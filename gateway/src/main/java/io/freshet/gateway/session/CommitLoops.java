@@ -1,0 +1,79 @@
+package io.freshet.gateway.session;
+
+import io.freshet.runtime.Env;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/**
+ * The loops that serve writers, apart from subscribers. Only as many are used as the load needs, since commits that
+ * share a loop share its wake-ups and its messages to the primaries.
+ */
+public final class CommitLoops {
+    private static final Duration PERIOD = Duration.ofMillis(250);
+    private static final double BUSY_SHARE = 0.7;
+    private static final double ROOMY_SHARE = 0.55;
+    private static final int PERIODS_BEFORE_SHRINKING = 20;
+
+    /** A loop with many commits under way spaces its turns, at a cost that is small beside their wait for the disks. */
+    private static final long SPACING_NANOS_PER_COMMIT = 25_000;
+
+    private static final long MOST_SPACING_NANOS = 1_500_000;
+
+    private final List<SqlServer> servers;
+
+    /** Each loop's processor time, as it last told. */
+    private final AtomicLongArray cpuNanos;
+
+    private volatile int used = 1;
+    private long judgedCpuNanos;
+    private long judgedAt;
+    private int roomyPeriods;
+
+    /** Starts to watch the servers' load, from {@code env}. */
+    public CommitLoops(Env env, List<SqlServer> servers) {
+        this.servers = List.copyOf(servers);
+        this.cpuNanos = new AtomicLongArray(servers.size());
+        this.judgedAt = env.nanoTime();
+        env.every(PERIOD, () -> {
+            judge(env.nanoTime());
+            askForCpu();
+        });
+    }
+
+    /** How far apart the turns of a loop with this many unanswered requests should be. */
+    public static long spacingNanos(int unanswered) {
+        return Math.min(MOST_SPACING_NANOS, SPACING_NANOS_PER_COMMIT * unanswered);
+    }
+
+    /** Where the session with this number belongs just now. Any thread may ask. */
+    public SqlServer serverFor(int session) {
+        return servers.get(Math.floorMod(session, used));
+    }
+
+    private void askForCpu() {
+        for (int i = 0; i < used; i++) {
+            int index = i;
+            Env loop = servers.get(index).cluster().env();
+            loop.execute(() -> cpuNanos.set(index, loop.cpuNanos()));
+        }
+    }
+
+    private void judge(long now) {
+        long total = 0;
+        for (int i = 0; i < cpuNanos.length(); i++) {
+            total += cpuNanos.get(i);
+        }
+        double cores = (double) (total - judgedCpuNanos) / Math.max(PERIOD.toNanos(), now - judgedAt);
+        judgedCpuNanos = total;
+        judgedAt = now;
+        roomyPeriods = cores < ROOMY_SHARE * (used - 1) ? roomyPeriods + 1 : 0;
+        int loops = used;
+        if (cores > BUSY_SHARE * loops && loops < servers.size()) {
+            used = loops + 1;
+        } else if (roomyPeriods >= PERIODS_BEFORE_SHRINKING) {
+            roomyPeriods = 0;
+            used = loops - 1;
+        }
+    }
+}

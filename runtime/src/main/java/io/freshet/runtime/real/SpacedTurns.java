@@ -1,0 +1,69 @@
+package io.freshet.runtime.real;
+
+import io.netty.channel.IoHandle;
+import io.netty.channel.IoHandler;
+import io.netty.channel.IoHandlerContext;
+import io.netty.channel.IoRegistration;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+
+/**
+ * Keeps a loop's looks at its sockets apart, so that each turn finds several messages. Being woken for a message costs
+ * both ends more than handling it does. The pause is spent away from the sockets, where no sender has to wake the loop.
+ */
+final class SpacedTurns implements IoHandler {
+    /** A shorter pause would cost as much as it saves. */
+    private static final long LEAST_PAUSE_NANOS = 100_000;
+
+    private final IoHandler sockets;
+    private final LongSupplier spacingNanos;
+    private long lookedAt = System.nanoTime();
+
+    SpacedTurns(IoHandler sockets, LongSupplier spacingNanos) {
+        this.sockets = sockets;
+        this.spacingNanos = spacingNanos;
+    }
+
+    @Override
+    public int run(IoHandlerContext context) {
+        long spacing = spacingNanos.getAsLong();
+        if (spacing >= LEAST_PAUSE_NANOS) {
+            long pause = lookedAt + spacing - System.nanoTime();
+            if (pause >= LEAST_PAUSE_NANOS && context.canBlock()) {
+                LockSupport.parkNanos(pause);
+            }
+            lookedAt = System.nanoTime();
+        }
+        return sockets.run(context);
+    }
+
+    @Override
+    public void initialize() {
+        sockets.initialize();
+    }
+
+    @Override
+    public void prepareToDestroy() {
+        sockets.prepareToDestroy();
+    }
+
+    @Override
+    public void destroy() {
+        sockets.destroy();
+    }
+
+    @Override
+    public IoRegistration register(IoHandle handle) throws Exception {
+        return sockets.register(handle);
+    }
+
+    @Override
+    public void wakeup() {
+        sockets.wakeup();
+    }
+
+    @Override
+    public boolean isCompatible(Class<? extends IoHandle> handleType) {
+        return sockets.isCompatible(handleType);
+    }
+}
