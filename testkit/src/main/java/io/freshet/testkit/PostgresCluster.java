@@ -26,12 +26,25 @@ public final class PostgresCluster implements AutoCloseable {
 
     /** Starts both servers, with further lines for {@code postgresql.conf}. */
     public PostgresCluster(String... settings) {
-        primary = add(PostgresServer.start(
+        this(PostgresServer.start(
                 Stream.concat(SETTINGS.stream(), Stream.of(settings)).toArray(String[]::new)));
+    }
+
+    private PostgresCluster(PostgresServer started) {
+        primary = add(started);
         primary.execute(
                 "postgres",
                 "CREATE ROLE freshet LOGIN REPLICATION PASSWORD '" + PASSWORD + "' IN ROLE pg_read_all_data");
         addStandby(STANDBY);
+    }
+
+    /** Servers that pass for those of a cluster which is gone, at a later place in its log. */
+    public static PostgresCluster withSystemId(long id) {
+        PostgresServer primary = PostgresServer.start(SETTINGS.toArray(String[]::new));
+        primary.stop("fast");
+        primary.setSystemId(id);
+        primary.startAgain();
+        return new PostgresCluster(primary);
     }
 
     /** The server that began as the primary. */
@@ -77,6 +90,12 @@ public final class PostgresCluster implements AutoCloseable {
     public String createSource(String database) {
         return "CREATE SOURCE %s FROM POSTGRES (primary '%s', standby '%s', publication 'freshet')"
                 .formatted(database, url(primary, database), url(standby(), database));
+    }
+
+    /** The same, with changes decoded on the primary. */
+    public String createSourceOnPrimary(String database) {
+        return "CREATE SOURCE %s FROM POSTGRES (primary '%s', publication 'freshet')"
+                .formatted(database, url(primary, database));
     }
 
     /** Cuts Freshet off from every server. */

@@ -7,6 +7,9 @@ import java.io.UncheckedIOException;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -127,6 +130,19 @@ public final class PostgresServer implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Gives the stopped server another system identifier, and a log that starts at 4 GB. */
+    void setSystemId(long id) {
+        try (FileChannel control = FileChannel.open(data.resolve("global/pg_control"), StandardOpenOption.WRITE)) {
+            control.write(ByteBuffer.allocate(Long.BYTES)
+                    .order(ByteOrder.nativeOrder())
+                    .putLong(0, id));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        // This also mends the file's checksum.
+        run("pg_resetwal", "--force", "--next-wal-file=000000010000000100000000");
     }
 
     public void promote() {

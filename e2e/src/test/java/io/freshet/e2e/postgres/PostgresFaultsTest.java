@@ -126,8 +126,7 @@ class PostgresFaultsTest {
                 Following source = Following.prepare(name, servers, ACCOUNTS)) {
             PostgresServer server = servers.primary();
             servers.standby().stop("immediate");
-            run("CREATE SOURCE %s FROM POSTGRES (primary '%s', publication 'freshet')"
-                    .formatted(name, servers.url(server, name)));
+            run(servers.createSourceOnPrimary(name));
             source.createView(name + "_v", BALANCES);
             transferAndCheck(source);
             server.stop("fast");

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.bench.wire.Endpoint;
+import io.freshet.testkit.PostgresCluster;
+import io.freshet.testkit.PostgresServer;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -15,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What DDL in PostgreSQL does to the views, their subscribers and their readers. */
 class PostgresMigrationsTest {
@@ -72,6 +75,89 @@ class PostgresMigrationsTest {
             source.assertSame(name + "_v", ALL);
             source.assertSame(name + ".t", ALL);
             assertThat(source.snapshots()).isOne();
+        }
+    }
+
+    /** The standby replays the whole visit between two checks, and the member is then dropped, so no row of it is left. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void noFrontierLacksTheRowsOfAMemberThatCameAndWent(boolean partitioned) throws SQLException {
+        String name = "visit_" + partitioned;
+        String tables = partitioned
+                ? "CREATE TABLE t (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE first PARTITION OF t FOR VALUES IN (0)"
+                : "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE first (PRIMARY KEY (id)) INHERITS (t)";
+        String join = partitioned
+                ? "ALTER TABLE t ATTACH PARTITION visitor FOR VALUES IN (1)"
+                : "ALTER TABLE visitor INHERIT t";
+        String leave = partitioned ? "ALTER TABLE t DETACH PARTITION visitor" : "ALTER TABLE visitor NO INHERIT t";
+        try (Following source = start(
+                name,
+                tables,
+                "CREATE TABLE present (id int PRIMARY KEY); CREATE TABLE visitor (id int PRIMARY KEY); INSERT INTO visitor VALUES (1)",
+                "DROP PUBLICATION freshet; CREATE PUBLICATION freshet FOR TABLE t, present")) {
+            source.createView(name + "_v", "SELECT id FROM $.present EXCEPT SELECT id FROM $.t");
+            source.write("INSERT INTO present VALUES (0); INSERT INTO first VALUES (0)");
+            assertThat(source.read("TABLE " + name + "_v")).isEmpty();
+            try (Subscriber subscriber = new Subscriber(name + "_v")) {
+                PostgresServer standby = source.servers.standby();
+                standby.execute(name, "SELECT pg_wal_replay_pause()");
+                try {
+                    source.write(
+                            join + "; INSERT INTO present VALUES (1)",
+                            "SELECT pg_sleep(0.5)",
+                            leave + "; DELETE FROM present WHERE id = 1; DROP TABLE visitor");
+                } finally {
+                    standby.execute(name, "SELECT pg_wal_replay_resume()");
+                }
+                assertThat(subscriber.changesUpTo(source.positionAfterCommits()))
+                        .isEmpty();
+            }
+            source.assertSame(name + ".t", ALL);
+        }
+    }
+
+    @Test
+    void aPartitionWhoseDetachingIsLeftUnfinishedIsNoLongerRead() throws SQLException {
+        try (Following source = start(
+                        "pending",
+                        "CREATE TABLE t (id int PRIMARY KEY) PARTITION BY LIST (id)",
+                        "CREATE TABLE a PARTITION OF t FOR VALUES IN (1); CREATE TABLE b PARTITION OF t FOR VALUES IN (2, 3); INSERT INTO t VALUES (1), (2)");
+                Connection reader = source.connect(source.primary)) {
+            source.createView("pending_v", ALL);
+            source.assertSame("pending_v", ALL);
+            Following.rows(reader, "BEGIN", "TABLE t");
+            assertThatThrownBy(() -> source.write(
+                            "SET statement_timeout = '1s'", "ALTER TABLE t DETACH PARTITION b CONCURRENTLY"))
+                    .hasMessageContaining("timeout");
+            Following.rows(reader, "COMMIT");
+            source.write("INSERT INTO b VALUES (3)");
+            assertThat(source.read("TABLE pending_v")).containsExactly("1");
+            source.write("ALTER TABLE t DETACH PARTITION b FINALIZE");
+            source.assertSame("pending_v", ALL);
+            source.assertSame("pending.b", "TABLE b");
+        }
+    }
+
+    @Test
+    void withNoSecondSlotATableIsCopiedByASnapshotOfTheWholeSource() {
+        try (PostgresCluster servers = new PostgresCluster();
+                Following source = Following.start(
+                        "slotless",
+                        servers,
+                        "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 2)")) {
+            source.createView("slotless_v", ALL);
+            source.assertSame("slotless_v", ALL);
+            servers.standby().execute("slotless", """
+SELECT pg_create_physical_replication_slot('taken' || i)
+FROM generate_series(1, current_setting('max_replication_slots')::int - (SELECT count(*) FROM pg_replication_slots)) i""");
+            source.write("ALTER TABLE t ALTER n TYPE bigint USING n + 5000000000", "INSERT INTO t VALUES (2, 3)");
+            source.assertSame("slotless_v", ALL);
+            assertThat(source.snapshots()).isEqualTo(2);
+            source.write(
+                    "CREATE TABLE later (id int PRIMARY KEY); INSERT INTO later VALUES (7)",
+                    "DELETE FROM t WHERE id = 2");
+            source.assertSame("slotless_v", ALL);
+            source.assertSame("slotless.later", "TABLE later");
         }
     }
 

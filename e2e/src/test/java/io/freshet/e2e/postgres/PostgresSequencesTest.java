@@ -119,8 +119,7 @@ class PostgresSequencesTest {
                 "DROP PUBLICATION freshet",
                 "CREATE PUBLICATION freshet %s WITH (publish_via_partition_root = %b)"
                         .formatted(scope, setup.viaRoot()));
-        String create = servers.createSource(name);
-        Following.run(setup.onPrimary() ? create.replaceFirst(" standby '[^']*',", "") : create);
+        Following.run(setup.onPrimary() ? servers.createSourceOnPrimary(name) : servers.createSource(name));
         return source;
     }
 

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /** One seed's tables and views, what is done to the tables, and the comparison of every view with PostgreSQL. */
 final class RandomSequence implements AutoCloseable {
@@ -33,6 +34,8 @@ final class RandomSequence implements AutoCloseable {
     private Connection upstream;
     private UpstreamTable table;
     private List<String> undo = List.of();
+    /** Of a view that has a row only at a frontier which lacks a visiting member. */
+    private @Nullable Subscriber visits;
 
     /** @param tally counts what was done and found, by kind */
     RandomSequence(long seed, Following source, RandomSteps.Scope scope, Map<String, Integer> tally)
@@ -65,6 +68,14 @@ final class RandomSequence implements AutoCloseable {
             define("CREATE", views.get(i).name, views.get(i).query(source.name, other()));
         }
         define("CREATE", prefix + "top", above(views.getFirst().name));
+        if (steps.hasMembers()) {
+            define(
+                    "CREATE",
+                    prefix + "missed",
+                    "SELECT id FROM %1$s.%2$s u WHERE id = -1 AND NOT EXISTS (SELECT FROM %1$s.%3$s t WHERE t.id = u.id)"
+                            .formatted(source.name, other(), table.name()));
+            visits = new Subscriber(prefix + "missed");
+        }
     }
 
     /** Takes a few steps, each in one transaction or in several. */
@@ -74,7 +85,8 @@ final class RandomSequence implements AutoCloseable {
         undo = List.of();
         for (int left = random.nextInt(1, 5); left > 0; left--) {
             table = UpstreamTable.find(upstream, table.oid(), table.name()).orElseThrow();
-            RandomSteps.Step step = steps.next(table);
+            RandomSteps.Step step =
+                    visits != null && random.nextInt(6) == 0 ? steps.visit(table, other()) : steps.next(table);
             boolean accepted = true;
             for (String text :
                     random.nextBoolean() ? step.statements() : List.of(String.join("; ", step.statements()))) {
@@ -93,7 +105,15 @@ final class RandomSequence implements AutoCloseable {
     /** Reads each view once, at a frontier that holds every step, and replaces those that have rightly failed. */
     void compare() throws SQLException {
         reconnect();
-        Following.rows(freshet, "SET freshet.min_frontier = '" + source.positionAfterCommits() + "'");
+        String frontier = source.positionAfterCommits();
+        Following.rows(freshet, "SET freshet.min_frontier = '" + frontier + "'");
+        if (visits != null) {
+            assertThat(visits.changesUpTo(frontier)).as(this::story).isEmpty();
+            if (visits.hasEnded()) {
+                visits.close();
+                visits = new Subscriber(prefix + "missed");
+            }
+        }
         check(prefix + "calm", Optional.of("SELECT * FROM " + other()));
         for (RandomView view : List.copyOf(views)) {
             Optional<String> query = view.upstreamQuery(upstream, other());
@@ -114,10 +134,12 @@ final class RandomSequence implements AutoCloseable {
 
     @Override
     public void close() throws SQLException {
-        try (freshet) {
+        try (freshet;
+                Subscriber _ = visits) {
             reconnect();
             Following.rows(
-                    freshet, "DROP MATERIALIZED VIEW IF EXISTS %1$scalm, %1$sv0, %1$sv1 CASCADE".formatted(prefix));
+                    freshet,
+                    "DROP MATERIALIZED VIEW IF EXISTS %1$scalm, %1$smissed, %1$sv0, %1$sv1 CASCADE".formatted(prefix));
             for (String name : Following.rows(
                     upstream,
                     "SELECT oid::regclass FROM pg_class WHERE relkind IN ('r', 'p') AND starts_with(relname, '" + prefix

@@ -92,13 +92,32 @@ final class RandomSteps {
         return scope == Scope.TABLES ? List.of("ALTER PUBLICATION freshet ADD TABLE ONLY " + table) : List.of();
     }
 
+    boolean hasMembers() {
+        return shape == Shape.PARTITIONED || shape == Shape.PARENT;
+    }
+
+    /** A member with the row -1 comes and goes unwritten. For just as long, the other table has that row too. */
+    Step visit(UpstreamTable table, String other) {
+        String visitor = newName("visitor");
+        String name = table.name();
+        return step(
+                "member visits",
+                "CREATE TABLE %s (LIKE %s INCLUDING ALL); %s".formatted(visitor, name, insert(table, visitor, -1, 1)),
+                (shape == Shape.PARENT
+                                ? alter(visitor, "INHERIT " + name)
+                                : alter(name, "ATTACH PARTITION " + visitor + " FOR VALUES FROM (-1) TO (0)"))
+                        + "; INSERT INTO %s SELECT %s, 'visitor' FROM %s".formatted(other, table.key(), visitor),
+                "SELECT pg_sleep(0.3)",
+                "DELETE FROM %s WHERE id = -1; DROP TABLE %s".formatted(other, visitor));
+    }
+
     Step next(UpstreamTable table) {
         return switch (random.nextInt(10)) {
             case 0, 1, 2 -> step("write", write(table), write(table));
             case 3, 4, 5 ->
                 table.others().isEmpty() ? addColumn(table) : changeColumn(table, values.pick(table.others()));
             case 6, 7 -> changeTable(table);
-            case 8 -> shape == Shape.PARTITIONED || shape == Shape.PARENT ? changeMembers(table) : changeTable(table);
+            case 8 -> hasMembers() ? changeMembers(table) : changeTable(table);
             default -> changeLabels(table);
         };
     }

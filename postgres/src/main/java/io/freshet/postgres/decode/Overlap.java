@@ -30,7 +30,7 @@ public final class Overlap {
     public Overlap(Standing log) {
         this.head = log.head();
         this.mark = log.mark();
-        this.lastCommit = Math.max(log.lastCommit(), mark == null ? 0 : mark.end());
+        this.lastCommit = log.lastDecoded();
     }
 
     /** Returns false if decoding has not passed the log's head after this long. */

@@ -12,6 +12,7 @@ import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Slot;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,6 +30,7 @@ final class Follower {
     private final SourceDef source;
     private final Sessions sessions;
     private final SourceDef.Server server;
+    private final Continuity continuity;
 
     /** @param sessions the caller closes them */
     Follower(Workbench bench, Sessions sessions, SourceDef.Server server) {
@@ -36,6 +38,7 @@ final class Follower {
         this.source = bench.source();
         this.sessions = sessions;
         this.server = server;
+        this.continuity = new Continuity(bench, sessions);
     }
 
     /** Returns why it ended. */
@@ -48,6 +51,7 @@ final class Follower {
                 ? snapshotReason
                 : reasonForSnapshot(watch.publication().layout());
         if (reason != null) {
+            continuity.requireFor(control);
             LOG.info("Taking a snapshot of source {} from {}, because {}", source.name(), server, reason);
             new Snapshot(bench, sessions, server).take(control, watch);
         }
@@ -95,8 +99,9 @@ final class Follower {
                 }
                 case SAME -> {
                     LOG.info("Decoding source {} from {}, after position {}", source.name(), server, log.head());
+                    keeper.see(List.of(control.startedAt()));
                     stream.startConfirming();
-                    yield pump.run(stream, log.head());
+                    yield pump.run(stream, log.head(), continuity);
                 }
             };
         }

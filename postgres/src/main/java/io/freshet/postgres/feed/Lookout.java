@@ -101,7 +101,7 @@ final class Lookout {
         Slot.State state = slot.state(session).orElse(null);
         Sighting seen = session.one(
                 "SELECT pg_is_in_recovery(), " + Session.POSITION + ", " + hold.isInstalled()
-                        + ", current_setting('synchronous_standby_names') LIKE '%*%'",
+                        + ", current_setting('synchronous_standby_names') LIKE '%*%', " + Session.STARTED_AT,
                 row -> new Sighting(
                         server,
                         timeline,
@@ -111,6 +111,7 @@ final class Lookout {
                         state,
                         row.getBoolean(3),
                         row.getBoolean(4),
+                        row.getLong(5),
                         askedAt));
         // A promotion in between would pair a primary with its old timeline.
         return session.timeline().equals(timeline) ? seen : look(session, null);

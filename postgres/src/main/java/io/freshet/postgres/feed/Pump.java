@@ -91,7 +91,7 @@ final class Pump {
     }
 
     /** Returns why the source must be looked at afresh. */
-    String run(ChangeStream stream, long head) throws SQLException, Stall, InterruptedException {
+    String run(ChangeStream stream, long head, Continuity continuity) throws SQLException, Stall, InterruptedException {
         appended = head;
         for (boolean first = true; ; first = false) {
             bench.progress().accept(Progress.streaming(server, copies.copier()));
@@ -112,6 +112,7 @@ final class Pump {
                 return end;
             }
             check(stream, bench.source());
+            keeper.see(continuity.newlySeen(keeper.origin(), appended));
             if (appended < keeper.ledger().copiedAt()) {
                 bench.hastener().nudge();
             }
@@ -171,6 +172,10 @@ final class Pump {
                 return Outcome.LOG_STOPPED;
             }
             outdatedUntil = control.position();
+        }
+        if (watch.mayHaveMissedMembers()) {
+            long position = control.position();
+            bench.log().post(log -> log.doubtUpTo(position));
         }
         copies.verify(locked);
         return Outcome.GO_ON;

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param forks for each earlier timeline in its history, where it left that
  * @param position how far it has replayed, or flushed if it is a primary
  * @param takesAnyStandby whether it would count a reader of its slot as a synchronous standby
+ * @param startedAt tells this run of the server from any other
  * @param atNanos when it was asked
  */
 record Sighting(
@@ -23,6 +24,7 @@ record Sighting(
         Slot.@Nullable State slot,
         boolean hasHold,
         boolean takesAnyStandby,
+        long startedAt,
         long atNanos) {
 
     /** How far this server's history is that timeline's too. */

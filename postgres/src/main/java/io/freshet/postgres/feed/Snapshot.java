@@ -69,7 +69,9 @@ final class Snapshot {
             log.define(ledger.definitions());
             load(export, copier, ledger);
             log.append(new Command.Replace(
-                    position, new Origin(control.timeline(), bench.source().resyncs(), position, ledger.encode())));
+                    position,
+                    new Origin(control.timeline(), bench.source().resyncs(), position, ledger.encode())
+                            .seeing(List.of(control.startedAt()))));
             log.flush();
         }
     }

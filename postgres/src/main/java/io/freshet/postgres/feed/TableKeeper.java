@@ -123,6 +123,14 @@ final class TableKeeper {
         log.append(new Command.Follow(origin));
     }
 
+    /** These runs of servers have the log's history. */
+    void see(List<Long> runs) throws InterruptedException {
+        if (!runs.stream().allMatch(origin::hasSeen)) {
+            origin = origin.seeing(runs);
+            log.append(new Command.Follow(origin));
+        }
+    }
+
     /**
      * Sees to the copies, between two transactions.
      *
@@ -187,7 +195,7 @@ final class TableKeeper {
 
     private boolean record(Ledger next, long describedAt, boolean mendsMisfit) throws Stall, InterruptedException {
         log.define(next.definitions());
-        Origin later = new Origin(origin.timeline(), origin.resyncs(), describedAt, next.encode());
+        Origin later = origin.described(describedAt, next.encode());
         log.append(mendsMisfit ? new Command.Resume(later) : new Command.Follow(later));
         if (log.flush().invalid() != null) {
             return false;

@@ -74,6 +74,11 @@ public final class Intake {
         });
     }
 
+    /** The tables may have had other rows before this position than the log says. A later leader must judge that anew. */
+    public void doubtUpTo(long position) {
+        verdicts.onDoubt(position);
+    }
+
     public void report(SourceStatus latest) {
         if (!stopped && !latest.equals(status)) {
             status = latest;

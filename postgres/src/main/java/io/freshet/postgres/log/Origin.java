@@ -1,5 +1,7 @@
 package io.freshet.postgres.log;
 
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,13 +12,37 @@ import org.jspecify.annotations.Nullable;
  * @param describedAt how far the server had come when it last described its tables. They may have been anything between
  *     the description before and this one, so no earlier position is taken for a moment.
  * @param ledger the published tables and their copies; only the feeder reads it
+ * @param runs the latest runs of servers that were seen with the log's history, each known by when it started
  */
-public record Origin(Timeline timeline, long resyncs, byte[] layout, long describedAt, byte @Nullable [] ledger) {
+public record Origin(
+        Timeline timeline,
+        long resyncs,
+        byte[] layout,
+        long describedAt,
+        byte @Nullable [] ledger,
+        @Nullable List<Long> runs) {
+    private static final int MOST_RUNS = 32;
+
     public Origin(Timeline timeline, long resyncs, long describedAt, byte[] ledger) {
-        this(timeline, resyncs, new byte[0], describedAt, ledger);
+        this(timeline, resyncs, new byte[0], describedAt, ledger, null);
     }
 
     public Origin on(Timeline later) {
-        return new Origin(later, resyncs, layout, describedAt, ledger);
+        return new Origin(later, resyncs, layout, describedAt, ledger, runs);
+    }
+
+    public Origin described(long position, byte[] laterLedger) {
+        return new Origin(timeline, resyncs, layout, position, laterLedger, runs);
+    }
+
+    public Origin seeing(List<Long> more) {
+        List<Long> all = Stream.concat(more.stream(), runs == null ? Stream.empty() : runs.stream())
+                .limit(MOST_RUNS)
+                .toList();
+        return new Origin(timeline, resyncs, layout, describedAt, ledger, all);
+    }
+
+    public boolean hasSeen(long run) {
+        return runs != null && runs.contains(run);
     }
 }

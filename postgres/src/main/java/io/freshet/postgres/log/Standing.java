@@ -32,6 +32,11 @@ public record Standing(
      */
     public static final int MOST_CHANGE_BYTES = 16 << 20;
 
+    /** Where the last commit that was taken ends, or else the snapshot. */
+    public long lastDecoded() {
+        return Math.max(lastCommit, mark == null ? 0 : mark.end());
+    }
+
     public int widestRow(long tableId) {
         return widestRows.getOrDefault(tableId, 0);
     }

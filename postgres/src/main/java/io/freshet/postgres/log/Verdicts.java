@@ -19,6 +19,8 @@ final class Verdicts {
     /** The decoding server has been asked for its timeline since the questions up to this one came. */
     private long witnessed;
 
+    private long doubtedUpTo;
+
     Verdicts(long head) {
         this.recent = new RecentCommits(head);
     }
@@ -39,11 +41,17 @@ final class Verdicts {
             case Command.Seal seal when seal.position() <= head -> recent.add(seal.position(), seal.xid());
             case Command.Replace _ -> {
                 recent = new RecentCommits(head);
+                doubtedUpTo = 0;
                 // The views may have yet to be planned for these tables.
                 witnessed = 0;
             }
             default -> {}
         }
+    }
+
+    /** Takes no earlier position for a moment. */
+    void onDoubt(long position) {
+        doubtedUpTo = Math.max(doubtedUpTo, position);
     }
 
     /** The log must already have whatever change of timeline the witness showed. */
@@ -78,7 +86,7 @@ final class Verdicts {
         if (question.ticket() > witnessed || log.head() < readings.second()) {
             return null;
         }
-        long knownAfter = Math.max(recent.knownAfter(), origin.describedAt());
+        long knownAfter = Math.max(recent.knownAfter(), Math.max(origin.describedAt(), doubtedUpTo));
         if (!origin.timeline().equals(readings.timeline()) || readings.second() < knownAfter) {
             return new Verdict.Moved();
         }

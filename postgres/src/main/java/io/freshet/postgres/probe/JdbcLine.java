@@ -7,6 +7,7 @@ import io.freshet.postgres.server.Hold;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Slot;
+import io.freshet.postgres.server.WalPages;
 import io.freshet.runtime.Env;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -107,13 +108,10 @@ final class JdbcLine implements Line {
 
     private Timeline prepare(Session session) throws SQLException {
         session.execute(Hold.LIMITS);
-        return session.one("""
-                SELECT system_identifier, left(pg_walfile_name(pg_current_wal_lsn()), 8),
-                       current_setting('wal_block_size'), pg_size_bytes(current_setting('wal_segment_size'))
-                FROM pg_control_system()""", row -> {
-            pages = new WalPages(row.getLong(3), row.getLong(4));
-            return new Timeline(row.getLong(1), Integer.parseInt(row.getString(2), 16));
-        });
+        pages = WalPages.of(session);
+        return session.one(
+                "SELECT system_identifier, left(pg_walfile_name(pg_current_wal_lsn()), 8) FROM pg_control_system()",
+                row -> new Timeline(row.getLong(1), Integer.parseInt(row.getString(2), 16)));
     }
 
     private First read(Session session) throws SQLException {

@@ -21,8 +21,9 @@ record CatalogRows(Session session) {
             FROM pg_publication p WHERE pubname = %s""";
 
     private static final String NODES = """
-            SELECT c.oid, relkind, relpersistence = 'p', relispartition, c.oid::regclass::text,
-                   ARRAY(SELECT inhparent::text FROM pg_inherits WHERE inhrelid = c.oid ORDER BY inhseqno),
+            SELECT c.oid, relkind, relpersistence = 'p',
+                   relispartition AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = c.oid AND inhdetachpending), c.oid::regclass::text,
+                   ARRAY(SELECT inhparent::text FROM pg_inherits WHERE inhrelid = c.oid AND NOT inhdetachpending ORDER BY inhseqno),
                    (SELECT string_agg(xmin::text, ' ') FROM pg_inherits WHERE inhrelid = c.oid AND relispartition),
                    (SELECT s.oid || ' ' || s.xmin || ' ' || d.xmin FROM pg_publication_namespace s, pg_depend d
                     WHERE pnpubid = %1$d AND pnnspid = relnamespace AND classid = 'pg_class'::regclass AND objid = c.oid

@@ -33,6 +33,7 @@ public final class CatalogWatch {
 
     private final Session session;
     private final String name;
+    private final ParentWatch parents;
     private Publication publication;
     private String fingerprint = "";
     private String census = "";
@@ -41,6 +42,7 @@ public final class CatalogWatch {
     public CatalogWatch(Session session, String name) throws SQLException {
         this.session = session;
         this.name = name;
+        this.parents = new ParentWatch(session);
         this.publication = describe();
     }
 
@@ -62,6 +64,11 @@ public final class CatalogWatch {
         return publication.layout();
     }
 
+    /** Whether a table may have had a partition or child since the last call that no description has shown. */
+    public boolean mayHaveMissedMembers() throws SQLException {
+        return parents.hasStirred();
+    }
+
     /** In one snapshot with its fingerprint, so that no change falls between the two. */
     private Publication describe() throws SQLException {
         session.execute(Publication.BEGIN);
@@ -71,7 +78,8 @@ public final class CatalogWatch {
         described.layout().tables().stream()
                 .filter(Layout.Table::partitioned)
                 .forEach(table -> table.leaves().forEach(leaf -> withOwnColumns.remove(leaf.oid())));
-        session.execute("DEALLOCATE ALL; "
+        parents.watch(described.relations());
+        session.execute((fingerprint.isEmpty() ? "" : "DEALLOCATE fingerprint; ")
                 + FINGERPRINT.formatted(
                         Session.oids(described.relations()),
                         Session.oids(withOwnColumns),

@@ -28,6 +28,9 @@ public final class Session implements AutoCloseable {
     public static final String POSITION =
             "CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END - '0/0'";
 
+    /** The expression behind {@link #startedAt()}. */
+    public static final String STARTED_AT = "(extract(epoch FROM pg_postmaster_start_time()) * 1000000)::int8";
+
     /** Reads the row that a result stands on. */
     public interface RowReader<T> {
         T read(ResultSet row) throws SQLException;
@@ -96,6 +99,11 @@ public final class Session implements AutoCloseable {
     /** How far the server has replayed its log, or flushed it if it is a primary. */
     public long position() throws SQLException {
         return one("SELECT " + POSITION, row -> row.getLong(1));
+    }
+
+    /** The microsecond at which the server was started, which tells this run of it from any other. */
+    public long startedAt() throws SQLException {
+        return one("SELECT " + STARTED_AT, row -> row.getLong(1));
     }
 
     public CopyManager copies() throws SQLException {

@@ -58,6 +58,12 @@ public final class Sessions implements AutoCloseable {
                 .replaceFirst(" Check that the hostname.*", "");
     }
 
+    /** Whether the connection or the server went away, and so the statement may yet succeed. */
+    static boolean isOutage(SQLException failure) {
+        String state = String.valueOf(failure.getSQLState());
+        return state.startsWith("08") || state.startsWith("57");
+    }
+
     /** Closes them, and has the server give up whatever they are waiting for. */
     public void cancel() {
         open.forEach(Session::cancel);

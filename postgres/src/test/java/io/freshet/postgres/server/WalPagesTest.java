@@ -1,4 +1,4 @@
-package io.freshet.postgres.probe;
+package io.freshet.postgres.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

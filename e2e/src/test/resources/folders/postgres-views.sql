@@ -1,0 +1,13 @@
+CREATE MATERIALIZED VIEW plain AS SELECT count(*) AS n, sum(id) AS total FROM shop.orders;
+CREATE MATERIALIZED VIEW whole AS SELECT id, status, city, email, slot, host, device FROM shop.orders;
+CREATE MATERIALIZED VIEW wrong_enum AS SELECT count(*) AS n FROM shop.orders WHERE status >= 'high';
+CREATE MATERIALIZED VIEW wrong_above AS SELECT count(*) AS n FROM whole WHERE status < 'high';
+CREATE MATERIALIZED VIEW wrong_order AS SELECT min(city) AS city FROM shop.orders;
+CREATE MATERIALIZED VIEW wrong_case AS SELECT upper(city) AS city FROM shop.orders WHERE id = 3;
+CREATE MATERIALIZED VIEW wrong_equality AS SELECT count(*) AS n FROM shop.orders WHERE email = 'ann@x.com';
+CREATE MATERIALIZED VIEW wrong_money AS SELECT count(*) AS n FROM shop.orders WHERE cod > '500';
+CREATE MATERIALIZED VIEW wrong_range AS SELECT lower(slot) AS start FROM shop.orders WHERE id = 1;
+CREATE MATERIALIZED VIEW wrong_address AS SELECT max(host) AS host FROM shop.orders;
+CREATE MATERIALIZED VIEW wrong_parent AS SELECT count(*) AS n FROM shop.vehicles;
+CREATE MATERIALIZED VIEW shouted AS SELECT id, upper(status) AS status FROM shop.orders;
+CREATE MATERIALIZED VIEW last_device AS SELECT max(device) AS device FROM shop.orders;

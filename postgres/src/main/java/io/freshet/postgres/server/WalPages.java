@@ -1,0 +1,31 @@
+package io.freshet.postgres.server;
+
+import java.sql.SQLException;
+
+/** The sizes of a server's log pages and files. */
+public record WalPages(long pageBytes, long segmentBytes) {
+    private static final int PAGE_HEADER = 24;
+    private static final int SEGMENT_HEADER = 40;
+
+    public static WalPages of(Session session) throws SQLException {
+        return session.one(
+                "SELECT current_setting('wal_block_size'), pg_size_bytes(current_setting('wal_segment_size'))",
+                row -> new WalPages(row.getLong(1), row.getLong(2)));
+    }
+
+    /**
+     * Where the last record ends, given where the next will start. They differ after a record that fills its page, and
+     * an idle server would then never flush or replay as far as the insert position.
+     */
+    public long endOfRecords(long inserted) {
+        return inserted % pageBytes == headerAt(inserted) ? inserted - headerAt(inserted) : inserted;
+    }
+
+    boolean isInHeader(long position) {
+        return position % pageBytes < headerAt(position);
+    }
+
+    private int headerAt(long position) {
+        return position % segmentBytes < pageBytes ? SEGMENT_HEADER : PAGE_HEADER;
+    }
+}
