@@ -30,6 +30,24 @@ Between two descriptions the tables may have been anything, so no position betwe
 PostgreSQL's `pg_publication_tables`, `pg_partition_tree` and `pg_relation_size` lock each table. The description is now made from plain catalog
 rows, in one snapshot, so a long `ALTER TABLE` on one table can't hold up the others.
 
+## A member that came and went
+
+A table that is attached, left unwritten and dropped leaves no row in the catalog and no message in the stream. The view ends right, but a frontier within the visit
+lacks its rows. With the standby's replay paused for the visit, that happened every time.
+
+| Evidence | Why not |
+| --- | --- |
+| `xmin` of the member's `pg_class` or `pg_attribute` rows | They go when it is dropped. |
+| `xmin` of the parent's row | It changes only for the first member. |
+| An event trigger | It takes a superuser, and by default nothing may be installed. |
+| `pg_inherits` as the probe's snapshot has it | A commit is in the log before any snapshot shows it, and the probe's readings would take longer. |
+| Any transaction id that the stream does not account for | Every write to an unpublished table is one. |
+| **The parent's cache invalidation** | |
+
+Invalidations are in the commit record, so a standby has them before it decodes past it, and an overflow of their queue invalidates everything. SQL can't read them, but they make the
+server parse a prepared statement again, and `'now'::timestamptz` is fixed at parsing. A `regclass` constant makes the statement depend on a table without locking it. A false alarm, as from `ANALYZE`,
+costs one moment. A new session has no such evidence for the past, and so takes no moment before its first check.
+
 ## The copy
 
 These were weighed on paper. Only the last was built.
@@ -64,6 +82,11 @@ A server that is restored from a cold copy keeps its system id, its timeline and
 since a crash also takes it back. So each stream starts at the last commit that was taken, which must come again with the same position, id and time. Nothing is confirmed to
 the slot until then: confirming would have destroyed the evidence.
 
+With no slot nothing can be decoded, and at first a new snapshot was taken on trust. But a copy that is older than the source has no slot, so that is the likeliest restore of all.
+Stopping at every lost slot would be safe, and would wake an operator for each standby that is rebuilt. `pg_xact_status` says nothing, as ids are reused, and commit timestamps are off by default. Two things do
+prove it: that the server has not been restarted since it was seen with our history, and the commit's own record, which the role may read by physical replication. The start time is only compared for
+equality, so no clock has to be right. A machine that is restored with its memory would pass the first.
+
 ## Duplicates
 
 A row with no key is stored under a digest of its values and a number from 0 up. The count of equal rows is found by doubling and halving, so a million equal rows cost 40 lookups an edit,
@@ -77,3 +100,9 @@ PostgreSQL 16, without ICU. It compares at the end of each phase, and not at the
 
 Can it fail? With the test for rewrites taken out, 5 of 160 sequences did, and 4 without the stamps of membership. With the test of labels' stamps taken out, none of 160 did: a swap of labels shows only if
 no other change has the table copied. `PostgresMigrationsTest` has that case.
+
+## The default collation
+
+Freshet's default is `C`, and a followed column keeps its own collation. That leaves text that is in no column, such as `doc ->> 'name'`, `status::text` or `upper('München')`. Under `C`, `min(doc ->> 'name')` over one followed
+table differs from the same query upstream, with no warning. Refusing it would refuse most views over `jsonb`. Giving the database's default only to what is computed from a column still differs in a `CASE` of literals.
+So a statement that reads only followed databases with one default has theirs, and any other has `C`.
