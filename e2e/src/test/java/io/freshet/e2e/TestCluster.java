@@ -33,15 +33,16 @@ public final class TestCluster implements AutoCloseable {
     private final Thread cleanUp = new Thread(this::stopAndDelete);
     private final LocalCluster local;
 
-    private TestCluster(List<String> sources, String... moreOptions) {
+    /** Makes a new folder ready, and gives the further options of {@code up}. */
+    private interface Preparation {
+        Stream<?> prepare(Path dir) throws IOException;
+    }
+
+    private TestCluster(Preparation preparation) {
         try {
             dir = Files.createTempDirectory("freshet-test");
             Runtime.getRuntime().addShutdownHook(cleanUp);
-            int port = onFreePorts(new Layout(sources, 2, 2, Layout.USUAL_GATEWAYS, Layout.DEFAULT_PORT))
-                    .port();
-            List<?> options = List.of(
-                    "up", "--sources", String.join(",", sources), "--workers", 2, "--port", port, "--allow-faults");
-            freshet(Stream.concat(options.stream(), Stream.of(moreOptions)).toArray())
+            freshet(Stream.concat(Stream.of("up"), preparation.prepare(dir)).toArray())
                     .succeeded();
             local = LocalCluster.open(dir);
         } catch (IOException e) {
@@ -51,7 +52,32 @@ public final class TestCluster implements AutoCloseable {
 
     /** A cluster of the caller's own. Each source costs five processes, so name few. */
     public static TestCluster start(List<String> sources, String... moreOptions) {
-        return new TestCluster(sources, moreOptions);
+        return new TestCluster(_ -> {
+            int port = onFreePorts(new Layout(sources, 2, 2, Layout.USUAL_GATEWAYS, Layout.DEFAULT_PORT))
+                    .port();
+            List<?> options =
+                    List.of("--sources", String.join(",", sources), "--workers", 2, "--port", port, "--allow-faults");
+            return Stream.concat(options.stream(), Stream.of(moreOptions));
+        });
+    }
+
+    /** The cluster whose folder's contents are in this archive, moved to free ports. */
+    public static TestCluster unpack(Path archive) {
+        return new TestCluster(dir -> {
+            Program.run(List.of("tar", "-xzf", archive.toString(), "-C", dir.toString()))
+                    .succeeded();
+            moveToFreePorts(dir);
+            return Stream.empty();
+        });
+    }
+
+    /** Returns the first gateway's new port. */
+    public static int moveToFreePorts(Path dir) throws IOException {
+        Path file = dir.resolve(ClusterConfig.FILE_NAME);
+        ClusterConfig kept = ClusterConfig.load(file);
+        Layout moved = onFreePorts(Layout.of(kept));
+        kept.withNodes(moved.nodes()).save(file);
+        return moved.port();
     }
 
     /**

@@ -1,6 +1,8 @@
 package io.freshet.plan;
 
+import io.freshet.expr.Collation;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What ties a table to its original in PostgreSQL. When the copy can no longer be trusted, another table with another id
@@ -11,8 +13,16 @@ import java.util.List;
  * @param retypes how often a column has changed its type and kept its values
  * @param copiedAt the position from which the copy is whole, or {@link #COPYING}; 0 if it was in the first snapshot
  * @param replaces whether there was a whole copy before, from which no logged change leads to this one
+ * @param collation its database's default, or null for C
  */
-public record Upstream(long relation, List<Long> columnIds, int retypes, long copiedAt, boolean replaces, Heirs heirs) {
+public record Upstream(
+        long relation,
+        List<Long> columnIds,
+        int retypes,
+        long copiedAt,
+        boolean replaces,
+        Heirs heirs,
+        @Nullable Collation collation) {
     public static final long COPYING = Long.MAX_VALUE;
 
     /**
@@ -37,10 +47,10 @@ public record Upstream(long relation, List<Long> columnIds, int retypes, long co
     }
 
     public Upstream copied(long position) {
-        return new Upstream(relation, columnIds, retypes, position, replaces, heirs);
+        return new Upstream(relation, columnIds, retypes, position, replaces, heirs, collation);
     }
 
     public Upstream with(Heirs others) {
-        return new Upstream(relation, columnIds, retypes, copiedAt, replaces, others);
+        return new Upstream(relation, columnIds, retypes, copiedAt, replaces, others, collation);
     }
 }

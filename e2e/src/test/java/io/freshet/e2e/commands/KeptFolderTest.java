@@ -2,10 +2,8 @@ package io.freshet.e2e.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.cli.cluster.Layout;
 import io.freshet.e2e.Program;
 import io.freshet.e2e.TestCluster;
-import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.testkit.PostgresPrograms;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -40,11 +38,7 @@ class KeptFolderTest {
         Program.run(List.of("tar", "-xzf", ARCHIVE.toString(), "-C", folder.toString()))
                 .succeeded();
         cluster = folder.resolve("cluster");
-        Path file = cluster.resolve(ClusterConfig.FILE_NAME);
-        ClusterConfig kept = ClusterConfig.load(file);
-        Layout moved = TestCluster.onFreePorts(Layout.of(kept));
-        kept.withNodes(moved.nodes()).save(file);
-        port = moved.port();
+        port = TestCluster.moveToFreePorts(cluster);
     }
 
     @AfterEach

@@ -100,6 +100,26 @@ class PostgresHarmTest {
     }
 
     @Test
+    void aByteThatIsNoCharacterOfACodePageFailsOnlyItsReadersUntilItIsMended() {
+        String insert = "INSERT INTO t VALUES ('€%1$d', convert_from('\\x81', 'WIN1252'), 1), ('ÿ%1$d', 'thé', 1)";
+        Following.shared(2).createDatabase("windows", "TEMPLATE template0 ENCODING 'WIN1252'");
+        try (Following source = new Following("windows", Following.shared(2))) {
+            source.write("CREATE TABLE t (id text PRIMARY KEY, \"é\" text, n int)", insert.formatted(1));
+            run(source.servers.createSource("windows"));
+            source.createView("windows_all", ALL);
+            source.createView("windows_ids", "SELECT id FROM $.t");
+            source.assertSame("windows_ids", "SELECT id FROM t");
+            source.write(insert.formatted(2));
+            source.assertSame("windows_ids", "SELECT id FROM t");
+            assertThatThrownBy(() -> source.read("TABLE windows_all"))
+                    .hasMessageContainingAll("22021", "Update or delete");
+            source.write("UPDATE t SET \"é\" = 'œuf' WHERE id LIKE '€%'");
+            source.assertSame("windows_all", ALL);
+            assertThat(source.copies()).isEmpty();
+        }
+    }
+
+    @Test
     void onlyFreshetCanTakeTheHoldAndAnImpatientWriterOutlastsIt() throws Exception {
         try (Following source = Following.start(
                         "held",

@@ -110,6 +110,23 @@ class PostgresTypesTest {
     }
 
     @Test
+    void onlyAStatementThatReadsAFollowedDatabaseHasItsDefaultCollation() {
+        String least = "SELECT min(e::text), min(doc #>> '{}') AS word, 'a' < 'B' AS less FROM $.t";
+        try (Following source = Following.inEnglish("textless", Following.shared(0), true)) {
+            source.write(
+                    "CREATE TYPE e AS ENUM ('Z', 'a'); CREATE TABLE t (e e PRIMARY KEY, doc json)",
+                    "CREATE TABLE empty (); ALTER TABLE empty REPLICA IDENTITY FULL",
+                    "INSERT INTO t VALUES ('Z', '\"Z\"'), ('a', '\"a\"')");
+            Following.run(source.servers.createSource("textless"));
+            source.createView("textless_v", least);
+            assertThat(source.read("TABLE textless_v")).containsExactly("a|a|t");
+            source.assertSame("textless_v", least);
+            assertThat(Following.run("SELECT 'a' < 'B'")).containsExactly("f");
+            source.awaitStatus("left_out", "has no column");
+        }
+    }
+
+    @Test
     void labelsAndCollationsChangeUnderViewsThatKeepTheirZone() throws IOException {
         String urgent = "SELECT id, p, at::date AS day FROM $.t WHERE p >= 'medium'";
         String named = "SELECT id FROM $.t WHERE role <> 'ADMIN'";

@@ -1,6 +1,9 @@
 package io.freshet.postgres.decode;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.freshet.postgres.log.Standing;
+import io.freshet.postgres.server.CodePage;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Slot;
 import io.freshet.runtime.disk.Disk;
@@ -52,6 +55,11 @@ public final class ChangeStream implements AutoCloseable {
         this.outbox = job.outbox();
         this.log = job.log();
         session.execute(SENDER_TIMEOUT);
+        // The driver writes the command in UTF-8, so the server must convert one that is not all ASCII.
+        CodePage codePage = US_ASCII.newEncoder().canEncode(publication) ? CodePage.of(session.encoding()) : null;
+        if (codePage != null) {
+            session.execute("SET client_encoding = 'SQL_ASCII'");
+        }
         session.setTimeout(SILENCE);
         this.copy = session.copies()
                 .copyDual(
@@ -64,7 +72,7 @@ public final class ChangeStream implements AutoCloseable {
                 .daemon()
                 .name(Thread.currentThread().getName() + "-decode")
                 .start(() -> {
-                    try (Decoder decoder = new Decoder(job, disk, this::awaitRoom)) {
+                    try (Decoder decoder = new Decoder(job, disk, this::awaitRoom, codePage)) {
                         read(decoder);
                     } catch (SQLException | InterruptedException | RuntimeException e) {
                         failure = e;

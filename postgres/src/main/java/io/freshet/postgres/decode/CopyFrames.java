@@ -1,6 +1,7 @@
 package io.freshet.postgres.decode;
 
 import io.freshet.core.SqlState;
+import io.freshet.postgres.server.CodePage;
 import io.freshet.postgres.server.Session;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.io.ByteArrayOutputStream;
@@ -24,6 +25,7 @@ final class CopyFrames {
 
     private final PGStream wire;
     private final CopyOut copy;
+    private final @Nullable CodePage codePage;
     /** Of the message that is being shortened. */
     private int left;
 
@@ -34,11 +36,13 @@ final class CopyFrames {
     CopyFrames(Session session, CopyOut copy) throws SQLException {
         this.wire = session.wire();
         this.copy = copy;
+        this.codePage = CodePage.of(session.encoding());
     }
 
     /** The next line of COPY's text format, or null after the last. */
     byte @Nullable [] nextLine() throws SQLException {
-        return next(this::shortenLine);
+        byte[] line = next(this::shortenLine);
+        return line == null || codePage == null ? line : codePage.toUtf8(line, 0, line.length);
     }
 
     /**

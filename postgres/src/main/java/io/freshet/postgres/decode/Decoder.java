@@ -4,10 +4,12 @@ import io.freshet.core.Check;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.postgres.log.Mark;
 import io.freshet.postgres.log.Standing;
+import io.freshet.postgres.server.CodePage;
 import io.freshet.runtime.disk.Disk;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,7 @@ final class Decoder implements AutoCloseable, Senders.Findings {
     private final Outbox outbox;
     private final Spools spools;
     private final Room room;
+    private final @Nullable CodePage codePage;
     private final Supplier<Standing> log;
     private final RowBuilder edits = new RowBuilder();
     private final Fields oldFields = new Fields();
@@ -43,11 +46,12 @@ final class Decoder implements AutoCloseable, Senders.Findings {
     /** The most that the rows can come to which the log will add to these edits. */
     private long oldRowBytes;
 
-    Decoder(ChangeStream.Job job, Disk disk, Room room) {
+    Decoder(ChangeStream.Job job, Disk disk, Room room, @Nullable CodePage codePage) {
+        this.codePage = codePage;
         this.log = job.log();
         this.outbox = job.outbox();
         this.overlap = job.overlap();
-        this.senders = new Senders(outbox, this);
+        this.senders = new Senders(outbox, this, codePage == null ? StandardCharsets.UTF_8 : codePage.charset());
         this.spools = new Spools(disk);
         this.room = room;
     }
@@ -176,10 +180,10 @@ final class Decoder implements AutoCloseable, Senders.Findings {
         if (sender == null) {
             return;
         }
-        Fields old = message.get() == 'N' ? null : oldFields.readTuple(message);
+        Fields old = message.get() == 'N' ? null : oldFields.readTuple(message, codePage);
         if (type != 'D') {
             message.position(message.position() + (old == null ? 0 : 1));
-            newFields.readTuple(message);
+            newFields.readTuple(message, codePage);
         }
         if (!encode(type, old, sender.encoder(), edits)
                 && !doubted.contains(sender.table().id())) {

@@ -1,7 +1,10 @@
 package io.freshet.postgres.decode;
 
+import io.freshet.postgres.server.CodePage;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** The fields of one row as the server sent them. It is reused, and its bytes are the caller's. */
 final class Fields {
@@ -17,7 +20,7 @@ final class Fields {
 
     /** Reads a tuple of the replication protocol. */
     @SuppressWarnings("ByteBufferBackingArray") // Messages are wrapped arrays.
-    Fields readTuple(ByteBuffer message) {
+    Fields readTuple(ByteBuffer message, @Nullable CodePage codePage) {
         start(message.array());
         for (int count = message.getShort(); count > 0; count--) {
             int length = switch (message.get()) {
@@ -28,6 +31,9 @@ final class Fields {
             };
             add(message.position(), length);
             message.position(message.position() + Math.max(length, 0));
+        }
+        if (codePage != null) {
+            convert(codePage);
         }
         return this;
     }
@@ -73,6 +79,18 @@ final class Fields {
     /** The field's length, or {@link #NULL}, {@link #UNCHANGED} or {@link #TOO_LONG}. */
     int length(int field) {
         return lengths.getInt(field);
+    }
+
+    private void convert(CodePage codePage) {
+        ByteArrayOutputStream converted = new ByteArrayOutputStream();
+        for (int field = 0; field < count(); field++) {
+            int from = offsets.set(field, converted.size());
+            if (length(field) > 0) {
+                converted.writeBytes(codePage.toUtf8(data, from, length(field)));
+                lengths.set(field, converted.size() - offset(field));
+            }
+        }
+        data = converted.toByteArray();
     }
 
     private void start(byte[] bytes) {

@@ -1,7 +1,5 @@
 package io.freshet.postgres.decode;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.freshet.core.Check;
 import io.freshet.postgres.server.Layout;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -11,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
+import java.nio.charset.Charset;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +42,7 @@ final class Senders {
 
     private final Outbox outbox;
     private final Findings findings;
+    private final Charset charset;
     private final Long2ObjectMap<Relation> relations = new Long2ObjectOpenHashMap<>();
     // These follow from the description.
     private final Long2ObjectMap<Followed> tables = new Long2ObjectOpenHashMap<>();
@@ -52,7 +52,8 @@ final class Senders {
     /** The partitioned table whose partition the next message must describe, or 0. */
     private long awaitingPartition;
 
-    Senders(Outbox outbox, Findings findings) {
+    Senders(Outbox outbox, Findings findings, Charset charset) {
+        this.charset = charset;
         this.outbox = outbox;
         this.findings = findings;
     }
@@ -170,7 +171,7 @@ final class Senders {
                         .containsAll(table.published().key());
     }
 
-    private static Relation read(ByteBuffer message) {
+    private Relation read(ByteBuffer message) {
         long oid = Integer.toUnsignedLong(message.getInt());
         text(message);
         text(message);
@@ -187,13 +188,13 @@ final class Senders {
         return relation;
     }
 
-    private static String text(ByteBuffer message) {
+    private String text(ByteBuffer message) {
         int end = message.position();
         while (message.get(end) != 0) {
             end++;
         }
         byte[] bytes = new byte[end - message.position()];
         message.get(bytes).get();
-        return new String(bytes, UTF_8);
+        return new String(bytes, charset);
     }
 }

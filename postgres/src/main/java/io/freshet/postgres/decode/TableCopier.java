@@ -1,6 +1,7 @@
 package io.freshet.postgres.decode;
 
 import io.freshet.core.row.RowBuilder;
+import io.freshet.postgres.server.CodePage;
 import io.freshet.postgres.server.Layout;
 import io.freshet.postgres.server.Session;
 import java.sql.SQLException;
@@ -110,11 +111,12 @@ public final class TableCopier {
         List<String> names = range.table().columnNames();
         Layout.Table published = range.table().published();
         CopyOut lines = session.copies()
-                .copyOut("COPY (SELECT %s FROM %s WHERE %s) TO STDOUT"
+                .copyOut("COPY (SELECT %s FROM %s WHERE %s) TO STDOUT%s"
                         .formatted(
                                 names.stream().map(Session::identifier).collect(Collectors.joining(", ")),
                                 published.from(),
-                                range.condition()));
+                                range.condition(),
+                                CodePage.of(session.encoding()) == null ? "" : " (ENCODING 'SQL_ASCII')"));
         EditEncoder encoder = new EditEncoder(range.table().table(), names);
         RowBuilder edits = new RowBuilder();
         long gathered = 0;

@@ -164,7 +164,8 @@ public final class Schema {
                 retypes,
                 before.copiedAt(),
                 before.upstream() != null && before.upstream().replaces(),
-                before.heirs());
+                before.heirs(),
+                table.collation());
         TableDef altered = new TableDef(
                 before.id(), before.source(), name, columns, before.primaryKey(), backfill, next.dropped(), upstream);
         boolean inOrder = altered.visibleColumns()
@@ -190,7 +191,8 @@ public final class Schema {
                         0,
                         Upstream.COPYING,
                         before != null && wasEverWhole(before),
-                        Upstream.Heirs.NONE));
+                        Upstream.Heirs.NONE,
+                        table.collation()));
     }
 
     private static boolean wasEverWhole(TableDef table) {

@@ -96,8 +96,12 @@ final class Description {
             }
         }
         leaves.stream().filter(Node::logged).forEach(this::warnOfRefusedWrites);
+        if (followed.isEmpty()) {
+            omissions.add("table " + row.sqlName() + " has no column that is published");
+            return Optional.empty();
+        }
         List<String> key = keyOf(row, leaves, followed);
-        List<String> objections = objectionsTo(row, leaves, key, followed);
+        List<String> objections = objectionsTo(row, leaves, key);
         problems.addAll(objections);
         return !objections.isEmpty()
                 ? Optional.empty()
@@ -115,7 +119,8 @@ final class Description {
                         senders,
                         families.heirsOf(table).stream()
                                 .map(heir -> new Layout.Heir(heir.oid(), heir.name()))
-                                .toList()));
+                                .toList(),
+                        types.defaultCollation()));
     }
 
     private Layout.Leaf leafOf(Node leaf) {
@@ -174,8 +179,7 @@ final class Description {
         return usable ? table.key() : List.of();
     }
 
-    private List<String> objectionsTo(
-            TableRow table, List<Node> leaves, List<String> key, List<Layout.Column> followed) {
+    private List<String> objectionsTo(TableRow table, List<Node> leaves, List<String> key) {
         String what = "table " + table.sqlName();
         List<String> found = new ArrayList<>();
         if (!table.schemaUsable()) {
@@ -189,9 +193,7 @@ final class Description {
             found.add(what + " has row-level security, which decoding ignores: run ALTER ROLE " + header.user()
                     + " BYPASSRLS");
         }
-        if (followed.isEmpty()) {
-            found.add(what + " has no column that is published");
-        }
+
         for (Node leaf : leaves) {
             TableRow row = rowOf(leaf);
             if (leaf.kind().equals("f") || !leaf.logged()) {

@@ -1,5 +1,6 @@
 package io.freshet.postgres.server;
 
+import io.freshet.expr.Collation;
 import io.freshet.expr.SqlType;
 import java.util.List;
 import java.util.Optional;
@@ -22,6 +23,7 @@ public record Layout(String stamp, List<Table> tables) {
      * @param key empty if its rows are known only by all their values
      * @param leaves its partitions, or else itself
      * @param senders the relations under whose names its changes come
+     * @param collation its database's default, or null for C
      */
     public record Table(
             long oid,
@@ -35,7 +37,8 @@ public record Layout(String stamp, List<Table> tables) {
             List<String> key,
             List<Leaf> leaves,
             List<Sender> senders,
-            List<Heir> heirs) {
+            List<Heir> heirs,
+            @Nullable Collation collation) {
         public String sqlName() {
             return Session.identifier(schema) + "." + Session.identifier(name);
         }

@@ -106,6 +106,11 @@ public final class Session implements AutoCloseable {
         return one("SELECT " + STARTED_AT, row -> row.getLong(1));
     }
 
+    /** The database's. */
+    public String encoding() throws SQLException {
+        return String.valueOf(connection.unwrap(PGConnection.class).getParameterStatus("server_encoding"));
+    }
+
     public CopyManager copies() throws SQLException {
         return connection.unwrap(PGConnection.class).getCopyAPI();
     }
@@ -126,7 +131,7 @@ public final class Session implements AutoCloseable {
      * row that is not UTF-8, and with that all that comes after it.
      */
     void acceptAnyBytes() throws SQLException {
-        if ("SQL_ASCII".equals(connection.unwrap(PGConnection.class).getParameterStatus("server_encoding"))) {
+        if (encoding().equals("SQL_ASCII")) {
             execute("SET client_encoding = 'SQL_ASCII'");
             try {
                 wire().setEncoding(Encoding.getJVMEncoding("UTF-8"));

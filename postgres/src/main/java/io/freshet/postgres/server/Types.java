@@ -59,6 +59,12 @@ final class Types {
         return type.isCollatable() ? type.with(collations.ofColumn(collation)) : type;
     }
 
+    /** The database's, or null for C. */
+    @Nullable
+    Collation defaultCollation() throws SQLException {
+        return collations.ofDatabase().equals(Collation.C) ? null : collations.ofDatabase();
+    }
+
     private SqlType typeOf(long oid, int modifier, int dimensions) throws SQLException {
         // The OIDs that Freshet gives to an extension's type may be any other type's here.
         SqlType same = SqlType.ofOid((int) oid)
@@ -102,10 +108,8 @@ final class Types {
             return currency.equals(TypeDetail.Currency.C) ? type : type.withDetail(currency);
         }
         if (type.kind() == TypeKind.CITEXT || type.kind() == TypeKind.JSONB) {
-            Collation ofDatabase = collations.ofDatabase();
-            return ofDatabase.equals(Collation.C)
-                    ? type
-                    : type.withDetail(new TypeDetail.DatabaseCollation(ofDatabase));
+            Collation ofDatabase = defaultCollation();
+            return ofDatabase == null ? type : type.withDetail(new TypeDetail.DatabaseCollation(ofDatabase));
         }
         return type;
     }

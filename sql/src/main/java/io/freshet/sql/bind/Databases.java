@@ -44,28 +44,22 @@ final class Databases {
     Conventions conventions(@Nullable String zone) {
         return new Conventions(
                 zone,
-                shared(Databases::defaultCollation),
-                shared(type -> type.detail() instanceof TypeDetail.Currency currency ? currency : null),
+                shared(source -> catalog.tablesOf(source).stream()
+                        .flatMap(table -> Stream.ofNullable(table.upstream()))
+                        .flatMap(upstream -> Stream.ofNullable(upstream.collation()))),
+                shared(source -> typesOf(source)
+                        .map(SqlType::detail)
+                        .filter(TypeDetail.Currency.class::isInstance)
+                        .map(TypeDetail.Currency.class::cast)),
                 writtenFor);
     }
 
-    private <T> @Nullable T shared(Function<SqlType, @Nullable T> trait) {
+    private <T> @Nullable T shared(Function<String, Stream<T>> trait) {
         List<Optional<T>> found = read.stream()
-                .map(source -> typesOf(source)
-                        .flatMap(type -> Stream.ofNullable(trait.apply(type)))
-                        .findFirst())
+                .map(source -> trait.apply(source).findFirst())
                 .distinct()
                 .toList();
         return found.size() == 1 ? found.getFirst().orElse(null) : null;
-    }
-
-    private static @Nullable Collation defaultCollation(SqlType type) {
-        if (type.detail() instanceof TypeDetail.DatabaseCollation(Collation collation)) {
-            return collation;
-        }
-        return type.collated() != null && type.collated().strength() == Collated.Strength.DEFAULT
-                ? type.collation()
-                : null;
     }
 
     /** A type that is built in, or an enum by its name, under its own schema or its source's. */
