@@ -1,5 +1,6 @@
 package io.freshet.consensus;
 
+import io.freshet.core.codec.Tag;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.NodeStatus;
@@ -17,8 +18,10 @@ final class ListNode implements Node, StateMachine<Integer> {
 
     sealed interface Request {}
 
+    @Tag(1)
     record Add(long number, int padding) implements Request {}
 
+    @Tag(2)
     record Measure() implements Request {}
 
     record Size(int size) {}

@@ -47,16 +47,12 @@ final class ChoiceShape implements Shape {
     }
 
     private void add(String name, AnnotatedElement declared, Object key, @Nullable Shape body) {
-        Tag tag = declared.getAnnotation(Tag.class);
-        long hashed = (tag == null || tag.formerly().isEmpty() ? name : tag.formerly()).hashCode() & HASH_MASK;
-        Case added = new Case(tag == null ? hashed : tag.value(), key, body);
+        Tag tag = Check.notNull(declared.getAnnotation(Tag.class), "the @Tag of " + name);
+        long hashed = (tag.formerly().isEmpty() ? name : tag.formerly()).hashCode() & HASH_MASK;
+        Case added = new Case(tag.value(), key, body);
         if (byKey.put(key, added) == null) {
             Check.that(byTag.put(added.tag, added) == null, "two cases of %s share the tag of %s", type, name);
-            Check.that(
-                    tag == null || byTag.put(hashed, added) == null,
-                    "two cases of %s share the hash of %s",
-                    type,
-                    name);
+            Check.that(byTag.put(hashed, added) == null, "two cases of %s share the hash of %s", type, name);
         }
     }
 
