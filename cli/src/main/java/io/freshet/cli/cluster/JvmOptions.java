@@ -11,22 +11,14 @@ import java.util.List;
 
 /** The JVM options of nodes that share one machine. {@code journal/launcher.md} has the measurements behind them. */
 final class JvmOptions {
-    private static final long MIN_HEAP_MB = 128;
     /** A row of the largest size is copied about 25 times on its way through a node. This is idle otherwise. */
     private static final long REQUEST_ROOM_MB = 512;
 
-    /** What a JVM takes outside its heap, for code, threads and buffers. */
-    private static final long JVM_MB = 64;
 
-    /** The cache of what is on disk is outside the heap too, and an eighth of it. */
-    private static final double HEAP_WITH_CACHE = 1.125;
 
-    /** Above this, references take twice the room. */
-    private static final long MAX_HEAP_MB = 31_000;
 
-    private static final long MIN_HEAP_FOR_CONCURRENT_MB = 200;
+    private static final long MIN_HEAP_FOR_CONCURRENT_MB = 150;
     private static final long MIN_HEAP_FOR_ZGC_MB = 1000;
-    private static final double ALL_WORKERS_SHARE = 50;
     /** Most workers of a crowd use a fraction of this, but the few that gather a run's first fill need it. */
     private static final long CROWDED_HEAP_MB = 640;
 
@@ -36,26 +28,24 @@ final class JvmOptions {
     private static final List<String> SERIAL_COLLECTOR = List.of("-XX:+UseSerialGC", "-Xms48m", "-Xmn24m");
     private static final List<String> FIRST_COMPILER = List.of("-XX:TieredStopAtLevel=1", "-XX:CICompilerCount=1");
 
-    private static final int WORKERS_FOR_A_FAIR_SHARE = 12;
 
-    /** A few nodes may all fill their heaps at once, where two dozen never do. */
-    private static final double HEAPS_PART_OF_MEMORY = 0.8;
 
     private JvmOptions() {}
 
     /** The settings {@code java_options} and {@code java_options.ROLE} come last, so they override the rest. */
     static List<String> of(NodeSpec node, ClusterConfig config, Machine whole) {
         boolean crowded = isCrowded(node, config, whole);
-        long heapMb = Math.max(heapMb(node, config, whole), crowded ? CROWDED_HEAP_MB : 0);
+        long heapMb = Math.max(MemoryPlan.heapMb(node, config, whole), crowded ? CROWDED_HEAP_MB : 0);
         Machine machine = config.runsInOneFolder()
                 ? whole
-                : whole.asRoomyAsFor(neighbours(node, config).size());
+                : whole.asRoomyAsFor(MemoryPlan.neighbours(node, config).size());
         List<String> options = new ArrayList<>(List.of(
                 "-Xmx" + (heapMb + REQUEST_ROOM_MB) + "m",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:+UnlockDiagnosticVMOptions",
                 "-XX:-ReduceAllocationMerges", // It miscompiles: see journal/gateway.md.
                 "-XX:+PerfDisableSharedMem", // Writes to a mapped file stall the collector while the disk is busy.
+                "-XX:TrimNativeHeapInterval=5000", // The compilers and RocksDB free much that malloc would keep.
                 "-Dio.netty.jfr.enabled=false",
                 "-Dio.netty.leakDetection.level=disabled",
                 "--enable-native-access=ALL-UNNAMED",
@@ -78,24 +68,10 @@ final class JvmOptions {
         }
         // A heap that the operator has sized is planned for whole.
         if (options.stream().filter(option -> option.startsWith("-Xmx")).count() == 1) {
+            options.addFirst("-XX:SoftMaxHeapSize=" + heapMb + "m"); // Or ZGC fills the room that is kept for requests.
             options.addFirst("-D" + Heap.PROPERTY + "=" + heapMb);
         }
         return options;
-    }
-
-    /** The planned heaps add up to the machine's memory, less what the nodes take beside them. Each heap grows only as far as its node needs. */
-    static long heapMb(NodeSpec node, ClusterConfig config, Machine machine) {
-        List<NodeSpec> neighbours = neighbours(node, config);
-        // Where a machine has only some of the nodes, its few workers can't be given half of it.
-        int workers = config.runsInOneFolder() ? config.names(Role.WORKER).size() : WORKERS_FOR_A_FAIR_SHARE;
-        double memoryMb = config.runsInOneFolder()
-                ? (machine.memoryMb() - JVM_MB * neighbours.size()) / HEAP_WITH_CACHE
-                : machine.memoryMb() * HEAPS_PART_OF_MEMORY;
-        double all = neighbours.stream()
-                .mapToDouble(each -> share(each.role(), workers, config))
-                .sum();
-        return Math.clamp(
-                (long) (memoryMb * Math.min(1, share(node.role(), workers, config) / all)), MIN_HEAP_MB, MAX_HEAP_MB);
     }
 
     /** Workers that outnumber their machine's cores get no threads that collect or optimise in the background. */
@@ -105,22 +81,6 @@ final class JvmOptions {
                                 .filter(each -> each.role() == Role.WORKER && each.distanceTo(node) == 0)
                                 .count()
                         > machine.cores();
-    }
-
-    private static List<NodeSpec> neighbours(NodeSpec node, ClusterConfig config) {
-        return config.nodes().stream()
-                .filter(other -> other.machine().equals(node.machine()))
-                .toList();
-    }
-
-    private static double share(Role role, int workers, ClusterConfig config) {
-        return switch (role) {
-            case SOURCE, REPLICA, STORE -> 3;
-            case GATEWAY -> 5;
-            case CAPTURE -> config.sources().isEmpty() ? 15 : 2;
-            case WORKER -> ALL_WORKERS_SHARE / workers;
-            case CONTROLLER, TOOL -> 1;
-        };
     }
 
     /** The launcher's archive, if it made one. Moving it in memory would give each node a private copy. */

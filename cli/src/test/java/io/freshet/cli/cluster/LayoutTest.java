@@ -49,7 +49,7 @@ class LayoutTest {
             ClusterConfig config =
                     ClusterConfig.of(Layout.suiting(machine, null, null, null).nodes());
             long total = config.nodes().stream()
-                    .mapToLong(node -> JvmOptions.heapMb(node, config, machine))
+                    .mapToLong(node -> MemoryPlan.heapMb(node, config, machine))
                     .sum();
             assertThat(total).isLessThan(machine.memoryMb() * 105 / 100);
         }
