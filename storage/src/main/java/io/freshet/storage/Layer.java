@@ -35,18 +35,26 @@ record Layer(RowMapView rows, RowMapView removed) {
         return Math.min(rows.pageEnd(place), removed.pageEnd(place));
     }
 
-    /** Pages are in order already, so only the entries of each need sorting. */
-    void writeTo(DiskMap.Writer writer) {
+    /**
+     * Pages are in order already, so only the entries of each need sorting.
+     *
+     * @return the highest {@linkplain Spilled#rankOf rank} of the keys
+     */
+    long writeTo(DiskMap.Writer writer) {
+        long ceiling = Long.MIN_VALUE;
         List<Change> page = new ArrayList<>();
         for (long from = 0; from < RowMapView.END; ) {
             long to = pageEnd(from);
             rows.scan(from, to, (key, value) -> page.add(new Change(key.place(), key, value)));
             removed.scan(from, to, (key, _) -> page.add(new Change(key.place(), key, null)));
             Collections.sort(page);
-            page.forEach(change -> writer.write(
-                    Spilled.keyOnDisk(change.place, change.key), change.value == null ? null : change.value.toBytes()));
+            for (Change change : page) {
+                ceiling = Math.max(ceiling, Spilled.rankOf(change.key));
+                writer.write(Spilled.keyOnDisk(change.place, change.key), change.value == null ? null : change.value.toBytes());
+            }
             page.clear();
             from = to;
         }
+        return ceiling;
     }
 }

@@ -84,6 +84,16 @@ public final class MapImage implements RowMapView {
         return spilled == null || floor > 0 ? null : spilled.files().map;
     }
 
+    /** What a checkpoint says of {@link #onDisk}, which has this place among its maps. */
+    MapPiece.OnDisk describeOnDisk(int index) {
+        return new MapPiece.OnDisk(index, size, byteSize, spilled == null ? null : spilled.ceiling());
+    }
+
+    /** The newest layer's rows. */
+    RowMapView newest() {
+        return layers.getFirst().rows();
+    }
+
     /** Visits a page of what is in memory, and returns where the next starts. */
     long scanChanges(long from, ChangeVisitor visitor) {
         long to = pageEndInMemory(from);

@@ -1,5 +1,6 @@
 package io.freshet.storage;
 
+import org.jspecify.annotations.Nullable;
 import io.freshet.core.codec.Tag;
 
 /** Part of a map in a checkpoint: all its entries, or else a map on disk and then the changes to that. */
@@ -12,19 +13,24 @@ public sealed interface MapPiece {
      * The map lies on one of the checkpoint's maps on disk.
      *
      * @param size with the changes that follow, like {@code byteSize}
+     * @param ceiling the highest rank of a key on disk, if it is known
      */
     @Tag(2)
-    record OnDisk(int index, long size, long byteSize) implements MapPiece {}
+    record OnDisk(int index, long size, long byteSize, @Nullable Long ceiling) implements MapPiece {}
 
     /** Like {@link Entries}, with NULL for the value of a key that is removed. The disk may have some of them already. */
     @Tag(3)
     record Changes(byte[] packed) implements MapPiece {}
 
+    /** Comes first, with about how much follows, so that the map's pages need never be split. */
+    @Tag(4)
+    record Expected(long entries, long bytes) implements MapPiece {}
+
     default int packedBytes() {
         return switch (this) {
             case Entries(byte[] packed) -> packed.length;
             case Changes(byte[] packed) -> packed.length;
-            case OnDisk _ -> 0;
+            case OnDisk _, Expected _ -> 0;
         };
     }
 }

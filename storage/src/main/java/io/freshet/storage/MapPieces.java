@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 public final class MapPieces {
     public static final int PIECE_BYTES = 256 << 10;
 
+    /** What a page spends on the lengths of a short key and value. */
+    private static final int LENGTH_BYTES = 2;
+
     private final MapImage image;
     private final boolean onlyChanges;
     private final Deque<MapPiece> ready = new ArrayDeque<>(1);
@@ -23,6 +26,10 @@ public final class MapPieces {
     private MapPieces(MapImage image, boolean onlyChanges) {
         this.image = image;
         this.onlyChanges = onlyChanges;
+        RowMapView rows = onlyChanges ? image.newest() : image;
+        if (rows.byteSize() > PIECE_BYTES) {
+            ready.add(new MapPiece.Expected(rows.size(), rows.byteSize() + rows.size() * LENGTH_BYTES));
+        }
     }
 
     /** Pieces that hold every entry, for a node that has none of this one's files. */
@@ -35,7 +42,7 @@ public final class MapPieces {
         DiskMap spilled = image.onDisk();
         MapPieces pieces = new MapPieces(image, spilled != null);
         if (spilled != null) {
-            pieces.ready.add(new MapPiece.OnDisk(onDisk.size(), image.size(), image.byteSize()));
+            pieces.ready.add(image.describeOnDisk(onDisk.size()));
             onDisk.add(spilled);
         }
         return pieces;

@@ -1,5 +1,6 @@
 package io.freshet.storage;
 
+import io.freshet.core.row.RowFormat;
 import io.freshet.core.storage.DiskMap;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.Slice;
@@ -28,6 +29,9 @@ final class Spilled {
     private final Files files;
     private final DiskMap.Snapshot entries;
 
+    /** No key on disk has a higher rank. New keys mostly do, so looking for a duplicate of one reads nothing. */
+    private final long ceiling;
+
     /** How many places hold a page's worth of entries. */
     private final long pageWidth;
 
@@ -35,9 +39,10 @@ final class Spilled {
     private final @Nullable Read[] recent = new Read[RECENT_READS];
 
     /** The files as they are now, which hold about so many entries and bytes. */
-    Spilled(Files files, long size, long byteSize) {
+    Spilled(Files files, long size, long byteSize, long ceiling) {
         long pages = Math.max(size / PAGE_ENTRIES, Math.min(2 * size, byteSize / PAGE_BYTES));
         this.files = files;
+        this.ceiling = ceiling;
         this.entries = files.map.snapshot();
         this.pageWidth = Math.max(1, RowMapView.END / Long.highestOneBit(2 * pages + 1));
     }
@@ -47,6 +52,26 @@ final class Spilled {
                 .putInt((int) place)
                 .put(key.data(), key.offset(), key.length())
                 .array();
+    }
+
+    /** A number that rises with a key's first value, as serial numbers, times and time-ordered UUIDs do. */
+    static long rankOf(Slice key) {
+        byte[] data = key.data();
+        int end = key.offset() + key.length();
+        if (!key.isEmpty()
+                && RowFormat.tag(data, key.offset()) == RowFormat.WORD
+                && RowFormat.skip(data, key.offset()) <= end) {
+            return RowFormat.word(data, key.offset());
+        }
+        long firstBytes = 0;
+        for (int at = key.offset(); at < key.offset() + Long.BYTES; at++) {
+            firstBytes = firstBytes << Byte.SIZE | (at < end ? data[at] & 0xFF : 0);
+        }
+        return firstBytes >>> 1;
+    }
+
+    long ceiling() {
+        return ceiling;
     }
 
     Files files() {
@@ -59,6 +84,9 @@ final class Spilled {
 
     @Nullable
     Slice get(Slice key) {
+        if (rankOf(key) > ceiling) {
+            return null;
+        }
         long place = key.place();
         int slot = (int) place & (RECENT_READS - 1);
         Read last = recent[slot];

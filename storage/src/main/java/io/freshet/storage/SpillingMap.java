@@ -1,5 +1,6 @@
 package io.freshet.storage;
 
+import java.util.Objects;
 import io.freshet.core.Check;
 import io.freshet.core.storage.DiskMap;
 import io.freshet.core.storage.RowMap;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * A map that a {@link Storage} may move to disk. Until then it is a plain map on the heap, at no further cost. From then
  * on the heap has only the changes since its last spill.
  */
-public final class SpillingMap implements RowMap {
+public final class SpillingMap implements RowMap, Spillable {
     private static final RowMapView NO_ROWS = RowMap.inMemory().image();
 
     private RowMap rows;
@@ -163,17 +164,18 @@ public final class SpillingMap implements RowMap {
     public void load(MapPiece piece, List<DiskMap> onDisk) {
         switch (piece) {
             case MapPiece.Entries(byte[] packed) -> MapPieces.unpack(packed, (key, value) -> replace(key, null, value));
-            case MapPiece.OnDisk(int index, long size, long byteSize) ->
+            case MapPiece.OnDisk(int index, long size, long byteSize, Long ceiling) ->
                 layOn(
                         new Lower(size, byteSize),
                         List.of(),
-                        new Spilled(new Spilled.Files(onDisk.get(index)), size, byteSize));
+                        new Spilled(new Spilled.Files(onDisk.get(index)), size, byteSize, Objects.requireNonNullElse(ceiling, Long.MAX_VALUE)));
+            case MapPiece.Expected(long entries, long bytes) -> rows = RowMap.inMemory(entries, bytes);
             case MapPiece.Changes(byte[] packed) -> MapPieces.unpack(packed, this::overwrite);
         }
     }
 
-    /** About how much of the heap it takes. */
-    long heapBytes() {
+    @Override
+    public long heapBytes() {
         long bytes = new Layer(rows, lower == null ? NO_ROWS : lower.removed).heapBytes();
         for (Layer layer : lower == null ? List.<Layer>of() : lower.frozen) {
             bytes += layer.heapBytes();
@@ -181,16 +183,13 @@ public final class SpillingMap implements RowMap {
         return bytes;
     }
 
-    @Nullable
-    DiskMap onDisk() {
+    @Override
+    public @Nullable DiskMap onDisk() {
         return lower == null || lower.spilled == null ? null : lower.spilled.files().map;
     }
 
-    /**
-     * Moves what is in memory to disk, off the loop. The map can be used meanwhile. No other spill of this map or of its
-     * forks may be under way.
-     */
-    void spill(Env env, Runnable done) {
+    @Override
+    public void spill(Env env, Runnable done) {
         Lower below = lower == null ? new Lower(size(), byteSize()) : lower;
         List<Layer> frozen = stack(new Layer(rows.image(), below.removed.image()), below.frozen);
         rows = RowMap.inMemory();
@@ -200,14 +199,16 @@ public final class SpillingMap implements RowMap {
         Disk disk = env.disk();
         Spilled.Files present = below.spilled == null ? null : below.spilled.files();
         Spilled.Files own = present == null || present.shared ? null : present;
+        long ceiling = below.spilled == null ? Long.MIN_VALUE : below.spilled.ceiling();
         long size = below.size;
         long byteSize = below.byteSize;
         env.<Spilled>offload(
                 () -> {
                     Spilled.Files target =
                             own != null ? own : new Spilled.Files(present == null ? disk.newMap() : present.map.copy());
-                    frozen.reversed().forEach(layer -> target.map.write(layer::writeTo));
-                    return new Spilled(target, size, byteSize);
+                    long[] highest = {ceiling};
+                    frozen.reversed().forEach(layer -> target.map.write(writer -> highest[0] = Math.max(highest[0], layer.writeTo(writer))));
+                    return new Spilled(target, size, byteSize, highest[0]);
                 },
                 spilled -> {
                     layOn(below, List.of(), spilled);

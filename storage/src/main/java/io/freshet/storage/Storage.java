@@ -34,7 +34,7 @@ public final class Storage {
 
     private final Env env;
     private final LongSupplier limit;
-    private final List<MapOwner> owners = new ArrayList<>();
+    private final List<Spillable.Owner> owners = new ArrayList<>();
     private final List<Runnable> waitingForRoom = new ArrayList<>();
     private final Queue<Runnable> waitingSaves = new ArrayDeque<>();
     private Set<DiskMap> onDisk = Set.of();
@@ -69,6 +69,11 @@ public final class Storage {
 
     /** Looks after this owner's maps until the result is run. */
     public Runnable watch(MapOwner owner) {
+        return watchSpillables(owner);
+    }
+
+    /** Like {@link #watch}, for an owner of more than maps. */
+    public Runnable watchSpillables(Spillable.Owner owner) {
         owners.add(owner);
         return () -> owners.remove(owner);
     }
@@ -138,7 +143,7 @@ public final class Storage {
 
     private void measure() {
         Census census = new Census();
-        owners.forEach(owner -> owner.forEachMap(census));
+        owners.forEach(owner -> owner.forEachSpillable(census));
         limitBytes = limit.getAsLong();
         heapBytes = census.heapBytes;
         unmeasuredBytes = 0;
@@ -169,7 +174,7 @@ public final class Storage {
         }
     }
 
-    private static final class Census implements Consumer<SpillingMap> {
+    private static final class Census implements Consumer<Spillable> {
         final Set<DiskMap> onDisk = new HashSet<>();
         long bytes;
         long heapBytes;
@@ -177,10 +182,10 @@ public final class Storage {
         long biggestBytes;
 
         @Nullable
-        SpillingMap biggest;
+        Spillable biggest;
 
         @Override
-        public void accept(SpillingMap map) {
+        public void accept(Spillable map) {
             bytes += map.byteSize();
             long inMemory = map.heapBytes();
             heapBytes += inMemory;

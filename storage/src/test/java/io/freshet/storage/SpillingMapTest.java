@@ -1,5 +1,6 @@
 package io.freshet.storage;
 
+import io.freshet.core.row.RowBuilder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -87,6 +88,25 @@ class SpillingMapTest {
     }
 
     @Test
+    void serialKeysAreFoundBelowTheHighestOnDiskAfterEverySpillAndRestore() {
+        start(9);
+        SpillingMap map = copies.getFirst().map;
+        for (long key = -2000; key < 70_000; key += 7) {
+            assertThat(map.get(word(key))).isNull();
+            map.put(word(key), word(-key));
+            storage.noteWritten(20);
+            sim.runFor(Duration.ofNanos(20_000));
+        }
+        List<DiskMap> onDisk = new ArrayList<>();
+        SpillingMap restored = loaded(MapPieces.referringTo(onDisk, map.image()), onDisk);
+
+        assertThat(onDisk).hasSize(1);
+        for (long key = -2000; key < 70_000; key += 7) {
+            assertThat(map.get(word(key))).isEqualTo(restored.get(word(key))).isEqualTo(word(-key));
+        }
+    }
+
+    @Test
     void writersWaitWhileTheDiskIsBehind() {
         start(8);
         Random random = new Random(8);
@@ -168,6 +188,10 @@ class SpillingMapTest {
             Slice found = map.get(slice("k" + key));
             assertThat(found == null ? null : text(found)).isEqualTo(model.get("k" + key));
         }
+    }
+
+    private static Slice word(long value) {
+        return Slice.of(new RowBuilder().addWord(value));
     }
 
     private static Slice slice(String text) {

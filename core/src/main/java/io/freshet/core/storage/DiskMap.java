@@ -37,7 +37,7 @@ public interface DiskMap {
     /**
      * One file of a saved map.
      *
-     * @param checksum of its bytes, or 0 for a file that carries checksums of its own
+     * @param checksum which tells it from other files. It may be 0 for a file that carries checksums of its own.
      */
     record SavedFile(String name, long size, long checksum) {}
 

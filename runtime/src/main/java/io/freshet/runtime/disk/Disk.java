@@ -36,6 +36,14 @@ public interface Disk extends Scratch, ScratchFiles {
     @Nullable
     DiskMap openMap(String prefix, List<DiskMap.SavedFile> files);
 
+    /**
+     * Like {@link #openMap}, but big files may be checked afterwards. No read gives damaged entries. Damage that shows later
+     * stops the node, whose next start checks every file first.
+     */
+    default @Nullable DiskMap openMapQuickly(String prefix, List<DiskMap.SavedFile> files) {
+        return openMap(prefix, files);
+    }
+
     /** Gives one of this disk's finished scratch files a path too, without copying or syncing it. */
     void saveFile(ScratchFile file, String path);
 

@@ -10,6 +10,11 @@ public interface DiskFile extends AutoCloseable {
     /** Reads {@code length} bytes at {@code position}, or as many as there are before the file's end. */
     byte[] read(long position, int length);
 
+    /** Like the other {@code read}, into what remains of a buffer. */
+    default void read(long position, ByteBuffer into) {
+        into.put(read(position, into.remaining()));
+    }
+
     /** Writes all that remains of the buffer at {@code position}, which is at most the file's length. */
     void write(long position, ByteBuffer bytes);
 

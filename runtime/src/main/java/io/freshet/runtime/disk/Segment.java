@@ -16,6 +16,10 @@ import java.util.zip.CRC32C;
  */
 final class Segment {
     static final int HEADER_BYTES = 4 + 1 + 4 + 8 + 8;
+
+    /** A file is checked through one small buffer, since fresh memory costs a start more than the reading does. */
+    private static final int INDEXING_BYTES = 2 << 20;
+
     private static final byte PLAIN = 1;
     private static final byte COMPRESSED = 2;
     private static final int FORMAT_AT = 4;
@@ -143,10 +147,22 @@ final class Segment {
             return;
         }
         indexed = true;
-        ByteBuffer in = ByteBuffer.wrap(file.read(0, Math.toIntExact(size)));
-        int at = 0;
-        for (int end; (end = endOfSoundRecord(in, at, lastKey())) >= 0; at = end) {
-            remember(in.getLong(at + KEY_AT), end);
+        ByteBuffer in = ByteBuffer.allocate((int) Math.min(size, INDEXING_BYTES));
+        while (size - start(count) >= HEADER_BYTES) {
+            int start = start(count);
+            file.read(start, in.clear());
+            in.flip();
+            int at = 0;
+            for (int end; (end = endOfSoundRecord(in, at, lastKey())) >= 0; at = end) {
+                remember(in.getLong(at + KEY_AT), start + end);
+            }
+            if (at == 0) {
+                long needed = in.limit() < HEADER_BYTES ? 0 : (long) HEADER_BYTES + in.getInt(LENGTH_AT);
+                if (needed <= in.capacity() || needed > size - start) {
+                    return;
+                }
+                in = ByteBuffer.allocate((int) needed);
+            }
         }
     }
 

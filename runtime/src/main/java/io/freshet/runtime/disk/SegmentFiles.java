@@ -91,6 +91,21 @@ final class SegmentFiles {
         return entries.isEmpty() && afterKey < lastWrittenKey ? new Page.Damaged() : new Page.Entries(entries);
     }
 
+    boolean isSound(long afterKey, long upToKey) {
+        write();
+        if (afterKey < baseKey()) {
+            return false;
+        }
+        long reached = segments.floorKey(afterKey);
+        for (Segment segment : segments.subMap(reached, upToKey).values()) {
+            if (segment.baseKey() != reached) {
+                return false;
+            }
+            reached = segment.lastKey();
+        }
+        return reached >= upToKey;
+    }
+
     void truncateAfter(long key) {
         write();
         while (last().baseKey() > key) {

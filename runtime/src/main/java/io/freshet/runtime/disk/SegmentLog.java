@@ -1,5 +1,6 @@
 package io.freshet.runtime.disk;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.freshet.core.Check;
 import io.freshet.runtime.Env;
 import java.util.ArrayList;
@@ -115,6 +116,13 @@ public final class SegmentLog {
             next.work.add(() -> page.set(files.read(afterKey, maxBytes)));
         }
         wake();
+    }
+
+    /** Says whether the records in this stretch were all there, and sound, when their files were first read. */
+    public void check(long afterKey, long upToKey, Consumer<Boolean> done) {
+        AtomicBoolean sound = new AtomicBoolean();
+        next.callbacks.add(() -> done.accept(sound.get()));
+        submit(() -> sound.set(files.isSound(afterKey, upToKey)));
     }
 
     /** Removes the records after this key, which is the base key or a record's. */

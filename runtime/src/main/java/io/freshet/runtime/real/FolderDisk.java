@@ -1,5 +1,6 @@
 package io.freshet.runtime.real;
 
+import java.util.function.Consumer;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -28,6 +29,11 @@ import org.slf4j.LoggerFactory;
 /** A folder of the machine's file system. */
 final class FolderDisk implements Disk {
     private static final String SCRATCH = "scratch";
+    private static final String SUSPECT = "damage-was-found";
+
+    /** Checking more than this would delay a start noticeably. */
+    private static final long CHECKED_FIRST_BYTES = 128 << 20;
+
 
     // The JDK copies each transfer through a direct buffer of its size, and each thread keeps its largest.
     static final int TRANSFER_BYTES = 256 << 10;
@@ -47,8 +53,13 @@ final class FolderDisk implements Disk {
     private final AtomicLong scratchFiles = new AtomicLong();
 
     FolderDisk(Path root) {
+        this(root, _ -> {});
+    }
+
+    /** A map that can't be read has no other copy here, so {@code onDamage} hears of it, whoever may catch the exception. */
+    FolderDisk(Path root, Consumer<Throwable> onDamage) {
         this.root = root.toAbsolutePath();
-        this.maps = new RocksMaps(this.root.resolve(SCRATCH));
+        this.maps = new RocksMaps(this.root.resolve(SCRATCH), this.root.resolve(SUSPECT), onDamage);
     }
 
     @Override
@@ -127,7 +138,16 @@ final class FolderDisk implements Disk {
 
     @Override
     public @Nullable DiskMap openMap(String prefix, List<DiskMap.SavedFile> files) {
-        return maps.open(files, name -> root.resolve(prefix + name));
+        return openMap(prefix, files, Long.MAX_VALUE);
+    }
+
+    @Override
+    public @Nullable DiskMap openMapQuickly(String prefix, List<DiskMap.SavedFile> files) {
+        return openMap(prefix, files, CHECKED_FIRST_BYTES);
+    }
+
+    @Nullable DiskMap openMap(String prefix, List<DiskMap.SavedFile> files, long checkedFirstBytes) {
+        return maps.open(files, name -> root.resolve(prefix + name), checkedFirstBytes);
     }
 
     @Override
@@ -212,17 +232,22 @@ final class FolderDisk implements Disk {
 
         @Override
         public byte[] read(long position, int length) {
-            return query("read", path, () -> {
-                byte[] bytes = new byte[Math.clamp(channel.size() - position, 0, length)];
-                for (int done = 0; done < bytes.length; ) {
-                    ByteBuffer part = ByteBuffer.wrap(bytes, done, Math.min(bytes.length - done, TRANSFER_BYTES));
-                    int count = channel.read(part, position + done);
+            ByteBuffer bytes = ByteBuffer.allocate(Math.clamp(size() - position, 0, length));
+            read(position, bytes);
+            return bytes.hasRemaining() ? Arrays.copyOf(bytes.array(), bytes.position()) : bytes.array();
+        }
+
+        @Override
+        public void read(long position, ByteBuffer into) {
+            perform("read", path, () -> {
+                for (long at = position; into.hasRemaining(); ) {
+                    int count = channel.read(into.slice(into.position(), Math.min(into.remaining(), TRANSFER_BYTES)), at);
                     if (count < 0) {
-                        return Arrays.copyOf(bytes, done);
+                        return;
                     }
-                    done += count;
+                    into.position(into.position() + count);
+                    at += count;
                 }
-                return bytes;
             });
         }
 

@@ -62,7 +62,7 @@ public final class NodeProcess implements AutoCloseable {
             Function<Env, ? extends Node> program,
             Consumer<Throwable> onFailure)
             throws IOException {
-        FolderDisk disk = new FolderDisk(folder);
+        FolderDisk disk = new FolderDisk(folder, onFailure);
         Host host = new Host(config, config.node(name), disk, onFailure);
         NodeProcess process = new NodeProcess(host, lock(folder));
         NettyEnv door = new NettyEnv(host, "door");

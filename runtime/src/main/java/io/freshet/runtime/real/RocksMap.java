@@ -1,5 +1,6 @@
 package io.freshet.runtime.real;
 
+import java.io.OutputStream;
 import io.freshet.core.storage.DiskMap;
 import io.freshet.runtime.disk.DiskException;
 import java.io.IOException;
@@ -79,6 +80,8 @@ final class RocksMap implements DiskMap {
             database.setSpare(null);
             awaitCompaction();
             if (writeFile(file, changes)) {
+                // The writer drops the file from the page cache. Lookups would bring it back a block at a time, on a loop.
+                Files.copy(file, OutputStream.nullOutputStream());
                 try (IngestExternalFileOptions moving = new IngestExternalFileOptions().setMoveFiles(true)) {
                     database.rocks.ingestExternalFile(List.of(file.toString()), moving);
                 }
@@ -117,6 +120,24 @@ final class RocksMap implements DiskMap {
         } finally {
             Reference.reachabilityFence(this);
         }
+    }
+
+    void verifyInUse() {
+        var _ = read(this, () -> {
+            verify();
+            return this;
+        });
+    }
+
+    private <T extends @Nullable Object> T read(Object holder, RocksMaps.Work<T> work) {
+        return this.<T>hold("read", holder, () -> {
+            try {
+                return work.run();
+            } catch (RocksDBException e) {
+                maps.reportDamage(new DiskException("cannot read " + database.folder + ": " + e.getMessage(), e));
+                throw e;
+            }
+        });
     }
 
     private void awaitCompaction() throws RocksDBException {
@@ -180,7 +201,7 @@ final class RocksMap implements DiskMap {
 
         @Override
         public byte @Nullable [] get(byte[] key) {
-            return RocksMap.this.<byte @Nullable []>hold("read", this, () -> database.rocks.get(lookups, key));
+            return RocksMap.this.<byte @Nullable []>read(this, () -> database.rocks.get(lookups, key));
         }
 
         @Override
@@ -211,7 +232,7 @@ final class RocksMap implements DiskMap {
 
         private void walk(
                 ReadOptions options, Consumer<RocksIterator> start, Consumer<RocksIterator> step, Visitor visitor) {
-            hold("read", this, () -> {
+            read(this, () -> {
                 RocksIterator entries = database.iterator(options);
                 try {
                     start.accept(entries);

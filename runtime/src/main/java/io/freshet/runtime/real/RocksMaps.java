@@ -1,5 +1,8 @@
 package io.freshet.runtime.real;
 
+import org.rocksdb.IndexSearchType;
+import java.util.function.Consumer;
+import java.io.InputStream;
 import io.freshet.core.Hashing;
 import io.freshet.core.Heap;
 import io.freshet.core.storage.DiskMap.SavedFile;
@@ -30,13 +33,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's maps on disk: a RocksDB each, in a scratch folder, sharing one cache and two threads that compact. RocksDB is
+ * A node's maps on disk: a RocksDB each, in a scratch folder, sharing two threads that compact. RocksDB is
  * loaded with the first map, so a node whose state fits in its memory never pays for it.
  */
 final class RocksMaps {
     private static final Logger LOG = LoggerFactory.getLogger(RocksMaps.class);
-    private static final long MIN_CACHE_BYTES = 16 << 20;
-    private static final int HEAP_PER_CACHE_BYTE = 8;
+    private static final int BLOCK_BYTES = 2 << 10;
+
+    /** Each new file has keys from everywhere, so compacting any number of them rewrites all of the next level. */
+    private static final int FILES_PER_COMPACTION = 8;
+
     private static final int BLOOM_BITS_PER_KEY = 10;
 
     private static final int RECLAIM_DELAY_SECONDS = 5;
@@ -44,7 +50,18 @@ final class RocksMaps {
     /** A slow reader or publisher holds a map for longer, and a quiet node might never collect again. */
     private static final List<Integer> LATER_RECLAIM_SECONDS = List.of(45, 900);
 
+    /** The start has the disk to itself for this long. Checking then also brings the files into the page cache. */
+    private static final int CHECK_DELAY_SECONDS = 5;
+
+    /** A table's file ends in its properties, among them ids that no other file has. */
+    private static final int TABLE_TAIL_BYTES = 8 << 10;
+
     private final Path scratch;
+
+    /** This file exists from when damage is found until a map is next saved. */
+    private final Path suspect;
+
+    private final Consumer<Throwable> onDamage;
     private final AtomicLong folders = new AtomicLong();
     private final AtomicLong collections = new AtomicLong();
     private final AtomicBoolean reclaiming = new AtomicBoolean();
@@ -54,7 +71,9 @@ final class RocksMaps {
         T run() throws IOException, RocksDBException;
     }
 
-    RocksMaps(Path scratch) {
+    RocksMaps(Path scratch, Path suspect, Consumer<Throwable> onDamage) {
+        this.suspect = suspect;
+        this.onDamage = onDamage;
         this.scratch = scratch;
     }
 
@@ -94,7 +113,7 @@ final class RocksMaps {
     }
 
     private static void after(int seconds, Runnable action) {
-        CompletableFuture.delayedExecutor(seconds, TimeUnit.SECONDS).execute(action);
+        CompletableFuture.delayedExecutor(seconds, TimeUnit.SECONDS, task -> Thread.ofPlatform().daemon().start(task)).execute(action);
     }
 
     RocksMap create() {
@@ -115,12 +134,14 @@ final class RocksMaps {
                 }
             }
             Files.delete(links);
+            Files.deleteIfExists(suspect);
             return saved;
         });
     }
 
+    /** Files of more than {@code checkedFirstBytes} are checked in the background, unless damage has been found. */
     @Nullable
-    RocksMap open(List<SavedFile> files, Function<String, Path> placeOf) {
+    RocksMap open(List<SavedFile> files, Function<String, Path> placeOf, long checkedFirstBytes) {
         Path folder = nextFolder();
         return RocksMaps.<@Nullable RocksMap>attempt("open", folder, () -> {
             Files.createDirectories(folder);
@@ -132,8 +153,19 @@ final class RocksMaps {
                     return null;
                 }
             }
-            return openVerified(folder);
+            long bytes = files.stream().mapToLong(SavedFile::size).sum();
+            return open(folder, bytes <= checkedFirstBytes || Files.exists(suspect));
         });
+    }
+
+    /** Stops the node, and has its next start check every file. */
+    void reportDamage(DiskException damage) {
+        try {
+            Files.write(suspect, new byte[0]);
+        } catch (IOException e) {
+            damage.addSuppressed(e);
+        }
+        onDamage.accept(damage);
     }
 
     Path nextFolder() {
@@ -161,13 +193,17 @@ final class RocksMaps {
         } catch (NoSuchFileException e) {
             return false;
         }
-        return Files.size(own) == saved.size() && checksumOf(saved.name(), own) == saved.checksum();
+        return Files.size(own) == saved.size() && ((isTable(saved.name()) && saved.checksum() == 0) || checksumOf(saved.name(), own) == saved.checksum());
     }
 
-    private @Nullable RocksMap openVerified(Path folder) throws IOException, RocksDBException {
+    private @Nullable RocksMap open(Path folder, boolean checksFirst) throws IOException, RocksDBException {
         try {
             RocksMap map = new RocksMap(this, folder);
-            map.verify();
+            if (checksFirst) {
+                map.verify();
+            } else {
+                after(CHECK_DELAY_SECONDS, map::verifyInUse);
+            }
             return map;
         } catch (RocksDBException e) {
             if (e.getStatus() == null || e.getStatus().getCode() == Status.Code.IOError) {
@@ -185,22 +221,29 @@ final class RocksMaps {
 
     /** RocksDB takes damage at the end of its manifest for a torn write, and would silently open an earlier state. */
     private static long checksumOf(String name, Path file) throws IOException {
-        return isTable(name) ? 0 : Hashing.hash(Files.readAllBytes(file));
+        try (InputStream in = Files.newInputStream(file)) {
+            in.skipNBytes(isTable(name) ? Math.max(0, Files.size(file) - TABLE_TAIL_BYTES) : 0);
+            return Hashing.hash(in.readAllBytes());
+        }
     }
 
     /**
-     * Changes arrive as whole sorted files, so there is no write buffer and no log to tune. Filters and indexes stay in memory
-     * beside the cache, at about two bytes an entry, which makes looking for a missing key three times cheaper.
+     * Changes arrive as whole sorted files, so there is no write buffer and no log to tune. Filters and indexes stay in memory,
+     * at about two bytes an entry. Blocks are cached by the operating system alone: keys are hashes, so a cache of our own would
+     * seldom be hit, and it makes each miss half as dear again.
      */
     private static Options newOptions() {
-        long cacheBytes = Math.max(MIN_CACHE_BYTES, Heap.BYTES / HEAP_PER_CACHE_BYTE);
         BlockBasedTableConfig tables = new BlockBasedTableConfig()
-                .setBlockCache(new LRUCache(cacheBytes, 2))
+                .setNoBlockCache(true)
+                .setBlockSize(BLOCK_BYTES)
+                .setIndexSearchType(IndexSearchType.kInterpolation)
                 .setFilterPolicy(new BloomFilter(BLOOM_BITS_PER_KEY));
         Options options = new Options()
                 .setCreateIfMissing(true)
                 .setTableFormatConfig(tables)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setLevel0FileNumCompactionTrigger(FILES_PER_COMPACTION)
+                .setMaxBytesForLevelBase(512 << 20)
                 .setMaxBytesForLevelMultiplier(6)
                 .setMaxBackgroundJobs(2)
                 .setMaxFileOpeningThreads(1)

@@ -1,5 +1,7 @@
 package io.freshet.runtime.real;
 
+import io.freshet.runtime.disk.DiskException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.core.storage.DiskMap;
@@ -89,6 +91,25 @@ class RocksMapTest {
         }
         assertThat(refused).isGreaterThan(files.size());
         assertThat(disk.openMap(SAVED, files)).isNotNull();
+    }
+
+    @Test
+    void damageInAMapThatWasOpenedUncheckedStopsTheNodeAndIsFoundByItsNextStart() throws IOException {
+        List<Throwable> reported = new ArrayList<>();
+        FolderDisk disk = new FolderDisk(folder, reported::add);
+        DiskMap map = disk.newMap();
+        write(map, 1, "first");
+        List<DiskMap.SavedFile> files = disk.saveMap(map, SAVED);
+        Path table = folder.resolve(SAVED + files.stream().map(DiskMap.SavedFile::name).filter(name -> name.endsWith(".sst")).findFirst().orElseThrow());
+        byte[] spoiled = Files.readAllBytes(table);
+        spoiled[spoiled.length / 4] ^= 4;
+        Files.delete(table);
+        Files.write(table, spoiled);
+
+        DiskMap.Snapshot unchecked = disk.openMap(SAVED, files, 0).snapshot();
+        assertThatThrownBy(() -> valuesOf(unchecked)).isInstanceOf(DiskException.class);
+        assertThat(reported).singleElement().isInstanceOf(DiskException.class);
+        assertThat(disk.openMap(SAVED, files, 0)).isNull();
     }
 
     @Test

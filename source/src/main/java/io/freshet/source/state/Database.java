@@ -1,5 +1,6 @@
 package io.freshet.source.state;
 
+import java.util.ArrayList;
 import io.freshet.core.Check;
 import io.freshet.core.storage.Slice;
 import io.freshet.source.TransactionResult;
@@ -95,11 +96,11 @@ public final class Database implements MapOwner {
     /** Applies the next entry. */
     public void apply(CommittedEntry next) {
         if (next.entry() instanceof LogEntry.Commits commits) {
-            Changes.of(commits.changes()).forEach(this::write);
+            writeAll(commits.changes());
         } else if (next.entry() instanceof LogEntry.SparseCommits commits) {
-            Changes.of(commits.changes()).forEach(this::write);
+            writeAll(commits.changes());
         } else if (next.entry() instanceof LogEntry.Fill fill) {
-            Changes.of(fill.changes()).forEach(this::write);
+            writeAll(fill.changes());
         }
         applyOwn(next);
     }
@@ -150,6 +151,26 @@ public final class Database implements MapOwner {
     void addIndex(long tableId, LogEntry.IndexedColumn column) {
         if (use == Use.VOTER) {
             table(tableId).addIndex(column);
+        }
+    }
+
+    /** Each change misses the cache, and many misses at once take little longer than one. */
+    private void writeAll(byte[] changes) {
+        Changes ahead = Changes.of(changes);
+        Changes change = Changes.of(changes);
+        List<Table> touched = new ArrayList<>();
+        for (int count = Table.MOST_EXPECTED; count == Table.MOST_EXPECTED; ) {
+            for (count = 0; count < Table.MOST_EXPECTED && ahead.next(); count++) {
+                Table table = table(ahead.tableId());
+                if (table.expect(ahead.key())) {
+                    touched.add(table);
+                }
+            }
+            touched.forEach(Table::prefetchExpected);
+            touched.clear();
+            for (int i = 0; i < count && change.next(); i++) {
+                write(change.tableId(), change.key(), change.oldRow(), change.newRow());
+            }
         }
     }
 

@@ -24,7 +24,10 @@ public final class Table implements MapOwner {
 
     private static final int PAGES_PER_PIECE = 12;
 
+    static final int MOST_EXPECTED = 32;
+
     private final long id;
+    private final long[] expectedPlaces = new long[MOST_EXPECTED];
     /** The oldest first. */
     private final List<SpillingMap> unmerged = new ArrayList<>(0);
     /** Those of them that are known to replace no row. */
@@ -34,6 +37,7 @@ public final class Table implements MapOwner {
     private final List<ColumnIndex> indexes = new ArrayList<>(0);
 
     private SpillingMap base = new SpillingMap();
+    private int expected;
     private long changes;
     private long mergedUpTo;
     private long rowCount;
@@ -110,6 +114,17 @@ public final class Table implements MapOwner {
     /** Brings in the memory that lookups of these places will need. */
     public void prefetch(long[] places, int count) {
         base.prefetch(places, count);
+    }
+
+    /** Notes a key for {@link #prefetchExpected}, and says whether it is the first. */
+    boolean expect(Slice key) {
+        expectedPlaces[expected++] = key.place();
+        return expected == 1;
+    }
+
+    void prefetchExpected() {
+        prefetch(expectedPlaces, expected);
+        expected = 0;
     }
 
     /** Applies one change. The slices may not be this table's own. */
