@@ -74,14 +74,16 @@ final class CatchUp {
             case Transfer.UseCheckpoint(Manifest checkpoint) -> {
                 LOG.info("Fetching a checkpoint of {} MB from {}", checkpoint.totalBytes() >> 20, source);
                 downloading = checkpoint;
-                missingParts = new ArrayDeque<>(FilePart.allOf(checkpoint));
-                checkpointer.pause(() -> download(checkpoint, 0));
+                checkpointer.pause(() -> checkpoints.missingParts(checkpoint, missing -> {
+                    missingParts = new ArrayDeque<>(missing);
+                    downloadFiles();
+                }));
             }
-            case Transfer.FileBytes(byte[] bytes) -> checkpoints.add(missingParts.remove(), bytes, this::downloadFiles);
+            case Transfer.FileBytes(byte[] bytes) -> checkpoints.add(downloading(), missingParts.remove(), bytes, this::downloadFiles);
             case Transfer.Pieces pieces -> {
                 pieces.pieces().forEach(checkpoints::add);
                 long next = pieces.first() + pieces.pieces().size();
-                checkpoints.sync(() -> download(pieces.checkpoint(), next));
+                checkpoints.sync(() -> downloadPieces(next));
             }
         }
     }
@@ -98,21 +100,22 @@ final class CatchUp {
         }
     }
 
-    private void download(Manifest checkpoint, long nextPiece) {
-        if (nextPiece < checkpoint.pieces()) {
-            call(new Transfer.PiecesFrom(checkpoint, nextPiece));
+    /** The files go first, since only they are of use to another attempt. */
+    private void downloadFiles() {
+        if (missingParts.isEmpty()) {
+            downloadPieces(0);
         } else {
-            downloadFiles();
+            call(new Transfer.FileOf(downloading(), missingParts.element()));
         }
     }
 
-    private void downloadFiles() {
-        Manifest checkpoint = Check.notNull(downloading, "the checkpoint that is being fetched");
-        if (!missingParts.isEmpty()) {
-            call(new Transfer.FileOf(checkpoint, missingParts.element()));
+    private void downloadPieces(long next) {
+        Manifest checkpoint = downloading();
+        if (next < checkpoint.pieces()) {
+            call(new Transfer.PiecesFrom(checkpoint, next));
             return;
         }
-        checkpoints.openMaps(checkpoint.files(), sound -> {
+        checkpoints.openMaps(checkpoint, sound -> {
             if (sound) {
                 client.close();
                 checkpoints.finish(checkpoint.position(), () -> applier.whenIdle(listener::onCheckpointFetched));
@@ -120,6 +123,10 @@ final class CatchUp {
                 call(new Transfer.Damaged(checkpoint));
             }
         });
+    }
+
+    private Manifest downloading() {
+        return Check.notNull(downloading, "the checkpoint that is being fetched");
     }
 
     private void fail(String reason) {

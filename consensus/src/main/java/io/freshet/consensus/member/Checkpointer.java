@@ -1,5 +1,9 @@
 package io.freshet.consensus.member;
 
+import io.freshet.runtime.Timer;
+import io.freshet.core.Check;
+import java.util.Deque;
+import java.util.ArrayDeque;
 import io.freshet.consensus.Checkpoint;
 import io.freshet.consensus.StateMachine;
 import io.freshet.consensus.storage.CheckpointLog;
@@ -14,8 +18,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Writes a checkpoint in the background whenever the log has grown by about the size of the last one's pieces.
- * Those hold only what was in memory, so that bounds a restart by the memory, and at most doubles what is written.
+ * Writes a checkpoint in the background whenever the log has grown by {@linkplain CheckpointLog#logBytesDue enough}. Its
+ * pieces hold only what was in memory, so that bounds a restart by the memory.
  */
 final class Checkpointer {
     private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
@@ -26,6 +30,16 @@ final class Checkpointer {
      */
     private static final Duration AFTERMATH = Duration.ofSeconds(30);
 
+    /** How long a peer's request keeps the checkpoint, and the log after it, from being replaced. */
+    private static final Duration HOLD = Duration.ofSeconds(5);
+
+    /** A peer that is fetching gets until the log has grown by this many times the checkpoint. A slower one can't catch up. */
+    private static final int HELD_LOG_FACTOR = 4;
+
+    /** The log from one checkpoint to the next. */
+    private record Stretch(long afterIndex, long bytes) {}
+
+    private final Deque<Stretch> keptLog = new ArrayDeque<>();
     private final Env env;
     private final StateMachine<?> machine;
     private final Storage storage;
@@ -35,6 +49,7 @@ final class Checkpointer {
     private final long leastLogBytes;
     private double stretch = 1;
     private long logBytes;
+    private @Nullable Timer hold;
     private boolean requested;
     private boolean urgent;
     private boolean paused = true;
@@ -67,6 +82,17 @@ final class Checkpointer {
         startIfDue();
     }
 
+    /** Puts the next checkpoint off for a little while, because a peer is fetching from this member's disk. */
+    void holdForPeer() {
+        if (hold != null) {
+            hold.cancel();
+        }
+        hold = env.schedule(HOLD, () -> {
+            hold = null;
+            startIfDue();
+        });
+    }
+
     /** Gives up any checkpoint that is being written, and calls back once the machine and the files are free. */
     void pause(Runnable done) {
         paused = true;
@@ -91,10 +117,11 @@ final class Checkpointer {
     private void startIfDue() {
         CheckpointLog.Manifest latest = checkpoints.latest();
         long lastBytes = latest == null ? 0 : latest.bytes();
-        boolean due = requested || logBytes >= Math.max(leastLogBytes, lastBytes) * stretch;
-        if (!due || paused || writing || !applier.isBetweenEntries()) {
+        boolean due = requested || logBytes >= checkpoints.logBytesDue(leastLogBytes) * stretch;
+        if (!due || paused || writing || !applier.isBetweenEntries() || (latest != null && isHeld(latest))) {
             return;
         }
+        Stretch covered = new Stretch(latest == null ? 0 : latest.position().index(), logBytes);
         requested = false;
         logBytes = 0;
         if (env.disk().freeBytes() < 2 * lastBytes) {
@@ -103,19 +130,41 @@ final class Checkpointer {
         }
         writing = true;
         Checkpoint source = machine.checkpoint();
-        Writer writer = new Writer(source, applier.applied(), latest == null ? LogPosition.START : latest.position());
+        Writer writer = new Writer(source, applier.applied(), covered);
         checkpoints.addMaps(storage, source.maps(), writer::next);
+    }
+
+    private boolean isHeld(CheckpointLog.Manifest latest) {
+        return hold != null && !urgent && logBytes < HELD_LOG_FACTOR * latest.totalBytes() && hasRoomToSpare(latest);
+    }
+
+    private boolean hasRoomToSpare(CheckpointLog.Manifest latest) {
+        return env.disk().freeBytes() > 2 * latest.totalBytes() + logBytes;
+    }
+
+    /**
+     * The log since the checkpoint before stays, so that a peer which was away briefly needs no checkpoint. Where there are
+     * files, so does as much log as half of them, which is then less to send.
+     */
+    private void trimLog(Stretch covered) {
+        CheckpointLog.Manifest latest = Check.notNull(checkpoints.latest(), "the checkpoint that was just written");
+        long wanted = hasRoomToSpare(latest) ? latest.fileBytes() / 2 : 0;
+        keptLog.add(covered);
+        while (keptLog.size() > 1 && keptLog.stream().skip(1).mapToLong(Stretch::bytes).sum() >= wanted) {
+            keptLog.removeFirst();
+        }
+        ledger.discardUpTo(keptLog.getFirst().afterIndex());
     }
 
     private final class Writer {
         private final Checkpoint source;
         private final LogPosition position;
-        private final LogPosition previous;
+        private final Stretch covered;
 
-        Writer(Checkpoint source, LogPosition position, LogPosition previous) {
+        Writer(Checkpoint source, LogPosition position, Stretch covered) {
             this.source = source;
             this.position = position;
-            this.previous = previous;
+            this.covered = covered;
         }
 
         void next() {
@@ -141,8 +190,7 @@ final class Checkpointer {
 
         private void finished() {
             LOG.debug("Wrote a checkpoint at {}", position);
-            // The log since the checkpoint before stays, so that a peer which was away briefly needs no checkpoint.
-            ledger.discardUpTo(previous.index());
+            trimLog(covered);
             end();
         }
 

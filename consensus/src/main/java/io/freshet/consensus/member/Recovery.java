@@ -29,7 +29,7 @@ record Recovery(
             LOG.info(
                     "Loading a checkpoint of {} MB, with {} MB of files",
                     checkpoint.bytes() >> 20,
-                    (checkpoint.totalBytes() - checkpoint.bytes()) >> 20);
+                    checkpoint.fileBytes() >> 20);
             Restore restore = machine.restore();
             restore.open(checkpoints.takeMaps());
             Runnable unwatch = storage.watch(restore);

@@ -21,6 +21,7 @@ record TransferServer(Ledger ledger, CheckpointLog checkpoints, Checkpointer che
 
     @Override
     public void handle(Transfer.Request request, Responder<Transfer.Reply> responder) {
+        checkpointer.holdForPeer();
         switch (request) {
             case Transfer.EntriesAfter entries -> sendEntries(entries.index(), responder);
             case Transfer.PiecesFrom pieces -> sendPieces(pieces.checkpoint(), pieces.piece(), responder);

@@ -1,5 +1,10 @@
 package io.freshet.consensus.storage;
 
+import io.freshet.consensus.storage.CheckpointLog.Manifest;
+import java.util.stream.Collectors;
+import java.util.function.Predicate;
+import java.util.function.BiFunction;
+import java.util.Set;
 import io.freshet.core.storage.DiskMap;
 import io.freshet.core.storage.DiskMap.SavedFile;
 import io.freshet.runtime.Env;
@@ -13,8 +18,13 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The files of the maps on disk that checkpoints refer to, in one folder. Each name starts with its checkpoint's id. */
+/**
+ * The files of the maps on disk that checkpoints refer to, in one folder. Each name starts with its checkpoint's id. A file
+ * that is being fetched is named by its contents instead, so that a later attempt goes on with it, even for a later checkpoint.
+ */
 final class CheckpointFiles {
+    private static final String FETCHED = "fetched-";
+
     private final Env env;
     private final Disk disk;
     private final String folder;
@@ -31,11 +41,20 @@ final class CheckpointFiles {
 
     /** Opens and verifies the maps. The result is null if any is damaged. */
     void open(long id, List<List<SavedFile>> files, Consumer<@Nullable List<DiskMap>> done) {
+        open(id, files, disk::openMap, done);
+    }
+
+    /** Like {@link #open}, for a start, which need not wait until big files have been read. */
+    void openOwn(long id, List<List<SavedFile>> files, Consumer<@Nullable List<DiskMap>> done) {
+        open(id, files, disk::openMapQuickly, done);
+    }
+
+    private void open(long id, List<List<SavedFile>> files, BiFunction<String, List<SavedFile>, @Nullable DiskMap> opener, Consumer<@Nullable List<DiskMap>> done) {
         env.<@Nullable List<DiskMap>>offload(
                 () -> {
                     List<DiskMap> maps = new ArrayList<>();
                     for (List<SavedFile> ofMap : files) {
-                        DiskMap map = disk.openMap(prefixOf(id, maps.size()), ofMap);
+                        DiskMap map = opener.apply(prefixOf(id, maps.size()), ofMap);
                         if (map == null) {
                             return null;
                         }
@@ -61,11 +80,23 @@ final class CheckpointFiles {
                 done);
     }
 
+    /** Deletes the fetched files that this checkpoint has no use for, and gives what it lacks of the others. */
+    void missingParts(Manifest checkpoint, Consumer<List<FilePart>> done) {
+        env.<List<FilePart>>offload(
+                () -> {
+                    List<FilePart> parts = FilePart.allOf(checkpoint);
+                    Set<String> wanted = parts.stream().map(part -> fetchedName(checkpoint, part)).collect(Collectors.toSet());
+                    deleteIf(name -> name.startsWith(FETCHED) && !wanted.contains(name));
+                    return parts.stream().filter(part -> !has(checkpoint, part)).toList();
+                },
+                done);
+    }
+
     /** Calls back once the bytes are durable. */
-    void write(long id, FilePart part, byte[] bytes, Runnable done) {
+    void write(Manifest checkpoint, FilePart part, byte[] bytes, Runnable done) {
         env.offload(
                 () -> {
-                    try (DiskFile file = disk.open(pathOf(id, part))) {
+                    try (DiskFile file = disk.open(fetchedPath(checkpoint, part))) {
                         file.write(part.offset(), ByteBuffer.wrap(bytes));
                         file.sync();
                     }
@@ -73,13 +104,45 @@ final class CheckpointFiles {
                 done);
     }
 
+    /** Makes the fetched files those of the checkpoint with this id. */
+    void claim(Manifest fetched, long id, Runnable done) {
+        env.offload(
+                () -> FilePart.allOf(fetched).stream()
+                        .filter(part -> part.offset() == 0)
+                        .forEach(part -> disk.rename(fetchedPath(fetched, part), pathOf(id, part))),
+                done);
+    }
+
+    void dropFetched(Runnable done) {
+        env.offload(() -> deleteIf(name -> name.startsWith(FETCHED)), done);
+    }
+
     /** Deletes the files of every checkpoint but the one with this id. */
     void keepOnly(@Nullable Long id, Runnable done) {
-        env.offload(
-                () -> disk.list(folder).stream()
-                        .filter(name -> id == null || !name.startsWith(nameOf(id)))
-                        .forEach(name -> disk.delete(folder + "/" + name)),
-                done);
+        env.offload(() -> deleteIf(name -> !name.startsWith(FETCHED) && (id == null || !name.startsWith(nameOf(id)))), done);
+    }
+
+    private void deleteIf(Predicate<String> unwanted) {
+        disk.list(folder).stream().filter(unwanted).forEach(name -> disk.delete(folder + "/" + name));
+    }
+
+    /** A part that a loss of power tore is found when the maps are opened. */
+    private boolean has(Manifest checkpoint, FilePart part) {
+        if (!disk.exists(fetchedPath(checkpoint, part))) {
+            return false;
+        }
+        try (DiskFile file = disk.open(fetchedPath(checkpoint, part))) {
+            return file.size() >= part.offset() + part.length();
+        }
+    }
+
+    private String fetchedPath(Manifest checkpoint, FilePart part) {
+        return folder + "/" + fetchedName(checkpoint, part);
+    }
+
+    private static String fetchedName(Manifest checkpoint, FilePart part) {
+        long contents = part.checksum() == 0 ? checkpoint.id() : part.checksum();
+        return FETCHED + nameOf(contents) + part.map() + "-" + part.name();
     }
 
     private String pathOf(long id, FilePart part) {

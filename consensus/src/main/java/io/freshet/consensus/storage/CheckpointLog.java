@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 public final class CheckpointLog {
     private static final int PAGE_BYTES = 1 << 20;
     private static final int BYTES_PER_SYNC = 2 << 20;
+    private static final long SHORT_LOG_BYTES = 160 << 20;
+    private static final int BYTES_PER_LOG_BYTE = 8;
     private static final Duration REST = Duration.ofMillis(50);
     private static final Codec<Part> PARTS = Codec.of(Part.class);
 
@@ -52,8 +54,11 @@ public final class CheckpointLog {
 
         /** The size of the pieces and the files together. */
         public long totalBytes() {
-            return bytes
-                    + files().stream()
+            return bytes + fileBytes();
+        }
+
+        public long fileBytes() {
+            return files().stream()
                             .flatMap(List::stream)
                             .mapToLong(DiskMap.SavedFile::size)
                             .sum();
@@ -99,6 +104,15 @@ public final class CheckpointLog {
         return latest;
     }
 
+    /**
+     * How much log makes the next checkpoint due. Replaying takes about twice as long for each byte as loading, so the log
+     * may be as long as a small checkpoint, but only a part of a big one.
+     */
+    public long logBytesDue(long least) {
+        long bytes = latest == null ? 0 : latest.bytes();
+        return Math.max(least, Math.min(bytes, SHORT_LOG_BYTES + bytes / BYTES_PER_LOG_BYTE));
+    }
+
     /** Reads a few pieces from this one on. The result is null if the checkpoint is damaged or has been replaced. */
     public void read(Manifest checkpoint, long firstPiece, Consumer<@Nullable List<byte[]>> done) {
         if (!checkpoint.equals(latest)) {
@@ -130,18 +144,23 @@ public final class CheckpointLog {
         });
     }
 
-    /** Adds part of another member's file to the next checkpoint. */
-    public void add(FilePart part, byte[] bytes, Runnable done) {
-        files.write(draftId, part, bytes, done);
+    /** Says which parts of another member's files have yet to be fetched. Earlier attempts may have left some. */
+    public void missingParts(Manifest checkpoint, Consumer<List<FilePart>> done) {
+        files.missingParts(checkpoint, done);
     }
 
-    /** Makes the files that were added the next checkpoint's maps, and says whether they are sound. */
-    public void openMaps(List<List<DiskMap.SavedFile>> added, Consumer<Boolean> done) {
-        draftFiles = added;
-        files.open(draftId, added, maps -> {
+    /** Keeps part of another member's file. */
+    public void add(Manifest checkpoint, FilePart part, byte[] bytes, Runnable done) {
+        files.write(checkpoint, part, bytes, done);
+    }
+
+    /** Makes the fetched files the next checkpoint's maps, and says whether they are sound. */
+    public void openMaps(Manifest fetched, Consumer<Boolean> done) {
+        draftFiles = fetched.files();
+        files.claim(fetched, draftId, () -> files.open(draftId, draftFiles, maps -> {
             opened = Objects.requireNonNullElse(maps, List.of());
             done.accept(maps != null);
-        });
+        }));
     }
 
     /** Adds a piece to the next checkpoint. */
@@ -182,11 +201,11 @@ public final class CheckpointLog {
             latest = manifest;
             latestKey = key;
             startDraft();
-            dropOtherFiles(done);
+            dropOtherFiles(() -> files.dropFetched(done));
         });
     }
 
-    /** Drops what was added since the latest checkpoint. Nothing else may be written until it calls back. */
+    /** Drops what was added since the latest checkpoint, but for fetched files. Nothing else may be written until it calls back. */
     public void abandon(Runnable done) {
         log.truncateAfter(latestKey);
         startDraft();
@@ -215,16 +234,20 @@ public final class CheckpointLog {
                     latest = manifest;
                     latestKey = key;
                     log.truncateAfter(key);
-                    verify(manifest, 0, done);
+                    verify(manifest, done);
                 }
             }
         });
     }
 
     // Damage must be found before the state machine sees any piece, because a machine cannot be emptied again.
-    private void verify(Manifest manifest, long firstPiece, Runnable done) {
-        if (firstPiece == manifest.pieces()) {
-            files.open(manifest.id(), manifest.files(), maps -> {
+    private void verify(Manifest manifest, Runnable done) {
+        log.check(latestKey - manifest.pieces() - 1, latestKey, sound -> {
+            if (!sound) {
+                clear(done);
+                return;
+            }
+            files.openOwn(manifest.id(), manifest.files(), maps -> {
                 if (maps == null) {
                     clear(done);
                 } else {
@@ -232,14 +255,6 @@ public final class CheckpointLog {
                     done.run();
                 }
             });
-            return;
-        }
-        read(manifest, firstPiece, pieces -> {
-            if (pieces == null) {
-                clear(done);
-            } else {
-                verify(manifest, firstPiece + pieces.size(), done);
-            }
         });
     }
 

@@ -69,7 +69,7 @@ final class Checkpoints {
         }
     }
 
-    /** Trims the log, and starts a checkpoint if that needs one or the log has grown by the size of the last. */
+    /** Trims the log, and starts a checkpoint if that needs one or the log has grown enough. */
     void keepUp(Database database) {
         // After a loss of power the primary has only its last few seconds to make up for what was not synced.
         if (log.bytesAdded() > logBytesAtSync) {
@@ -82,11 +82,10 @@ final class Checkpoints {
             log.discardUpTo(Math.min(start.sequence(), savedSequence));
         }
         long grown = log.bytesAdded() - logBytesAtLast;
-        CheckpointLog.Manifest latest = files.latest();
         if (writer == null
                 && (inTheWay
                         || holdsDroppedFiles
-                        || grown >= Math.max(leastLogBytes, latest == null ? 0 : latest.bytes()))) {
+                        || grown >= files.logBytesDue(leastLogBytes))) {
             logBytesAtLast = log.bytesAdded();
             holdsDroppedFiles = false;
             Writer started = new Writer(new DatabaseImage(database, DatabaseImage.Purpose.CHECKPOINT));
