@@ -11,6 +11,11 @@ public sealed class RowCounts permits RowMultiset {
         this.counts = counts;
     }
 
+    /** Reads a map whose values are counts, each one word. */
+    public static RowCounts of(RowMapView counts) {
+        return new RowCounts(counts);
+    }
+
     /** Sees rows. It must not change the multiset that it is visiting. */
     @FunctionalInterface
     public interface Visitor {

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Some columns of a view, whose values make a key that is the same bytes for all rows that SQL finds equal in them. */
 public final class KeyColumns {
+    static final KeyColumns NONE = new KeyColumns(new int[0], List.of());
+
     private final int[] columns;
     /** For each column, its type if equal values have several encodings, as 1.0 and 1.00 do. */
     private final @Nullable ValueType[] canonical;

@@ -1,5 +1,6 @@
 package io.freshet.mirror.contents;
 
+import io.freshet.storage.Spillable;
 import io.freshet.core.SqlError;
 import io.freshet.core.row.RowBatch;
 import io.freshet.expr.Expr;
@@ -21,10 +22,11 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A view's rows and errors. Each index holds every row, so a view that is filtered one way is kept just once.
- * A view that the heap has no room for has no index, and spills to disk.
+/**
+ * A view's rows and errors. Each index holds every row, so a view that is filtered one way is kept just once. The indexes of a
+ * view that the heap has no room for spill to disk, and one without a key is added for scans.
  */
-public final class ViewContents implements MapOwner {
+public final class ViewContents implements Spillable.Owner {
     private static final int MAX_INDEXES = 4;
     private static final long MIN_BYTES_TO_INDEX = 16 << 10;
     /** A transaction that is further behind than this reads without the declared indexes. */
@@ -33,11 +35,14 @@ public final class ViewContents implements MapOwner {
     /** Every read scans the recent changes, which takes some microseconds at this size. */
     private static final long MAX_RECENT_BYTES = 8 << 10;
 
+    /** Another index on disk must leave room for its compaction, and for the view to grow. */
+    private static final int DISK_ROOM_FACTOR = 4;
+
     private static final Duration UNUSED_AFTER = Duration.ofMinutes(1);
 
     private final Env env;
     private final Storage storage;
-    /** The first is always complete. There are none if the rows are {@link #unindexed}. */
+    /** The first is always complete. It has no key if the indexes {@linkplain #spills spill}. */
     private final List<Use> indexes = new ArrayList<>();
 
     private final RowBag errors = new RowBag();
@@ -46,14 +51,14 @@ public final class ViewContents implements MapOwner {
     private final List<RowBatch> recent = new ArrayList<>();
 
     private long recentBytes;
-    private @Nullable UnindexedRows unindexed;
+    private boolean spills;
 
     private static final class Use {
-        final RowIndex index;
+        final SpillingIndex index;
         boolean complete;
         long usedNanos;
 
-        Use(RowIndex index, boolean complete, long now) {
+        Use(SpillingIndex index, boolean complete, long now) {
             this.index = index;
             this.complete = complete;
             this.usedNanos = now;
@@ -64,49 +69,48 @@ public final class ViewContents implements MapOwner {
     public ViewContents(Env env, Storage storage, KeyColumns columns, long expectedBytes) {
         this.env = env;
         this.storage = storage;
-        indexes.add(new Use(new RowIndex(columns, expectedBytes), true, env.nanoTime()));
+        indexes.add(new Use(new SpillingIndex(columns, expectedBytes), true, env.nanoTime()));
     }
 
-    /** How much of the heap its indexes take. */
+    /** How much of the heap its indexes take, unless they spill. */
     public long indexedBytes() {
-        long bytes = 0;
+        if (spills) {
+            return 0;
+        }
+        long bytes = declared.count() * indexes.getFirst().index.byteSize();
         for (Use use : indexes) {
             bytes += use.index.byteSize();
         }
-        return indexes.isEmpty()
-                ? 0
-                : bytes + declared.count() * indexes.getFirst().index.byteSize();
+        return bytes;
     }
 
-    /** Frees the heap, for good. From now on every read goes through all the rows. */
-    public void giveUpIndexes() {
+    /** Leaves its indexes to the storage from now on, and gives up the declared ones, which can't spill. */
+    public void startSpilling() {
         indexRecent();
-        unindexed = new UnindexedRows(env, storage, indexes.getFirst().index.all());
-        indexes.clear();
+        spills = true;
         declared.clear();
+        Use keyless = find(KeyColumns.NONE);
+        if (keyless == null) {
+            keyless = new Use(indexes.getFirst().index.withoutKey(), true, env.nanoTime());
+        }
+        indexes.remove(keyless);
+        indexes.addFirst(keyless);
     }
 
     @Override
-    public void forEachMap(Consumer<SpillingMap> visitor) {
-        if (unindexed != null) {
-            unindexed.forEachMap(visitor);
+    public void forEachSpillable(Consumer<Spillable> visitor) {
+        if (spills) {
+            indexes.stream().filter(use -> use.complete).forEach(use -> visitor.accept(use.index));
         }
     }
 
     /** Adds a piece of the snapshot that the contents start from. */
     public void load(RowBatch piece) {
-        if (unindexed == null) {
-            indexes.getFirst().index.add(takeErrors(piece), true);
-        } else {
-            add(piece);
-        }
+        RowBatch rows = takeErrors(piece);
+        indexes.forEach(use -> use.index.add(rows, true));
     }
 
     public void add(RowBatch changes) {
-        if (unindexed != null) {
-            unindexed.add(takeErrors(changes));
-            return;
-        }
         boolean wasDue = recentBytes > MAX_RECENT_BYTES;
         Batches.append(recent, takeErrors(changes));
         recentBytes += changes.byteSize();
@@ -131,21 +135,18 @@ public final class ViewContents implements MapOwner {
     /** Every row, added up only as it is read; or null if that can't be done, or the view has an error to report. */
     public @Nullable List<RowBatch> lazyRows() {
         indexRecent();
-        return unindexed == null && error() == null ? indexes.getFirst().index.lazySum() : null;
+        return error() == null ? indexes.getFirst().index.lazySum() : null;
     }
 
     /** Changes that add up to the errors and at least the rows that pass the filter. */
     public Changes candidates(Filter filter) {
-        if (unindexed != null) {
-            return unindexed.all().plus(errors());
-        }
         Use use = filter.keyColumns().isEmpty() ? null : find(filter.keyColumns());
         Changes others = Changes.of(List.copyOf(recent)).plus(errors());
         if (use == null || !use.complete) {
-            return Changes.of(indexes.getFirst().index.all()).plus(others);
+            return indexes.getFirst().index.all().plus(others);
         }
         use.usedNanos = env.nanoTime();
-        return Changes.of(use.index.lookUp(filter.key())).plus(others);
+        return use.index.lookUp(filter.key()).plus(others);
     }
 
     /**
@@ -154,20 +155,24 @@ public final class ViewContents implements MapOwner {
      * @param onBuilt called when an index that this call started is complete
      */
     public boolean prepare(Filter filter, Runnable onBuilt) {
-        if (unindexed != null) {
-            return unindexed.isReady(onBuilt);
-        }
         Use use = find(filter.keyColumns());
         if (use != null) {
             return use.complete;
         }
-        RowIndex source = indexes.getFirst().index;
+        SpillingIndex source = indexes.getFirst().index;
         if (filter.keyColumns().isEmpty() || source.byteSize() < MIN_BYTES_TO_INDEX || !makeRoom()) {
             return true;
         }
-        Use added = new Use(new RowIndex(filter.keyColumns(), source.byteSize()), false, env.nanoTime());
+        Use added = new Use(new SpillingIndex(filter.keyColumns(), spills ? 0 : source.byteSize()), false, env.nanoTime());
         indexes.add(added);
-        fill(batch -> added.index.add(batch, true), Pieces.of(source.all()), () -> {
+        // It may go on being filled after these contents have been replaced, when nothing else would list it.
+        Runnable unwatch = storage.watchSpillables(visitor -> {
+            if (spills) {
+                visitor.accept(added.index);
+            }
+        });
+        fill(batch -> added.index.add(batch, true), source.all().pieces(), () -> {
+            unwatch.run();
             complete(added);
             onBuilt.run();
         });
@@ -176,9 +181,10 @@ public final class ViewContents implements MapOwner {
 
     /** Keeps the ordered indexes that the catalog has for the view, and builds new ones between other events. */
     public void declare(ViewDef view, List<IndexDef> wanted) {
-        declared.declare(view, unindexed == null ? wanted : List.of())
-                .forEach((definition, index) -> fill(
-                        index::add, Pieces.of(indexes.getFirst().index.all()), () -> declared.markBuilt(definition)));
+        declared.declare(view, spills ? List.of() : wanted).forEach((definition, index) -> {
+            Pieces<RowBatch> rows = indexes.getFirst().index.all().pieces();
+            fill(index::add, () -> spills ? null : rows.next(), () -> declared.markBuilt(definition));
+        });
     }
 
     /** How a declared index can narrow a read, if one can. */
@@ -221,9 +227,9 @@ public final class ViewContents implements MapOwner {
 
     /** Changes that arrive meanwhile go straight to the new index, since a sum doesn't depend on order. */
     private void fill(Consumer<RowBatch> index, Pieces<RowBatch> rows, Runnable onBuilt) {
-        env.schedule(Duration.ZERO, () -> {
+        env.schedule(Duration.ZERO, () -> storage.whenRoom(() -> {
             for (long bytes = 0; bytes < Batches.PIECE_BYTES; ) {
-                RowBatch batch = unindexed == null ? rows.next() : null;
+                RowBatch batch = rows.next();
                 if (batch == null) {
                     onBuilt.run();
                     return;
@@ -231,15 +237,16 @@ public final class ViewContents implements MapOwner {
                 index.accept(batch);
                 bytes += batch.byteSize();
             }
+            storage.noteWritten(Batches.PIECE_BYTES);
             fill(index, rows, onBuilt);
-        });
+        }));
     }
 
     private void complete(Use use) {
-        if (unindexed != null) {
+        use.complete = true;
+        if (spills) {
             return;
         }
-        use.complete = true;
         indexes.remove(use);
         indexes.addFirst(use);
         // An index without a key was good only for scans, which any index serves.
@@ -250,7 +257,8 @@ public final class ViewContents implements MapOwner {
         long now = env.nanoTime();
         indexes.subList(1, indexes.size())
                 .removeIf(use -> use.complete && now - use.usedNanos > UNUSED_AFTER.toNanos());
-        return indexes.size() < MAX_INDEXES;
+        return indexes.size() < MAX_INDEXES
+                && (!spills || env.disk().freeBytes() > DISK_ROOM_FACTOR * indexes.getFirst().index.byteSize());
     }
 
     private @Nullable Use find(KeyColumns columns) {

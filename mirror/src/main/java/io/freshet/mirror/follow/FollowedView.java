@@ -1,5 +1,6 @@
 package io.freshet.mirror.follow;
 
+import io.freshet.storage.Spillable;
 import io.freshet.core.Check;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
@@ -124,9 +125,9 @@ public final class FollowedView {
         return history.byteSize();
     }
 
-    void forEachMap(Consumer<SpillingMap> visitor) {
-        allContents().forEach(each -> each.forEachMap(visitor));
-        history.forEachMap(visitor);
+    void forEachSpillable(Consumer<Spillable> visitor) {
+        allContents().forEach(each -> each.forEachSpillable(visitor));
+        history.forEachMap(visitor::accept);
     }
 
     int handle() {
@@ -211,7 +212,7 @@ public final class FollowedView {
         boolean fits = byteSize <= feed.memory().indexBytes();
         snapshot = new ViewContents(env, feed.memory().storage(), firstIndex, fits ? byteSize : 0);
         if (!fits) {
-            snapshot.giveUpIndexes();
+            snapshot.startSpilling();
         }
     }
 

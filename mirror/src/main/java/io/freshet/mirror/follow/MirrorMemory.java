@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 
 /**
  * Shares a mirror's memory among its views: half for rows in indexes, a quarter for rows on their way to disk, and a
- * quarter for recent steps. The biggest views give up their indexes first, and those with most history their oldest steps.
+ * quarter for recent steps. The biggest views' indexes spill first, and those with most history give up their oldest steps.
  */
 final class MirrorMemory {
     /** Reads add indexes while nothing arrives. */
@@ -33,7 +33,7 @@ final class MirrorMemory {
         this.historyBytes = limitBytes / 4;
         this.storage = new Storage(env, () -> limitBytes / 4);
         env.every(PERIOD, this::measure);
-        var _ = storage.watch(visitor -> views.get().forEach(view -> view.forEachMap(visitor)));
+        var _ = storage.watchSpillables(visitor -> views.get().forEach(view -> view.forEachSpillable(visitor)));
     }
 
     Storage storage() {
@@ -71,7 +71,7 @@ final class MirrorMemory {
                 return;
             }
             indexed -= biggest.indexedBytes();
-            biggest.giveUpIndexes();
+            biggest.startSpilling();
         }
     }
 }

@@ -1,5 +1,8 @@
 package io.freshet.mirror.contents;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -41,8 +44,8 @@ class ViewContentsTest {
 
     private final Simulation sim = new Simulation(1, SimClusters.of(List.of(), 1, 0, 0));
     private final Env env = sim.tool("gateway");
-    private final ViewContents contents = new ViewContents(
-            env, new Storage(env), Filter.compile(VIEW, Exprs.TRUE).keyColumns(), 0);
+    private final Storage storage = new Storage(env, () -> 100_000);
+    private ViewContents contents = new ViewContents(env, storage, KeyColumns.NONE, 0);
 
     @Test
     void anIndexFindsEqualNumbersHoweverTheyAreWritten() {
@@ -72,6 +75,37 @@ class ViewContentsTest {
         assertThat(ids(Exprs.TRUE)).hasSize(20_001);
         assertThat(ids(Exprs.and(equal(ID, Exprs.int4(7)), equal(NAME, Exprs.text("name7")))))
                 .containsExactly(7L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSpilledViewIsReadThroughIndexesWhileItChanges(boolean startsWithAKey) {
+        Expr hot = equal(NAME, Exprs.text("hot"));
+        contents = new ViewContents(env, storage, Filter.compile(VIEW, startsWithAKey ? hot : Exprs.TRUE).keyColumns(), 0);
+        var _ = storage.watchSpillables(contents);
+        for (long id = 0; id < 20_000; id++) {
+            add(1, id, id % 1000 + ".0", id % 2 == 0 ? "hot" : "name" + id);
+            if (id == 5000) {
+                contents.startSpilling();
+            } else if (id % 3000 == 0) {
+                sim.runFor(Duration.ofSeconds(1));
+            }
+        }
+        Expr seven = equal(AMOUNT, numeric("7"));
+        assertThat(contents.prepare(Filter.compile(VIEW, seven), () -> {})).isFalse();
+        LongStream.range(2, 10_000).forEach(half -> add(-1, 2 * half, 2 * half % 1000 + ".0", "hot"));
+        add(-1, 1007, "7.0", "name1007");
+        assertThat(ids(hot)).containsExactlyInAnyOrder(0L, 2L);
+        sim.runFor(Duration.ofSeconds(2));
+
+        assertThat(ids(hot)).containsExactlyInAnyOrder(0L, 2L);
+        assertThat(ids(seven)).hasSize(19).contains(7L, 19_007L).doesNotContain(1007L);
+        assertThat(ids(Exprs.TRUE)).hasSize(10_001).doesNotHaveDuplicates();
+        Changes candidates = contents.candidates(Filter.compile(VIEW, seven));
+        assertThat(candidates.bags()).as("rows on disk").isNotEmpty();
+        assertThat(candidates.pieces().toList().stream().mapToInt(RowBatch::size).sum())
+                .as("rows read for one key")
+                .isLessThan(2000);
     }
 
     @Test
