@@ -40,7 +40,10 @@ class BigCatchUpTest {
             write();
         }
         String primary = source.primary();
-        voter = source.sim.node(SimulatedSource.VOTERS.stream().filter(name -> !name.equals(primary)).findFirst().orElseThrow());
+        voter = source.sim.node(SimulatedSource.VOTERS.stream()
+                .filter(name -> !name.equals(primary))
+                .findFirst()
+                .orElseThrow());
     }
 
     @Test

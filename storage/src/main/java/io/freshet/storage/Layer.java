@@ -50,7 +50,9 @@ record Layer(RowMapView rows, RowMapView removed) {
             Collections.sort(page);
             for (Change change : page) {
                 ceiling = Math.max(ceiling, Spilled.rankOf(change.key));
-                writer.write(Spilled.keyOnDisk(change.place, change.key), change.value == null ? null : change.value.toBytes());
+                writer.write(
+                        Spilled.keyOnDisk(change.place, change.key),
+                        change.value == null ? null : change.value.toBytes());
             }
             page.clear();
             from = to;

@@ -1,7 +1,7 @@
 package io.freshet.storage;
 
-import org.jspecify.annotations.Nullable;
 import io.freshet.core.codec.Tag;
+import org.jspecify.annotations.Nullable;
 
 /** Part of a map in a checkpoint: all its entries, or else a map on disk and then the changes to that. */
 public sealed interface MapPiece {
@@ -16,7 +16,8 @@ public sealed interface MapPiece {
      * @param ceiling the highest rank of a key on disk, if it is known
      */
     @Tag(2)
-    record OnDisk(int index, long size, long byteSize, @Nullable Long ceiling) implements MapPiece {}
+    record OnDisk(
+            int index, long size, long byteSize, @Nullable Long ceiling) implements MapPiece {}
 
     /** Like {@link Entries}, with NULL for the value of a key that is removed. The disk may have some of them already. */
     @Tag(3)

@@ -1,6 +1,5 @@
 package io.freshet.storage;
 
-import java.util.Objects;
 import io.freshet.core.Check;
 import io.freshet.core.storage.DiskMap;
 import io.freshet.core.storage.RowMap;
@@ -9,6 +8,7 @@ import io.freshet.core.storage.Slice;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.disk.Disk;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -168,7 +168,11 @@ public final class SpillingMap implements RowMap, Spillable {
                 layOn(
                         new Lower(size, byteSize),
                         List.of(),
-                        new Spilled(new Spilled.Files(onDisk.get(index)), size, byteSize, Objects.requireNonNullElse(ceiling, Long.MAX_VALUE)));
+                        new Spilled(
+                                new Spilled.Files(onDisk.get(index)),
+                                size,
+                                byteSize,
+                                Objects.requireNonNullElse(ceiling, Long.MAX_VALUE)));
             case MapPiece.Expected(long entries, long bytes) -> rows = RowMap.inMemory(entries, bytes);
             case MapPiece.Changes(byte[] packed) -> MapPieces.unpack(packed, this::overwrite);
         }
@@ -207,7 +211,9 @@ public final class SpillingMap implements RowMap, Spillable {
                     Spilled.Files target =
                             own != null ? own : new Spilled.Files(present == null ? disk.newMap() : present.map.copy());
                     long[] highest = {ceiling};
-                    frozen.reversed().forEach(layer -> target.map.write(writer -> highest[0] = Math.max(highest[0], layer.writeTo(writer))));
+                    frozen.reversed()
+                            .forEach(layer -> target.map.write(
+                                    writer -> highest[0] = Math.max(highest[0], layer.writeTo(writer))));
                     return new Spilled(target, size, byteSize, highest[0]);
                 },
                 spilled -> {

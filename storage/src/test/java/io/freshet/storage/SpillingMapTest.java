@@ -1,9 +1,9 @@
 package io.freshet.storage;
 
-import io.freshet.core.row.RowBuilder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.DiskMap;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.Slice;

@@ -14,9 +14,6 @@ final class JvmOptions {
     /** A row of the largest size is copied about 25 times on its way through a node. This is idle otherwise. */
     private static final long REQUEST_ROOM_MB = 512;
 
-
-
-
     private static final long MIN_HEAP_FOR_CONCURRENT_MB = 150;
     private static final long MIN_HEAP_FOR_ZGC_MB = 1000;
     /** Most workers of a crowd use a fraction of this, but the few that gather a run's first fill need it. */
@@ -27,8 +24,6 @@ final class JvmOptions {
 
     private static final List<String> SERIAL_COLLECTOR = List.of("-XX:+UseSerialGC", "-Xms48m", "-Xmn24m");
     private static final List<String> FIRST_COMPILER = List.of("-XX:TieredStopAtLevel=1", "-XX:CICompilerCount=1");
-
-
 
     private JvmOptions() {}
 

@@ -38,9 +38,11 @@ final class MemoryPlan {
     static long heapMb(NodeSpec node, ClusterConfig config, Machine machine) {
         List<NodeSpec> neighbours = neighbours(node, config);
         double memoryMb = config.runsInOneFolder()
-                ? (machine.memoryMb() - (machine.isSmall() ? SMALL_JVM_MB : JVM_MB) * neighbours.size()) / HEAP_WITH_TABLES
+                ? (machine.memoryMb() - (machine.isSmall() ? SMALL_JVM_MB : JVM_MB) * neighbours.size())
+                        / HEAP_WITH_TABLES
                 : machine.memoryMb() * HEAPS_PART_OF_MEMORY;
-        List<Claim> all = neighbours.stream().map(each -> claimOf(each.role(), config)).toList();
+        List<Claim> all =
+                neighbours.stream().map(each -> claimOf(each.role(), config)).toList();
         double needs = all.stream().mapToDouble(Claim::needMb).sum();
         double shares = all.stream().mapToDouble(Claim::share).sum();
         Claim own = claimOf(node.role(), config);
@@ -63,7 +65,8 @@ final class MemoryPlan {
             case CAPTURE -> config.sources().isEmpty() ? new Claim(1000, 15) : new Claim(MIN_HEAP_MB, 2);
             case WORKER -> {
                 // Where a machine has only some of the nodes, its few workers can't be given half of it.
-                int workers = config.runsInOneFolder() ? config.names(Role.WORKER).size() : WORKERS_FOR_A_FAIR_SHARE;
+                int workers =
+                        config.runsInOneFolder() ? config.names(Role.WORKER).size() : WORKERS_FOR_A_FAIR_SHARE;
                 yield new Claim(7000.0 / workers, 50.0 / workers);
             }
             case CONTROLLER, TOOL -> new Claim(MIN_HEAP_MB, 1);

@@ -79,7 +79,8 @@ final class CatchUp {
                     downloadFiles();
                 }));
             }
-            case Transfer.FileBytes(byte[] bytes) -> checkpoints.add(downloading(), missingParts.remove(), bytes, this::downloadFiles);
+            case Transfer.FileBytes(byte[] bytes) ->
+                checkpoints.add(downloading(), missingParts.remove(), bytes, this::downloadFiles);
             case Transfer.Pieces pieces -> {
                 pieces.pieces().forEach(checkpoints::add);
                 long next = pieces.first() + pieces.pieces().size();

@@ -1,18 +1,18 @@
 package io.freshet.consensus.member;
 
-import io.freshet.runtime.Timer;
-import io.freshet.core.Check;
-import java.util.Deque;
-import java.util.ArrayDeque;
 import io.freshet.consensus.Checkpoint;
 import io.freshet.consensus.StateMachine;
 import io.freshet.consensus.storage.CheckpointLog;
 import io.freshet.consensus.storage.Ledger;
 import io.freshet.consensus.storage.LogEntry;
 import io.freshet.consensus.storage.LogPosition;
+import io.freshet.core.Check;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.Timer;
 import io.freshet.storage.Storage;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -150,7 +150,8 @@ final class Checkpointer {
         CheckpointLog.Manifest latest = Check.notNull(checkpoints.latest(), "the checkpoint that was just written");
         long wanted = hasRoomToSpare(latest) ? latest.fileBytes() / 2 : 0;
         keptLog.add(covered);
-        while (keptLog.size() > 1 && keptLog.stream().skip(1).mapToLong(Stretch::bytes).sum() >= wanted) {
+        while (keptLog.size() > 1
+                && keptLog.stream().skip(1).mapToLong(Stretch::bytes).sum() >= wanted) {
             keptLog.removeFirst();
         }
         ledger.discardUpTo(keptLog.getFirst().afterIndex());

@@ -1,10 +1,6 @@
 package io.freshet.consensus.storage;
 
 import io.freshet.consensus.storage.CheckpointLog.Manifest;
-import java.util.stream.Collectors;
-import java.util.function.Predicate;
-import java.util.function.BiFunction;
-import java.util.Set;
 import io.freshet.core.storage.DiskMap;
 import io.freshet.core.storage.DiskMap.SavedFile;
 import io.freshet.runtime.Env;
@@ -15,7 +11,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +49,11 @@ final class CheckpointFiles {
         open(id, files, disk::openMapQuickly, done);
     }
 
-    private void open(long id, List<List<SavedFile>> files, BiFunction<String, List<SavedFile>, @Nullable DiskMap> opener, Consumer<@Nullable List<DiskMap>> done) {
+    private void open(
+            long id,
+            List<List<SavedFile>> files,
+            BiFunction<String, List<SavedFile>, @Nullable DiskMap> opener,
+            Consumer<@Nullable List<DiskMap>> done) {
         env.<@Nullable List<DiskMap>>offload(
                 () -> {
                     List<DiskMap> maps = new ArrayList<>();
@@ -85,7 +89,9 @@ final class CheckpointFiles {
         env.<List<FilePart>>offload(
                 () -> {
                     List<FilePart> parts = FilePart.allOf(checkpoint);
-                    Set<String> wanted = parts.stream().map(part -> fetchedName(checkpoint, part)).collect(Collectors.toSet());
+                    Set<String> wanted = parts.stream()
+                            .map(part -> fetchedName(checkpoint, part))
+                            .collect(Collectors.toSet());
                     deleteIf(name -> name.startsWith(FETCHED) && !wanted.contains(name));
                     return parts.stream().filter(part -> !has(checkpoint, part)).toList();
                 },
@@ -119,7 +125,9 @@ final class CheckpointFiles {
 
     /** Deletes the files of every checkpoint but the one with this id. */
     void keepOnly(@Nullable Long id, Runnable done) {
-        env.offload(() -> deleteIf(name -> !name.startsWith(FETCHED) && (id == null || !name.startsWith(nameOf(id)))), done);
+        env.offload(
+                () -> deleteIf(name -> !name.startsWith(FETCHED) && (id == null || !name.startsWith(nameOf(id)))),
+                done);
     }
 
     private void deleteIf(Predicate<String> unwanted) {

@@ -59,9 +59,9 @@ public final class CheckpointLog {
 
         public long fileBytes() {
             return files().stream()
-                            .flatMap(List::stream)
-                            .mapToLong(DiskMap.SavedFile::size)
-                            .sum();
+                    .flatMap(List::stream)
+                    .mapToLong(DiskMap.SavedFile::size)
+                    .sum();
         }
     }
 
@@ -157,10 +157,13 @@ public final class CheckpointLog {
     /** Makes the fetched files the next checkpoint's maps, and says whether they are sound. */
     public void openMaps(Manifest fetched, Consumer<Boolean> done) {
         draftFiles = fetched.files();
-        files.claim(fetched, draftId, () -> files.open(draftId, draftFiles, maps -> {
-            opened = Objects.requireNonNullElse(maps, List.of());
-            done.accept(maps != null);
-        }));
+        files.claim(
+                fetched,
+                draftId,
+                () -> files.open(draftId, draftFiles, maps -> {
+                    opened = Objects.requireNonNullElse(maps, List.of());
+                    done.accept(maps != null);
+                }));
     }
 
     /** Adds a piece to the next checkpoint. */

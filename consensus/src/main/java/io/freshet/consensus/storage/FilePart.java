@@ -14,7 +14,8 @@ public record FilePart(int map, String name, long checksum, long offset, int len
         for (int map = 0; map < checkpoint.files().size(); map++) {
             for (DiskMap.SavedFile file : checkpoint.files().get(map)) {
                 for (long at = 0; at == 0 || at < file.size(); at += MAX_BYTES) {
-                    parts.add(new FilePart(map, file.name(), file.checksum(), at, (int) Math.min(MAX_BYTES, file.size() - at)));
+                    parts.add(new FilePart(
+                            map, file.name(), file.checksum(), at, (int) Math.min(MAX_BYTES, file.size() - at)));
                 }
             }
         }

@@ -16,6 +16,7 @@ final class Events implements UpdateFormat {
     static final String CONTENT_TYPE = "text/event-stream";
 
     private final JsonRows rows;
+    private boolean cutShort;
 
     Events(ViewDef view) {
         this.rows = new JsonRows(view.columns());
@@ -54,6 +55,16 @@ final class Events implements UpdateFormat {
             text.append("]}\n\n");
         }
         return text.toString().getBytes(UTF_8);
+    }
+
+    @Override
+    public void onCutShort() {
+        cutShort = true;
+    }
+
+    /** Whether the stream stands inside an event. Any blank line would then pass it off as whole, with its id. */
+    boolean isCutShort() {
+        return cutShort;
     }
 
     static byte[] lag(Lag lag) {

@@ -101,7 +101,11 @@ final class ViewRoutes {
     private static CompletableFuture<Done> stream(Job job, Exchange exchange, Feed feed) {
         Output body = exchange.begin(Events.CONTENT_TYPE);
         exchange.flushHeaders();
-        return FeedWriter.stream(job, feed, new Events(feed.view()), body).exceptionallyCompose(failure -> {
+        Events events = new Events(feed.view());
+        return FeedWriter.stream(job, feed, events, body).exceptionallyCompose(failure -> {
+            if (events.isCutShort()) {
+                return exchange.fail(HttpFailure.of(failure));
+            }
             body.write(Events.error(HttpFailure.of(failure)));
             return exchange.end();
         });

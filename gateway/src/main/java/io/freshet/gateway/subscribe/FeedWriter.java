@@ -42,7 +42,11 @@ public final class FeedWriter {
                     FeedWriter writer = new FeedWriter(job, feed, format, output);
                     feed.setReader(writer::write);
                     writer.write();
-                    return writer.ended;
+                    return Futures.andFinally(writer.ended, () -> {
+                        if (writer.nextPiece > 0) {
+                            format.onCutShort();
+                        }
+                    });
                 }),
                 feed::close);
     }

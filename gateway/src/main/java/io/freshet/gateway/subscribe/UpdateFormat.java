@@ -18,4 +18,7 @@ public interface UpdateFormat {
     static int pieces(Update update) {
         return Math.max(1, update.changes().size());
     }
+
+    /** Hears that its stream has ended with only some pieces of an update written. */
+    default void onCutShort() {}
 }

@@ -71,13 +71,14 @@ final class DiskIndex {
     /** Writes the changes, and gives the index that has them. This one must be the latest. */
     DiskIndex plus(List<RowBatch> changes) {
         long[] after = tallies.clone();
-        map.write(writer -> partsOf(changes)
-                .forEach(part -> inOrder(part.take()).forEach(change -> write(change, writer, after))));
+        map.write(writer ->
+                partsOf(changes).forEach(part -> inOrder(part.take()).forEach(change -> write(change, writer, after))));
         return new DiskIndex(columns, map, after);
     }
 
     private List<Batches> partsOf(List<RowBatch> changes) {
-        List<Batches> parts = Stream.generate(Batches::new).limit(1 << PART_BITS).toList();
+        List<Batches> parts =
+                Stream.generate(Batches::new).limit(1 << PART_BITS).toList();
         RowBuilder scratch = new RowBuilder();
         for (RowBatch batch : changes) {
             for (RowBatch.Cursor row = batch.cursor(); row.next(); ) {
@@ -94,7 +95,8 @@ final class DiskIndex {
         for (RowBatch batch : RowSum.of(part)) {
             for (RowBatch.Cursor row = batch.cursor(); row.next(); ) {
                 Slice whole = Slice.of(row);
-                changes.add(new Change(keyOnDisk(columns.keyOf(row, scratch).hash(), whole.place(), whole), row.diff()));
+                changes.add(
+                        new Change(keyOnDisk(columns.keyOf(row, scratch).hash(), whole.place(), whole), row.diff()));
             }
         }
         changes.sort(Comparator.comparing(Change::key, Arrays::compareUnsigned));

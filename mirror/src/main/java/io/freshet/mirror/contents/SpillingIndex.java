@@ -91,11 +91,12 @@ final class SpillingIndex implements Spillable {
         List<RowBatch> changes = frozenRows();
         DiskIndex before = spilled;
         Disk disk = env.disk();
-        env.<DiskIndex>offload(() -> (before == null ? new DiskIndex(columns, disk.newMap()) : before).plus(changes), after -> {
-            spilled = after;
-            frozen.clear();
-            done.run();
-        });
+        env.<DiskIndex>offload(
+                () -> (before == null ? new DiskIndex(columns, disk.newMap()) : before).plus(changes), after -> {
+                    spilled = after;
+                    frozen.clear();
+                    done.run();
+                });
     }
 
     private void freeze() {

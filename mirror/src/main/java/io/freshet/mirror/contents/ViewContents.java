@@ -1,6 +1,5 @@
 package io.freshet.mirror.contents;
 
-import io.freshet.storage.Spillable;
 import io.freshet.core.SqlError;
 import io.freshet.core.row.RowBatch;
 import io.freshet.expr.Expr;
@@ -9,8 +8,7 @@ import io.freshet.plan.IndexScan;
 import io.freshet.plan.Top;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
-import io.freshet.storage.MapOwner;
-import io.freshet.storage.SpillingMap;
+import io.freshet.storage.Spillable;
 import io.freshet.storage.Storage;
 import io.freshet.store.rows.Batches;
 import io.freshet.store.rows.Pieces;
@@ -163,7 +161,8 @@ public final class ViewContents implements Spillable.Owner {
         if (filter.keyColumns().isEmpty() || source.byteSize() < MIN_BYTES_TO_INDEX || !makeRoom()) {
             return true;
         }
-        Use added = new Use(new SpillingIndex(filter.keyColumns(), spills ? 0 : source.byteSize()), false, env.nanoTime());
+        Use added =
+                new Use(new SpillingIndex(filter.keyColumns(), spills ? 0 : source.byteSize()), false, env.nanoTime());
         indexes.add(added);
         // It may go on being filled after these contents have been replaced, when nothing else would list it.
         Runnable unwatch = storage.watchSpillables(visitor -> {
@@ -227,19 +226,21 @@ public final class ViewContents implements Spillable.Owner {
 
     /** Changes that arrive meanwhile go straight to the new index, since a sum doesn't depend on order. */
     private void fill(Consumer<RowBatch> index, Pieces<RowBatch> rows, Runnable onBuilt) {
-        env.schedule(Duration.ZERO, () -> storage.whenRoom(() -> {
-            for (long bytes = 0; bytes < Batches.PIECE_BYTES; ) {
-                RowBatch batch = rows.next();
-                if (batch == null) {
-                    onBuilt.run();
-                    return;
-                }
-                index.accept(batch);
-                bytes += batch.byteSize();
-            }
-            storage.noteWritten(Batches.PIECE_BYTES);
-            fill(index, rows, onBuilt);
-        }));
+        env.schedule(
+                Duration.ZERO,
+                () -> storage.whenRoom(() -> {
+                    for (long bytes = 0; bytes < Batches.PIECE_BYTES; ) {
+                        RowBatch batch = rows.next();
+                        if (batch == null) {
+                            onBuilt.run();
+                            return;
+                        }
+                        index.accept(batch);
+                        bytes += batch.byteSize();
+                    }
+                    storage.noteWritten(Batches.PIECE_BYTES);
+                    fill(index, rows, onBuilt);
+                }));
     }
 
     private void complete(Use use) {
@@ -258,7 +259,9 @@ public final class ViewContents implements Spillable.Owner {
         indexes.subList(1, indexes.size())
                 .removeIf(use -> use.complete && now - use.usedNanos > UNUSED_AFTER.toNanos());
         return indexes.size() < MAX_INDEXES
-                && (!spills || env.disk().freeBytes() > DISK_ROOM_FACTOR * indexes.getFirst().index.byteSize());
+                && (!spills
+                        || env.disk().freeBytes()
+                                > DISK_ROOM_FACTOR * indexes.getFirst().index.byteSize());
     }
 
     private @Nullable Use find(KeyColumns columns) {

@@ -1,6 +1,5 @@
 package io.freshet.mirror.follow;
 
-import io.freshet.storage.Spillable;
 import io.freshet.core.Check;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
@@ -14,7 +13,7 @@ import io.freshet.mirror.contents.KeyColumns;
 import io.freshet.mirror.contents.ViewContents;
 import io.freshet.plan.Catalog;
 import io.freshet.runtime.Env;
-import io.freshet.storage.SpillingMap;
+import io.freshet.storage.Spillable;
 import io.freshet.store.ViewRef;
 import io.freshet.store.protocol.Feed;
 import io.freshet.store.rows.Batches;

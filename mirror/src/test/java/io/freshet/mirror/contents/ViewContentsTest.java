@@ -1,8 +1,5 @@
 package io.freshet.mirror.contents;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,11 +22,14 @@ import io.freshet.sim.SimClusters;
 import io.freshet.sim.Simulation;
 import io.freshet.storage.Storage;
 import io.freshet.store.rows.RowBag;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ViewContentsTest {
     private static final Expr ID = new Expr.Column(0, SqlType.INT8);
@@ -81,7 +81,11 @@ class ViewContentsTest {
     @ValueSource(booleans = {false, true})
     void aSpilledViewIsReadThroughIndexesWhileItChanges(boolean startsWithAKey) {
         Expr hot = equal(NAME, Exprs.text("hot"));
-        contents = new ViewContents(env, storage, Filter.compile(VIEW, startsWithAKey ? hot : Exprs.TRUE).keyColumns(), 0);
+        contents = new ViewContents(
+                env,
+                storage,
+                Filter.compile(VIEW, startsWithAKey ? hot : Exprs.TRUE).keyColumns(),
+                0);
         var _ = storage.watchSpillables(contents);
         for (long id = 0; id < 20_000; id++) {
             add(1, id, id % 1000 + ".0", id % 2 == 0 ? "hot" : "name" + id);
@@ -103,7 +107,9 @@ class ViewContentsTest {
         assertThat(ids(Exprs.TRUE)).hasSize(10_001).doesNotHaveDuplicates();
         Changes candidates = contents.candidates(Filter.compile(VIEW, seven));
         assertThat(candidates.bags()).as("rows on disk").isNotEmpty();
-        assertThat(candidates.pieces().toList().stream().mapToInt(RowBatch::size).sum())
+        assertThat(candidates.pieces().toList().stream()
+                        .mapToInt(RowBatch::size)
+                        .sum())
                 .as("rows read for one key")
                 .isLessThan(2000);
     }

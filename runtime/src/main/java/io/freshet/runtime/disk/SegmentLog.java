@@ -1,10 +1,10 @@
 package io.freshet.runtime.disk;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.freshet.core.Check;
 import io.freshet.runtime.Env;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 

@@ -1,6 +1,5 @@
 package io.freshet.runtime.real;
 
-import java.util.function.Consumer;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -21,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,7 +33,6 @@ final class FolderDisk implements Disk {
 
     /** Checking more than this would delay a start noticeably. */
     private static final long CHECKED_FIRST_BYTES = 128 << 20;
-
 
     // The JDK copies each transfer through a direct buffer of its size, and each thread keeps its largest.
     static final int TRANSFER_BYTES = 256 << 10;
@@ -146,7 +145,8 @@ final class FolderDisk implements Disk {
         return openMap(prefix, files, CHECKED_FIRST_BYTES);
     }
 
-    @Nullable DiskMap openMap(String prefix, List<DiskMap.SavedFile> files, long checkedFirstBytes) {
+    @Nullable
+    DiskMap openMap(String prefix, List<DiskMap.SavedFile> files, long checkedFirstBytes) {
         return maps.open(files, name -> root.resolve(prefix + name), checkedFirstBytes);
     }
 
@@ -241,7 +241,8 @@ final class FolderDisk implements Disk {
         public void read(long position, ByteBuffer into) {
             perform("read", path, () -> {
                 for (long at = position; into.hasRemaining(); ) {
-                    int count = channel.read(into.slice(into.position(), Math.min(into.remaining(), TRANSFER_BYTES)), at);
+                    int count =
+                            channel.read(into.slice(into.position(), Math.min(into.remaining(), TRANSFER_BYTES)), at);
                     if (count < 0) {
                         return;
                     }

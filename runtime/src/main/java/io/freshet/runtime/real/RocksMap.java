@@ -1,9 +1,9 @@
 package io.freshet.runtime.real;
 
-import java.io.OutputStream;
 import io.freshet.core.storage.DiskMap;
 import io.freshet.runtime.disk.DiskException;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.ref.Cleaner;
 import java.lang.ref.Reference;
 import java.nio.file.Files;
@@ -80,7 +80,8 @@ final class RocksMap implements DiskMap {
             database.setSpare(null);
             awaitCompaction();
             if (writeFile(file, changes)) {
-                // The writer drops the file from the page cache. Lookups would bring it back a block at a time, on a loop.
+                // The writer drops the file from the page cache. Lookups would bring it back a block at a time, on a
+                // loop.
                 Files.copy(file, OutputStream.nullOutputStream());
                 try (IngestExternalFileOptions moving = new IngestExternalFileOptions().setMoveFiles(true)) {
                     database.rocks.ingestExternalFile(List.of(file.toString()), moving);

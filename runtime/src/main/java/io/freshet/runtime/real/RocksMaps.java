@@ -1,13 +1,10 @@
 package io.freshet.runtime.real;
 
-import org.rocksdb.IndexSearchType;
-import java.util.function.Consumer;
-import java.io.InputStream;
 import io.freshet.core.Hashing;
-import io.freshet.core.Heap;
 import io.freshet.core.storage.DiskMap.SavedFile;
 import io.freshet.runtime.disk.DiskException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -17,14 +14,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
+import org.rocksdb.IndexSearchType;
 import org.rocksdb.InfoLogLevel;
-import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
@@ -113,7 +111,11 @@ final class RocksMaps {
     }
 
     private static void after(int seconds, Runnable action) {
-        CompletableFuture.delayedExecutor(seconds, TimeUnit.SECONDS, task -> Thread.ofPlatform().daemon().start(task)).execute(action);
+        CompletableFuture.delayedExecutor(
+                        seconds,
+                        TimeUnit.SECONDS,
+                        task -> Thread.ofPlatform().daemon().start(task))
+                .execute(action);
     }
 
     RocksMap create() {
@@ -193,7 +195,9 @@ final class RocksMaps {
         } catch (NoSuchFileException e) {
             return false;
         }
-        return Files.size(own) == saved.size() && ((isTable(saved.name()) && saved.checksum() == 0) || checksumOf(saved.name(), own) == saved.checksum());
+        return Files.size(own) == saved.size()
+                && ((isTable(saved.name()) && saved.checksum() == 0)
+                        || checksumOf(saved.name(), own) == saved.checksum());
     }
 
     private @Nullable RocksMap open(Path folder, boolean checksFirst) throws IOException, RocksDBException {

@@ -1,11 +1,11 @@
 package io.freshet.runtime.real;
 
-import io.freshet.runtime.disk.DiskException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.core.storage.DiskMap;
 import io.freshet.runtime.disk.Disk;
+import io.freshet.runtime.disk.DiskException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -100,7 +100,12 @@ class RocksMapTest {
         DiskMap map = disk.newMap();
         write(map, 1, "first");
         List<DiskMap.SavedFile> files = disk.saveMap(map, SAVED);
-        Path table = folder.resolve(SAVED + files.stream().map(DiskMap.SavedFile::name).filter(name -> name.endsWith(".sst")).findFirst().orElseThrow());
+        Path table = folder.resolve(SAVED
+                + files.stream()
+                        .map(DiskMap.SavedFile::name)
+                        .filter(name -> name.endsWith(".sst"))
+                        .findFirst()
+                        .orElseThrow());
         byte[] spoiled = Files.readAllBytes(table);
         spoiled[spoiled.length / 4] ^= 4;
         Files.delete(table);

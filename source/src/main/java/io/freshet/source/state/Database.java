@@ -1,6 +1,5 @@
 package io.freshet.source.state;
 
-import java.util.ArrayList;
 import io.freshet.core.Check;
 import io.freshet.core.storage.Slice;
 import io.freshet.source.TransactionResult;
@@ -12,6 +11,7 @@ import io.freshet.source.log.Receipt;
 import io.freshet.storage.MapOwner;
 import io.freshet.storage.SpillingMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
