@@ -82,4 +82,7 @@ public interface RangeDataflow {
 
     /** Takes the place of a first fill: loads what the same range of the same dataflow saved, in the same build. */
     void load(Tape.Source source);
+
+    /** Frees its files, after which it can't be used. Any thread may, at any time. */
+    void close();
 }

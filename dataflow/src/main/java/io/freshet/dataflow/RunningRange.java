@@ -160,6 +160,11 @@ final class RunningRange implements RangeDataflow {
         store.load(source);
     }
 
+    @Override
+    public void close() {
+        store.close();
+    }
+
     private List<byte[]> finishStage() {
         Circuit.Stage stage = circuit.stages().get(nextStage);
         if (!unfinished) {

@@ -23,6 +23,7 @@ final class LumenBenchmark {
     private static final int STEPS = 600;
 
     private final Lumen lumen;
+    private final BenchmarkDisk disk = new BenchmarkDisk();
     private final List<Group> groups = new ArrayList<>();
 
     private static final class Group {
@@ -64,7 +65,7 @@ final class LumenBenchmark {
             Dataflow dataflow = Dataflow.compile(views, lumen.views(), ranges, Hints.ofRows(hints), techniques);
             operators += dataflow.explain().size();
             String name = views.getFirst().sources() + " in " + dataflow.stages() + " stages";
-            groups.add(new Group(name, new Ranges(dataflow, ranges, Limits.NONE)));
+            groups.add(new Group(name, new Ranges(dataflow, ranges, disk.limits())));
         }
         System.out.printf("%d groups, %d operators%n", groups.size(), operators);
     }
@@ -88,6 +89,7 @@ final class LumenBenchmark {
             benchmark.step(Map.of());
         }
         benchmark.report("idle", 1e4 * STEPS, "us a step");
+        benchmark.groups.forEach(group -> group.ranges.close());
     }
 
     private void fill() {
@@ -111,11 +113,13 @@ final class LumenBenchmark {
 
     private void report(String phase, double nanosPerUnit, String unit) {
         System.out.printf(
-                "%s: %.2f %s, %d MB of state, %d rows out%n",
+                "%s: %.2f %s and %.2f in the background, %d MB of state and %d on disk, %d rows out%n",
                 phase,
                 groups.stream().mapToLong(group -> group.nanos).sum() / nanosPerUnit,
                 unit,
+                disk.takeNanos() / nanosPerUnit,
                 groups.stream().mapToLong(group -> group.ranges.stateBytes()).sum() >> 20,
+                groups.stream().mapToLong(group -> group.ranges.diskBytes()).sum() >> 20,
                 groups.stream().mapToLong(group -> group.outputRows).sum());
         for (Group group : groups) {
             if (groups.size() < lumen.views().size()) {

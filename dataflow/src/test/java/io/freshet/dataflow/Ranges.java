@@ -1,5 +1,7 @@
 package io.freshet.dataflow;
 
+import io.freshet.dataflow.state.TestOverflow;
+import java.util.stream.Collectors;
 import io.freshet.core.Check;
 import io.freshet.core.Hashing;
 import io.freshet.core.KeyRange;
@@ -19,14 +21,18 @@ final class Ranges {
     private static final int PIECE_BYTES = 1 << 20;
 
     private final List<TableInput> inputs;
+    private final Dataflow dataflow;
+    private final Limits limits;
     private final List<RangeDataflow> ranges;
     private long exchangedBytes;
 
     Ranges(Dataflow dataflow, int count, Limits limits) {
+        this.dataflow = dataflow;
+        this.limits = limits;
         this.inputs = dataflow.inputs();
         this.ranges = IntStream.range(0, count)
                 .mapToObj(range -> dataflow.open(range, limits))
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
     }
 
     List<TableInput> inputs() {
@@ -102,6 +108,23 @@ final class Ranges {
         long bytes = exchangedBytes;
         exchangedBytes = 0;
         return bytes;
+    }
+
+    /** Goes on from a checkpoint of each range, between steps. */
+    void restart(TestOverflow disk) {
+        for (int range = 0; range < ranges.size(); range++) {
+            RangeDataflow old = ranges.set(range, dataflow.open(range, limits));
+            disk.restore(old::save, ranges.get(range)::load);
+            old.close();
+        }
+    }
+
+    void close() {
+        ranges.forEach(RangeDataflow::close);
+    }
+
+    long diskBytes() {
+        return ranges.stream().mapToLong(RangeDataflow::diskBytes).sum();
     }
 
     long mostStateBytes() {

@@ -3,6 +3,8 @@ package io.freshet.dataflow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.freshet.dataflow.state.TestOverflow;
+import java.util.stream.Stream;
 import io.freshet.dataflow.optimize.Hints;
 import io.freshet.dataflow.optimize.Technique;
 import io.freshet.plan.TableDef;
@@ -23,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Keeps the views of each file in {@code views/} up to date under random changes, in several builds that differ in
- * grouping, ranges, hints and passes. After each step all builds must be identical, errors included, and agree with
+ * grouping, ranges, hints, passes and memory. After each step all builds must be identical, errors included, and agree with
  * PostgreSQL.
  *
  * <p>A line is {@code name: query}. One with {@code {x}} stands for a view for each of several constants. A name that
@@ -39,6 +41,7 @@ class ViewFilesTest {
 
     private final Schema schema = new Schema("s").define(RandomTables.DEFINITIONS);
     private final Random random = new Random(SEED);
+    private final TestOverflow disk = new TestOverflow(SEED);
     private final List<ViewDef> views = new ArrayList<>();
 
     @ParameterizedTest
@@ -57,14 +60,22 @@ class ViewFilesTest {
             oracle.execute("CREATE SCHEMA s; CREATE TABLE clock AS SELECT timestamptz 'epoch' AS now;");
             oracle.execute(RandomTables.DEFINITIONS);
             defineViews(file, oracle);
-            Build plain = build(views, 1, Set.of());
+            Build plain = build(views, 1, Set.of(), Limits.NONE);
             List<Build> builds = builds();
             builds.add(plain);
+            List<Build> cramped = crampedBuilds();
+            builds.addAll(cramped);
             RandomTables tables = new RandomTables(schema.tables(), maxRows, random);
             for (int step = 0; step < steps; step++) {
                 step(step == 0 ? 0 : 1 + random.nextInt(4), tables, builds, oracle);
                 check(plain.contents, builds, oracle, "in step " + step + " of seed " + SEED);
+                if (random.nextInt(10) == 0) {
+                    cramped.forEach(build -> build.ranges.restart(disk));
+                }
             }
+            cramped.forEach(build -> build.ranges.close());
+            assertThat(disk.filesMade()).isPositive();
+            assertThat(disk.filesOpen()).isZero();
         }
     }
 
@@ -87,14 +98,26 @@ class ViewFilesTest {
     private List<Build> builds() {
         List<Build> builds = new ArrayList<>();
         for (int ranges : new int[] {1, 2, 3, 3, 5}) {
-            builds.add(build(views, ranges, EnumSet.allOf(Technique.class)));
+            builds.add(build(views, ranges));
         }
-        builds.add(build(views.stream().filter(_ -> random.nextBoolean()).toList(), 2, EnumSet.allOf(Technique.class)));
-        views.forEach(view -> builds.add(build(List.of(view), 1 + random.nextInt(3), EnumSet.allOf(Technique.class))));
+        builds.add(build(views.stream().filter(_ -> random.nextBoolean()).toList(), 2));
+        views.forEach(view -> builds.add(build(List.of(view), 1 + random.nextInt(3))));
         return builds;
     }
 
-    private Build build(List<ViewDef> group, int ranges, Set<Technique> techniques) {
+    /** In these every structure is met in memory, on its way to disk and there. */
+    private List<Build> crampedBuilds() {
+        return Stream.of(disk.overflow(0, 0), disk.overflow(0, 0, 1 << 30), disk.overflow(2000, 1 << 30))
+                .map(overflow -> new Limits(Long.MAX_VALUE, _ -> {}, Long.MAX_VALUE, overflow))
+                .map(limits -> build(views, 1 + random.nextInt(2), EnumSet.allOf(Technique.class), limits))
+                .toList();
+    }
+
+    private Build build(List<ViewDef> group, int ranges) {
+        return build(group, ranges, EnumSet.allOf(Technique.class), Limits.NONE);
+    }
+
+    private Build build(List<ViewDef> group, int ranges, Set<Technique> techniques, Limits limits) {
         Map<Long, Long> hints = new HashMap<>();
         schema.tables()
                 .forEach(table ->
@@ -107,7 +130,7 @@ class ViewFilesTest {
                     .forEach(key -> hot.add(new Hints.HotValue(table.qualifiedName(), key.getKey(), key.getValue())));
         }
         Dataflow dataflow = Dataflow.compile(group, views, ranges, new Hints(hints, hot), techniques);
-        return new Build(group, new Ranges(dataflow, ranges, Limits.NONE), new Contents());
+        return new Build(group, new Ranges(dataflow, ranges, limits), new Contents());
     }
 
     private void step(int batches, RandomTables tables, List<Build> builds, Oracle oracle) throws SQLException {

@@ -78,6 +78,7 @@ final class RangeCheckpoints {
                 claim.accept(manifest.state().heapBytes());
                 checkpoints.read(manifest, dataflow);
             } catch (RuntimeException e) {
+                dataflow.close();
                 throw new Unusable(String.valueOf(e.getMessage()));
             }
         }

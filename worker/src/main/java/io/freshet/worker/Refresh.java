@@ -1,5 +1,6 @@
 package io.freshet.worker;
 
+import io.freshet.dataflow.state.DamagedState;
 import io.freshet.controller.load.RangeLoad;
 import io.freshet.controller.load.ViewShares;
 import io.freshet.controller.placement.RangeReport;
@@ -37,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Refresh implements Gate.Listener, Exchange.Listener {
     private static final int PIECE_BYTES = 1 << 20;
+    private static final long STRUCTURE_BYTES = 16 << 20;
 
     /** How many actions are taken before the loop's links get a turn. */
     private static final int ACTIONS_PER_TURN = 4;
@@ -143,6 +145,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
                 env.disk(),
                 work -> env.offload(work, () -> {}),
                 () -> Math.min(mostRoom, ending.roomBytes()),
+                STRUCTURE_BYTES,
                 env.config().get(ClusterSetting.WORKER_RANGE_DISK_BYTES));
     }
 
@@ -201,9 +204,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
 
     void close() {
         state = State.CLOSED;
-        if (dataflow.diskBytes() > 0) {
-            env.disk().reclaimMaps();
-        }
+        env.offload(dataflow::close, () -> {});
         gate.close();
         exchange.close();
         if (lead != null) {
@@ -267,7 +268,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
             }
         } catch (RuntimeException | StackOverflowError e) {
             // The range's state is only a cache, and the worker's other runs have nothing to do with it.
-            if (overflow.isDiskFull() || e instanceof DiskException) {
+            if (overflow.isDiskFull() || e instanceof DiskException || e instanceof DamagedState) {
                 ending.failed("its worker's disk is full or failing");
             } else {
                 ending.broken(e);

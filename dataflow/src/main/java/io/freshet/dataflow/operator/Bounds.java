@@ -1,5 +1,6 @@
 package io.freshet.dataflow.operator;
 
+import io.freshet.dataflow.state.Touched;
 import io.freshet.core.Hashing;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowFormat;
@@ -42,7 +43,7 @@ final class Bounds extends Operator {
     private final Tally changes;
     private final KeyedTable keys;
     private final Blobs values;
-    private final IntArrayList changing = new IntArrayList();
+    private final Touched changing;
     private final RowBuilder row = new RowBuilder();
     private final ByteArrayList key = new ByteArrayList();
     private boolean started;
@@ -62,11 +63,14 @@ final class Bounds extends Operator {
         this.changes = store.tally();
         store.keep(tape -> started = tape.flag(started));
         this.keys = store.table(CHANGING + 1);
-        this.values = store.blobs();
+        this.values = keys.blobs(CURRENT, NEXT);
+        this.changing = new Touched(keys, CHANGING, store);
+        keys.beforeMoves(() -> read(StateStore.NONE));
     }
 
     /** The bound of a row that starts with its key. */
     Bound of(PackedRows rows, int index) {
+        keys.makeRoom();
         int entry = keys.find(rows.data(), rows.start(index), rows.keyLength(index), rows.hash(index));
         return read(entry == StateStore.NONE ? entry : (int) keys.word(entry, CURRENT));
     }
@@ -88,10 +92,9 @@ final class Bounds extends Operator {
         for (long diff = changes.take(row); diff != 0; diff = changes.take(row)) {
             note(diff);
         }
-        for (int i = 0; i < changing.size(); i++) {
-            settle(changing.getInt(i));
+        for (int entry = changing.take(); entry != StateStore.NONE; entry = changing.take()) {
+            settle(entry);
         }
-        changing.clear();
     }
 
     /** Notes a change of the key and bound in {@link #row}. */
@@ -100,8 +103,9 @@ final class Bounds extends Operator {
         for (int i = 0; i < keyColumns; i++) {
             keyLength = RowFormat.skip(row.data(), keyLength);
         }
+        keys.makeRoom();
         int entry = keys.findOrAdd(row.data(), 0, keyLength, (int) Hashing.hash(row.data(), 0, keyLength));
-        if (keys.addWord(entry, CHANGING, 1) == 1) {
+        if (!changing.has(entry)) {
             changing.add(entry);
         }
         if (diff > 0) {
@@ -121,7 +125,6 @@ final class Bounds extends Operator {
         }
         keys.setWord(entry, CURRENT, next);
         keys.setWord(entry, NEXT, StateStore.NONE);
-        keys.setWord(entry, CHANGING, 0);
         if (next == StateStore.NONE) {
             keys.remove(entry);
         }

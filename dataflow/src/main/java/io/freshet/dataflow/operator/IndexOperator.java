@@ -41,7 +41,7 @@ public final class IndexOperator extends Operator {
     private final List<Listener> listeners = new ArrayList<>();
 
     public IndexOperator(Op.Index index, Columns columns, Workspace workspace) {
-        this.rows = workspace.store().joinIndex();
+        this.rows = workspace.store().index();
         this.stored = IntStream.concat(
                         index.keys().stream().mapToInt(Integer::intValue),
                         columns.live().stream().filter(column -> !index.keys().contains(column)))

@@ -1,5 +1,7 @@
 package io.freshet.dataflow.operator;
 
+import io.freshet.dataflow.state.StateStore;
+import io.freshet.dataflow.state.Touched;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.dataflow.batch.Chunk;
@@ -39,7 +41,7 @@ public final class TopKOperator extends Operator {
     private final ChunkWriter output;
 
     private final KeyedTable partitions;
-    private final IntArrayList dirty = new IntArrayList();
+    private final Touched dirty;
     private final SortedBag all;
     private final SortedBag shown;
     /** The keys, up to their partition's last shown row, that changed in this step. */
@@ -68,6 +70,7 @@ public final class TopKOperator extends Operator {
                 .toArray();
         this.output = workspace.writer(new Layout(columns.width(), places), this::emit);
         this.partitions = workspace.store().table(DIRTY + 1);
+        this.dirty = new Touched(partitions, DIRTY, workspace.store());
         this.all = workspace.store().sortedBag();
         this.shown = workspace.store().sortedBag();
         this.touched = workspace.store().sortedBag();
@@ -80,12 +83,14 @@ public final class TopKOperator extends Operator {
     public void accept(Chunk changes) {
         Chunk chunk = sieve.apply(changes);
         partitionKeys.pack(chunk);
+        partitions.makeRoom();
         for (int row = 0; row < chunk.size(); row++) {
             int partition = partitionOf(chunk, row);
-            order.write(partition, chunk, row, key);
+            int id = partitions.id(partition);
+            order.write(id, chunk, row, key);
             all.add(key, chunk.diffs()[row]);
             partitions.addWord(partition, ROWS, chunk.diffs()[row]);
-            if (partitions.word(partition, SHOWN) > 0 && inShown.seek(key) && inShown.prefix() == partition) {
+            if (partitions.word(partition, SHOWN) > 0 && inShown.seek(key) && inShown.prefix() == id) {
                 touched.add(key, 1);
             }
         }
@@ -93,26 +98,22 @@ public final class TopKOperator extends Operator {
 
     @Override
     public void flush() {
-        for (int i = 0; i < dirty.size(); i++) {
-            int partition = dirty.getInt(i);
-            boolean anyTouched = TreeKeys.seekFirst(inTouched, partition, key);
+        for (int partition = dirty.take(); partition != StateStore.NONE; partition = dirty.take()) {
+            boolean anyTouched = TreeKeys.seekFirst(inTouched, partitions.id(partition), key);
             if (anyTouched || missing(partition) > 0) {
                 refresh(partition, anyTouched);
             }
-            partitions.setWord(partition, DIRTY, 0);
             if (partitions.word(partition, ROWS) == 0) {
                 partitions.remove(partition);
             }
         }
-        dirty.clear();
         output.flush();
     }
 
     private int partitionOf(Chunk chunk, int row) {
         int partition = partitions.findOrAdd(
                 partitionKeys.data(), partitionKeys.start(row), partitionKeys.keyLength(row), partitionKeys.hash(row));
-        if (partitions.word(partition, DIRTY) == 0) {
-            partitions.setWord(partition, DIRTY, 1);
+        if (!dirty.has(partition)) {
             partitions.setWord(partition, LIMIT, limits[Recipients.tagOf(chunk, tagColumn, row)]);
             dirty.add(partition);
         }
@@ -130,34 +131,36 @@ public final class TopKOperator extends Operator {
             updateShown(partition);
             return;
         }
+        int id = partitions.id(partition);
         if (anyTouched) {
             inTouched.copyKey(suffixStart);
-        } else if (TreeKeys.seekLast(inShown, partition, suffixStart)) {
+        } else if (TreeKeys.seekLast(inShown, id, suffixStart)) {
             inShown.copyKey(suffixStart);
         } else {
-            TreeKeys.start(suffixStart, partition);
+            TreeKeys.start(suffixStart, id);
         }
-        long unaffected = partitions.word(partition, SHOWN) - copySuffix(partition);
+        long unaffected = partitions.word(partition, SHOWN) - copySuffix(id);
         RowBatch before = suffix.build();
         updateShown(partition);
-        copySuffix(partition);
+        copySuffix(id);
         renumber(new Places(before), new Places(suffix.build()), unaffected + 1);
     }
 
     private void updateShown(int partition) {
-        while (TreeKeys.seekFirst(inTouched, partition, key)) {
+        int id = partitions.id(partition);
+        while (TreeKeys.seekFirst(inTouched, id, key)) {
             inTouched.copyKey(key);
             touched.add(key, -inTouched.count());
             show(partition, all.count(key) - shown.count(key));
         }
-        while (missing(partition) < 0 && TreeKeys.seekLast(inShown, partition, key)) {
+        while (missing(partition) < 0 && TreeKeys.seekLast(inShown, id, key)) {
             inShown.copyKey(key);
             show(partition, Math.max(missing(partition), -inShown.count()));
         }
-        if (TreeKeys.seekLast(inShown, partition, key)) {
+        if (TreeKeys.seekLast(inShown, id, key)) {
             inShown.copyKey(key);
         } else {
-            TreeKeys.start(key, partition);
+            TreeKeys.start(key, id);
         }
         // The last shown row may have further copies, so the search starts at it rather than after it.
         for (boolean more = inAll.seek(key); more && missing(partition) > 0; more = inAll.next()) {
@@ -179,9 +182,9 @@ public final class TopKOperator extends Operator {
     }
 
     /** Copies the shown rows from {@link #suffixStart} on, and returns their number. */
-    private long copySuffix(int partition) {
+    private long copySuffix(int id) {
         long rows = 0;
-        for (boolean more = inShown.seek(suffixStart); more && inShown.prefix() == partition; more = inShown.next()) {
+        for (boolean more = inShown.seek(suffixStart); more && inShown.prefix() == id; more = inShown.next()) {
             inShown.copyKey(key);
             TreeKeys.addRow(key, inShown.count(), suffix);
             rows += inShown.count();

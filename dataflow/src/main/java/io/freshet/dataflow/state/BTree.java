@@ -34,6 +34,7 @@ final class BTree implements RankedBag, Tape.Part {
     private final TreeKey sought;
     private TreePage root;
     private int pages;
+    private long entries;
     /** Counts splits and merges, after which a leaf that was found before may be the wrong one. */
     private int reshapes;
 
@@ -83,8 +84,8 @@ final class BTree implements RankedBag, Tape.Part {
         return new LeafCursor();
     }
 
-    @Override
-    public long countBefore(ByteArrayList key) {
+    /** The sum of the counts of all lesser keys, in a ranked tree. */
+    long countBefore(ByteArrayList key) {
         sought.load(key);
         long before = 0;
         TreePage page = root;
@@ -98,9 +99,9 @@ final class BTree implements RankedBag, Tape.Part {
     }
 
     @Override
-    public void copyKeyAt(long place, ByteArrayList out) {
+    public void copyKeyAt(int prefix, long place, ByteArrayList out) {
         Check.that(ranked, "a place was sought in a tree that doesn't count");
-        long left = place;
+        long left = countBefore(RankSearch.startOf(prefix)) + place;
         for (TreePage page = root; ; ) {
             int cell = 0;
             while (left >= page.get(cell, COUNT)) {
@@ -112,6 +113,11 @@ final class BTree implements RankedBag, Tape.Part {
             }
             page = page.children[cell];
         }
+    }
+
+    /** How many keys a settled tree has. */
+    long entries() {
+        return entries;
     }
 
     boolean isEmpty() {
@@ -126,7 +132,7 @@ final class BTree implements RankedBag, Tape.Part {
     }
 
     /** Visits a settled tree in order. Another thread may do this while the owner reads. */
-    void forEach(ObjLongConsumer<byte[]> visitor) {
+    void forEach(ObjLongConsumer<ByteArrayList> visitor) {
         TreeKey reader = new TreeKey(tails);
         ByteArrayList key = new ByteArrayList();
         TreePage first = root;
@@ -136,7 +142,7 @@ final class BTree implements RankedBag, Tape.Part {
         for (TreePage leaf = first; leaf != null; leaf = leaf.next) {
             for (int cell = 0; cell < leaf.size; cell++) {
                 reader.copy(leaf, cell, key);
-                visitor.accept(key.toByteArray(), leaf.get(cell, COUNT));
+                visitor.accept(key, leaf.get(cell, COUNT));
             }
         }
     }
@@ -145,6 +151,7 @@ final class BTree implements RankedBag, Tape.Part {
     public void transfer(Tape tape) {
         settle();
         tails.transfer(tape);
+        entries = tape.word(entries);
         if (tape.isLoading()) {
             Check.that(isEmpty(), "a tree is loaded over another");
             forget(root);
@@ -240,6 +247,7 @@ final class BTree implements RankedBag, Tape.Part {
         if (cell < 0) {
             cell = ~cell;
             leaf.open(cell);
+            entries++;
             key.store(leaf, cell);
             leaf.set(cell, COUNT, 0);
         }
@@ -248,6 +256,7 @@ final class BTree implements RankedBag, Tape.Part {
         if (sum == 0) {
             leaf.freeTail(cell, tails);
             leaf.close(cell);
+            entries--;
         }
     }
 

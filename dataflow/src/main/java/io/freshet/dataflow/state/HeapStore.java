@@ -33,17 +33,14 @@ final class HeapStore implements StateStore {
 
     @Override
     public KeyedTable table(int words) {
-        return kept(new PagedTable(this, words));
+        return spiller == null
+                ? kept(new PagedTable(this, words, false))
+                : kept(new SpillingTable(this, part(), words, spiller));
     }
 
     @Override
     public RowIndex index() {
-        return kept(new PagedIndex(this));
-    }
-
-    @Override
-    public RowIndex joinIndex() {
-        return spiller == null ? index() : kept(new SpillingIndex(this, spiller));
+        return spiller == null ? kept(new PagedIndex(this)) : kept(new SpillingIndex(this, spiller));
     }
 
     @Override
@@ -53,22 +50,12 @@ final class HeapStore implements StateStore {
 
     @Override
     public SortedBag sortedBag() {
-        return spiller == null ? kept(new BTree(this, false)) : kept(new SpillingBag(this, spiller));
+        return spiller == null ? kept(new BTree(this, false)) : kept(new SpillingBag(this, spiller, BagKind.SORTED));
     }
 
     @Override
     public RankedBag rankedBag() {
-        return kept(new BTree(this, true));
-    }
-
-    @Override
-    public Blobs blobs() {
-        return kept(new PagedBlobs(this));
-    }
-
-    @Override
-    public WordLists wordLists() {
-        return kept(new PagedWordLists(this));
+        return spiller == null ? kept(new BTree(this, true)) : kept(new SpillingBag(this, spiller, BagKind.RANKED));
     }
 
     @Override
@@ -110,7 +97,14 @@ final class HeapStore implements StateStore {
         Tape.load(parts, source);
     }
 
-    private <T extends Tape.Part> T kept(T structure) {
+    @Override
+    public void close() {
+        if (spiller != null) {
+            spiller.owned().closeAll();
+        }
+    }
+
+    <T extends Tape.Part> T kept(T structure) {
         keep(structure);
         return structure;
     }

@@ -1,8 +1,12 @@
 package io.freshet.dataflow.state;
 
+import java.util.function.IntConsumer;
 import io.freshet.core.row.RowBuilder;
 
-/** A map from keys to a fixed number of words. An entry is known by a positive number until it is removed. */
+/**
+ * A map from keys to a fixed number of words. An entry is known by a positive number, until it is removed or moves out of
+ * memory. That happens only in {@link #makeRoom} and between passes.
+ */
 public interface KeyedTable {
     /** Hints that the first {@code count} of these hashes are about to be looked up. */
     void prefetch(long[] hashes, int count);
@@ -15,7 +19,23 @@ public interface KeyedTable {
 
     void remove(int entry);
 
-    void clear();
+    /** A positive number that no other entry has, and that stays the same until this one is removed. */
+    int id(int entry);
+
+    /** Says that nobody holds an entry. */
+    default void makeRoom() {}
+
+    /** Has the listener run whenever entries are about to move out of memory. */
+    default void beforeMoves(Runnable listener) {}
+
+    /** Has the listener see each entry as it is about to move out of memory. */
+    default void beforeEachMove(IntConsumer listener) {}
+
+    /** Blobs whose numbers are kept in the low halves of these slots. They move with their entries, and get new numbers. */
+    Blobs blobs(int... slots);
+
+    /** Lists that count toward the table's memory. An entry's must be emptied before it moves. */
+    WordLists wordLists();
 
     long word(int entry, int slot);
 

@@ -1,22 +1,28 @@
 package io.freshet.dataflow.state;
 
-import io.freshet.core.storage.Scratch;
+import io.freshet.core.storage.ScratchFiles;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 
 /**
  * Where a range's state goes when it outgrows its memory.
  *
- * @param background runs the writing of a map on another thread, or later. The range runs it itself if it can't wait.
+ * @param background runs the writing of a file on another thread, or later. The range runs it itself if it can't wait.
  * @param roomBytes how much of the heap the state may take now
+ * @param structureBytes a table, index or tree that takes more than this moves to files even if there is room
  * @param diskBytes the most that may go to disk; past it, a call fails with SQLSTATE 54000
  */
-public record Overflow(Scratch scratch, Executor background, LongSupplier roomBytes, long diskBytes) {
+public record Overflow(
+        ScratchFiles scratch, Executor background, LongSupplier roomBytes, long structureBytes, long diskBytes) {
     /** Other nodes may share the disk, and their logs can't wait. */
     private static final long DISK_RESERVE_BYTES = 1L << 30;
 
     /** If so, state stays in memory as far as that goes. */
     public boolean isDiskFull() {
-        return scratch.freeBytes() < DISK_RESERVE_BYTES;
+        return spareDiskBytes() < 0;
+    }
+
+    long spareDiskBytes() {
+        return scratch.freeBytes() - DISK_RESERVE_BYTES;
     }
 }

@@ -5,6 +5,7 @@ import java.util.Arrays;
 /** A record is its length and its bytes. */
 final class PagedBlobs implements Blobs, Tape.Part {
     private final Arena arena;
+    private long size;
 
     PagedBlobs(HeapStore store) {
         this.arena = new Arena(store);
@@ -15,6 +16,7 @@ final class PagedBlobs implements Blobs, Tape.Part {
         int blob = arena.allocate(Integer.BYTES + length);
         arena.putInt(blob, 0, length);
         arena.putBytes(blob, Integer.BYTES, bytes, offset, length);
+        size++;
         return blob;
     }
 
@@ -26,11 +28,16 @@ final class PagedBlobs implements Blobs, Tape.Part {
 
     @Override
     public void remove(int blob) {
-        arena.free(blob, Integer.BYTES + arena.getInt(blob, 0));
+        if (--size == 0) {
+            arena.clear();
+        } else {
+            arena.free(blob, Integer.BYTES + arena.getInt(blob, 0));
+        }
     }
 
     @Override
     public void transfer(Tape tape) {
         arena.transfer(tape);
+        size = tape.word(size);
     }
 }

@@ -1,29 +1,37 @@
 package io.freshet.dataflow.state;
 
-import io.freshet.core.Check;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import io.freshet.core.storage.Scratch;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
 /**
- * Keeps a range's state within its memory. Only sorted bags go to disk, one at a time and in the background. Structures
- * that are hashed move their rows into bags, the biggest first.
+ * Keeps a range's state within its memory. Half of that is for structures on the heap. Past it the biggest moves: a bag's tree
+ * to a file, in the background, and what is hashed to a bag. The rest is for the files' indexes, and for the pages that are read most.
  */
 final class Spiller {
-    /** Bags always get this share of the room, or what they write at once would be tiny. */
-    private static final int BAGS_SHARE = 8;
+    /** Past the room by this share of it, work waits for rows to move. Structures on the heap always get as much. */
+    private static final int MARGIN_SHARE = 8;
 
     private static final int LEAST_SPILLED_SHARE = 256;
+    private static final int CALLS_BETWEEN_REVIEWS = 256;
+    private static final int MOST_TREES_WRITTEN = 2;
+
+    /** A merge starts beside another only if it is so many times smaller. Small ones then never wait for a big one. */
+    private static final int MERGE_RATIO = 4;
+
+    /** A bag with so many files waits for its merges. */
+    private static final int MOST_FILES = 32;
+
+    private static final int LEAST_BLOCK_BYTES = 512;
+    private static final int MOST_BLOCK_BYTES = 32 << 10;
 
     /** A structure that can move its rows into a bag. */
     interface Hashed {
+        /** So many take about a millisecond. */
+        int ROWS_MOVED_AT_ONCE = 4096;
+
         /** What would be freed by that. */
         long hashedBytes();
 
@@ -34,23 +42,35 @@ final class Spiller {
 
         /** Moves some rows, while no operator is at work. */
         default void moveSome() {}
-    }
 
-    private record Writing(SpillingBag bag, FutureTask<SpillingBag.OnDisk> task) {}
+        /** If not, it moves only when memory is short. */
+        default boolean outlastsSteps() {
+            return true;
+        }
+    }
 
     private final StateStore whole;
     private final Overflow overflow;
+    private final BackgroundWrites writes;
+    private final OwnedFiles owned = new OwnedFiles();
     private final List<SpillingBag> bags = new ArrayList<>();
     private final List<Hashed> hashed = new ArrayList<>();
-    private @Nullable Writing writing;
+    private int calls;
+
+    // As of the last review.
+    private final List<CachedFile> files = new ArrayList<>();
+    private long reviewedBytes;
+    private long indexBytes;
+    private long recentPeakBytes;
 
     Spiller(StateStore whole, Overflow overflow) {
         this.whole = whole;
         this.overflow = overflow;
+        this.writes = new BackgroundWrites(overflow.background());
     }
 
-    Scratch scratch() {
-        return overflow.scratch();
+    OwnedFiles owned() {
+        return owned;
     }
 
     void add(SpillingBag bag) {
@@ -62,58 +82,126 @@ final class Spiller {
     }
 
     long diskBytes() {
-        return bags.stream().mapToLong(SpillingBag::diskBytes).sum();
+        return bags.stream()
+                .mapToLong(bag -> FileSet.sum(bag.files().all(), CachedFile::bytes))
+                .sum();
+    }
+
+    long cachedBytes() {
+        return FileSet.sum(files, CachedFile::cachedBytes);
     }
 
     /** Whether memory is so short that work must wait for rows to move. */
     boolean isUrgent() {
         long room = overflow.roomBytes().getAsLong();
-        return whole.bytes() - room > room / BAGS_SHARE;
+        return whole.bytes() - cachedBytes() - Math.max(room, indexBytes) > room / MARGIN_SHARE;
     }
 
     /** It may be called at any time, even while a structure is being read. */
     void relieve() {
-        if (writing != null && (writing.task.isDone() || isUrgent())) {
-            finishWriting();
-        }
         long room = overflow.roomBytes().getAsLong();
-        if (whole.bytes() > room) {
-            long inBags = bags.stream().mapToLong(SpillingBag::heapBytes).sum();
-            if (writing == null && inBags > room / BAGS_SHARE) {
-                writeBiggest(room);
-            }
-            long moving = hashed.stream()
-                    .filter(Hashed::isMoving)
-                    .mapToLong(Hashed::hashedBytes)
-                    .sum();
-            if (whole.bytes() - inBags - moving > room - room / BAGS_SHARE) {
-                hashed.stream()
-                        .filter(each -> !each.isMoving() && each.hashedBytes() > room / LEAST_SPILLED_SHARE)
-                        .max(Comparator.comparingLong(Hashed::hashedBytes))
-                        .ifPresent(Hashed::startMoving);
-            }
+        long grain = Math.min(room, overflow.structureBytes()) / (2 * MARGIN_SHARE);
+        if (++calls >= CALLS_BETWEEN_REVIEWS || whole.bytes() - reviewedBytes >= grain || writes.anyDone() || room == 0) {
+            review(room);
         }
     }
 
     void relieveBetweenPasses() {
+        calls += CALLS_BETWEEN_REVIEWS / 8;
         relieve();
         for (Hashed structure : hashed) {
             if (structure.isMoving()) {
                 structure.moveSome();
             }
         }
-    }
-
-    /** Waits for the bag's changes to reach the disk, if they are on their way. */
-    void settle(SpillingBag bag) {
-        if (writing != null && bag.equals(writing.bag)) {
-            finishWriting();
+        for (SpillingBag bag : bags) {
+            bag.files().closeRetired();
         }
     }
 
-    private void writeBiggest(long room) {
-        SpillingBag biggest = Collections.max(bags, Comparator.comparingLong(SpillingBag::changedBytes));
-        if (biggest.changedBytes() <= room / LEAST_SPILLED_SHARE || overflow.isDiskFull()) {
+    /** Waits for the bag's changes to reach the disk, if they are on their way. */
+    void awaitChanges(SpillingBag bag) {
+        writes.await(write -> !write.isMerge() && write.bag().equals(bag));
+    }
+
+    void awaitWrites(SpillingBag bag) {
+        writes.await(write -> write.bag().equals(bag));
+    }
+
+    /**
+     * Decides how a file is to be written. Blocks are as small as leaves the indexes a quarter of the room.
+     *
+     * @param prefixes the most different ones that it may have
+     * @param alone whether it will be its bag's only file. Most searches then find something, so a filter saves less.
+     */
+    Supplier<SortedFileWriter> writerFor(BagKind kind, long prefixes, boolean alone) {
+        long room = overflow.roomBytes().getAsLong();
+        long onDisk = FileSet.sum(files, CachedFile::bytes);
+        int blockBytes = Math.clamp(
+                onDisk * BlockIndex.BYTES_PER_BLOCK / (room / 4 + 1), LEAST_BLOCK_BYTES, MOST_BLOCK_BYTES);
+        boolean filtered =
+                kind == BagKind.HASHED && indexBytes + HashFilter.bytesFor(prefixes) < room / (alone ? 4 : 2);
+        return () -> new SortedFileWriter(
+                owned.adopt(overflow.scratch().newFile()),
+                kind,
+                blockBytes,
+                filtered ? HashFilter.sizedFor(prefixes) : HashFilter.NONE);
+    }
+
+    private void review(long room) {
+        calls = 0;
+        writes.takeDone();
+        listFiles();
+        if (isUrgent()) {
+            writes.await(write -> !write.isMerge());
+            listFiles();
+        }
+        long structures = whole.bytes() - cachedBytes() - indexBytes;
+        long leaving = bags.stream().mapToLong(SpillingBag::frozenBytes).sum()
+                + hashed.stream().mapToLong(each -> each.isMoving() ? each.hashedBytes() : 0).sum();
+        boolean isShort = structures - leaving > Math.max(room / MARGIN_SHARE, Math.min(room / 2, room - room / 4 - indexBytes));
+        moveBiggest(isShort, room);
+        if (!files.isEmpty()) {
+            merge();
+            // The structures shrink and grow with each write, and pages that made way only for that would be read again and again.
+            recentPeakBytes = Math.max(structures, recentPeakBytes - recentPeakBytes / 1024);
+            CachedFile.share(files, room - indexBytes - recentPeakBytes);
+        }
+        reviewedBytes = whole.bytes();
+    }
+
+    private void listFiles() {
+        files.clear();
+        bags.forEach(bag -> files.addAll(bag.files().all()));
+        indexBytes = FileSet.sum(files, each -> each.file().heapBytes());
+    }
+
+    private void moveBiggest(boolean isShort, long room) {
+        long most = isShort ? room / LEAST_SPILLED_SHARE : overflow.structureBytes();
+        SpillingBag biggestBag = null;
+        for (SpillingBag bag : bags) {
+            if (bag.changedBytes() > most) {
+                most = bag.changedBytes();
+                biggestBag = bag;
+            }
+        }
+        Hashed biggest = null;
+        for (Hashed each : hashed) {
+            if (!each.isMoving() && (isShort || each.outlastsSteps()) && each.hashedBytes() > most) {
+                most = each.hashedBytes();
+                biggest = each;
+            }
+        }
+        if (biggest != null && !overflow.isDiskFull()) {
+            biggest.startMoving();
+        }
+        if (biggestBag != null && (biggest == null || isUrgent())) {
+            write(biggestBag);
+        }
+    }
+
+    private void write(SpillingBag bag) {
+        if (writes.trees() >= MOST_TREES_WRITTEN || overflow.isDiskFull()) {
             return;
         }
         if (diskBytes() > overflow.diskBytes()) {
@@ -122,20 +210,30 @@ final class Spiller {
                     "the query needs more than its limit of " + (overflow.diskBytes() >> 20)
                             + " MB of disk (worker.range_disk_bytes)");
         }
-        writing = new Writing(biggest, new FutureTask<>(biggest.freeze(overflow.scratch())));
-        overflow.background().execute(writing.task);
+        while (bag.files().all().size() >= MOST_FILES) {
+            startMerge(bag, Long.MAX_VALUE);
+            awaitWrites(bag);
+            listFiles();
+        }
+        writes.start(bag.freeze());
     }
 
-    private void finishWriting() {
-        Writing finished = Check.notNull(writing, "the bag that is being written");
-        writing = null;
-        finished.task.run();
-        try {
-            finished.bag.thaw(finished.task.get());
-        } catch (ExecutionException | InterruptedException e) {
-            throw e.getCause() instanceof RuntimeException own
-                    ? own
-                    : new IllegalStateException("state could not be written to disk", e);
+    private void merge() {
+        long spareDisk = overflow.spareDiskBytes();
+        for (SpillingBag bag : bags) {
+            if (bag.wantsWriting()) {
+                write(bag);
+            }
+            if (bag.files().all().size() > 1) {
+                startMerge(bag, Math.min(spareDisk, writes.smallestMergeBytes() / MERGE_RATIO));
+            }
+        }
+    }
+
+    private void startMerge(SpillingBag bag, long mostBytes) {
+        BackgroundWrites.Write merge = bag.nextMerge(mostBytes);
+        if (merge != null) {
+            writes.start(merge);
         }
     }
 }

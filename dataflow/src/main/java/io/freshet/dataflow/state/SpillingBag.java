@@ -1,144 +1,200 @@
 package io.freshet.dataflow.state;
 
 import io.freshet.core.Check;
-import io.freshet.core.storage.DiskMap;
-import io.freshet.core.storage.Scratch;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A sorted bag that a {@link Spiller} may move to disk. A string's count is the sum of its counts in a tree, in the tree
- * before that one if it is still being written, and on disk. So a change never reads the disk.
+ * before that one if it is still being written, and in each of some files. So a change never reads the disk.
  */
-final class SpillingBag implements SortedBag, Tape.Part {
-    private static final int CHANGES_BETWEEN_LOOKS = 1024;
+final class SpillingBag implements RankedBag, Tape.Part {
+    private static final int CALLS_BETWEEN_LOOKS = 1024;
 
-    /** @param bytes the length of the keys and the counts */
-    record OnDisk(DiskMap map, DiskMap.Snapshot entries, long bytes) {}
-
-    /** A tree, and the memory that is counted for it alone. */
-    private record Layer(HeapStore memory, BTree tree) {
-        static Layer in(HeapStore store) {
-            HeapStore memory = store.part();
-            return new Layer(memory, new BTree(memory, false));
-        }
-
-        void free() {
-            memory.account(-memory.bytes());
-        }
-    }
+    /** Less than this isn't worth a file and a thread. */
+    private static final int LEAST_WASTE = 10_000;
 
     private final HeapStore store;
     private final Spiller spiller;
-    private Layer top;
-    private @Nullable Layer frozen;
-    private @Nullable OnDisk onDisk;
-    private int changes;
+    private final BagKind kind;
+    private final FileSet files;
+    private final Waste waste = new Waste();
+    private final Reader counter;
+    private TreeLayer top;
+    private @Nullable TreeLayer frozen;
 
-    SpillingBag(HeapStore store, Spiller spiller) {
+    /** Rises whenever the layers are others. */
+    private int shape;
+
+    private int calls;
+
+    /** Whether the tree has been written out for a merge of everything, which would otherwise leave what it cancels. */
+    private boolean writtenForMerge;
+
+    SpillingBag(HeapStore store, Spiller spiller, BagKind kind) {
         this.store = store;
         this.spiller = spiller;
-        this.top = Layer.in(store);
+        this.kind = kind;
+        this.files = new FileSet(store, spiller.owned());
+        this.top = new TreeLayer(store, kind);
+        this.counter = new Reader();
         spiller.add(this);
     }
 
     @Override
     public void add(ByteArrayList key, long diff) {
-        top.tree.add(key, diff);
-        if (++changes == CHANGES_BETWEEN_LOOKS) {
-            changes = 0;
+        top.add(key, diff);
+        waste.changed(key);
+        if (++calls >= CALLS_BETWEEN_LOOKS) {
+            calls = 0;
             spiller.relieve();
+            files.closeRetired();
         }
     }
 
     @Override
     public long count(ByteArrayList key) {
-        long count = top.tree.count(key);
-        if (frozen != null) {
-            count = Counts.add(count, frozen.tree.count(key));
+        long count = top.tree().count(key);
+        if (isSpilled()) {
+            count = Counts.add(count, frozen == null ? 0 : frozen.tree().count(key));
+            for (FileCursor file : counter.inFiles()) {
+                count = Counts.add(count, file.countOf(key));
+            }
         }
-        return onDisk == null ? count : Counts.add(count, DiskCursor.countOf(onDisk.entries.get(key.toByteArray())));
+        return count;
     }
 
     @Override
-    public Cursor cursor() {
-        return new CurrentCursor();
+    public void copyKeyAt(int prefix, long place, ByteArrayList out) {
+        if (isSpilled()) {
+            RankSearch.find(counter, this::countBefore, prefix, place, out);
+        } else {
+            top.tree().copyKeyAt(prefix, place, out);
+        }
+    }
+
+    @Override
+    public Reader cursor() {
+        return new Reader();
     }
 
     @Override
     public void transfer(Tape tape) {
-        spiller.settle(this);
-        top.tree.transfer(tape);
-        if (!tape.flag(onDisk != null)) {
-            return;
-        }
-        if (onDisk == null) {
-            DiskMap map = tape.nextMap();
-            onDisk = new OnDisk(map, map.snapshot(), tape.word(0));
-        } else {
-            tape.keep(onDisk.map);
-            tape.word(onDisk.bytes);
-        }
+        spiller.awaitChanges(this);
+        top.transfer(tape);
+        files.transfer(tape, kind);
+        shape++;
     }
 
     void clear() {
-        spiller.settle(this);
+        spiller.awaitWrites(this);
         top.free();
-        top = Layer.in(store);
-        if (onDisk != null) {
-            onDisk = null;
-            spiller.scratch().reclaimMaps();
-        }
+        top = new TreeLayer(store, kind);
+        files.clear();
+        waste.forgive();
+        shape++;
     }
 
-    long heapBytes() {
-        return top.memory.bytes() + (frozen == null ? 0 : frozen.memory.bytes());
+    FileSet files() {
+        return files;
     }
 
-    /** What writing it to disk would free. */
+    /** What is on its way to disk. */
+    long frozenBytes() {
+        return frozen == null ? 0 : frozen.bytes();
+    }
+
+    /** What {@link #freeze} would free, or 0 if it can't be called now. */
     long changedBytes() {
-        return top.tree.isEmpty() ? 0 : top.memory.bytes();
+        return frozen != null || top.tree().isEmpty() ? 0 : top.bytes();
     }
 
-    long diskBytes() {
-        return onDisk == null ? 0 : onDisk.bytes;
+    /** Whether searches would gain by a merge of everything, for which the changes must be written first. */
+    boolean wantsWriting() {
+        return !writtenForMerge && changedBytes() > 0 && isWasteful();
     }
 
-    /** Starts a new tree, and gives the work of adding the old one to the disk, for any thread. */
-    Callable<OnDisk> freeze(Scratch scratch) {
-        Layer written = top;
-        written.tree.settle();
+    /** Starts a new tree, and gives the work of writing the old one, for any thread. */
+    BackgroundWrites.Write freeze() {
+        TreeLayer written = top;
+        written.tree().settle();
         frozen = written;
-        top = Layer.in(store);
-        OnDisk before = onDisk;
-        return () -> {
-            DiskMap map = before == null ? scratch.newMap() : before.map;
-            long[] bytes = {before == null ? 0 : before.bytes};
-            map.write(writer -> written.tree.forEach((key, diff) -> {
-                long old = before == null ? 0 : DiskCursor.countOf(before.entries.get(key));
-                long sum = Counts.add(old, diff);
-                bytes[0] += (Long.signum(Math.abs(sum)) - Long.signum(Math.abs(old))) * (key.length + 1L);
-                writer.write(key, DiskCursor.valueOf(sum));
-            }));
-            return new OnDisk(map, map.snapshot(), bytes[0]);
-        };
+        top = new TreeLayer(store, kind);
+        writtenForMerge = isWasteful();
+        shape++;
+        Supplier<SortedFileWriter> writers = spiller.writerFor(kind, written.tree().entries(), false);
+        return new BackgroundWrites.Write(
+                this,
+                0,
+                () -> {
+                    SortedFileWriter writer = writers.get();
+                    written.tree().forEach((key, count) -> writer.add(key.elements(), key.size(), count));
+                    return writer.finish();
+                },
+                file -> {
+                    Check.notNull(frozen, "the tree that was written").free();
+                    frozen = null;
+                    files.add(file, List.of());
+                    shape++;
+                });
     }
 
-    /** Takes the result of the work that {@link #freeze} gave. */
-    void thaw(OnDisk written) {
-        Check.notNull(frozen, "the tree that was written").free();
-        frozen = null;
-        onDisk = written;
+    /** The work of a merge that is due and no bigger than this, if there is one. It must be started. */
+    BackgroundWrites.@Nullable Write nextMerge(long mostBytes) {
+        List<CachedFile> sources = files.toMerge(mostBytes, frozen == null && isWasteful());
+        if (sources.isEmpty()) {
+            return null;
+        }
+        boolean everything = sources.size() == files.all().size();
+        if (everything) {
+            waste.forgive();
+            writtenForMerge = false;
+        }
+        files.startMerging(sources);
+        Supplier<SortedFileWriter> writers = spiller.writerFor(
+                kind, FileSet.sum(sources, each -> each.file().size().prefixes()), everything);
+        return new BackgroundWrites.Write(
+                this, FileSet.sum(sources, CachedFile::bytes), () -> merge(sources, writers.get()), file -> {
+                    files.add(file, sources);
+                    shape++;
+                });
+    }
+
+    private static SortedFile merge(List<CachedFile> sources, SortedFileWriter writer) {
+        SummingCursor sum = new SummingCursor(
+                sources.stream().map(each -> new FileCursor(each.file())).toList(), new Waste());
+        for (boolean more = sum.seek(new ByteArrayList()); more; more = sum.next()) {
+            writer.add(sum.key, sum.length, sum.count);
+        }
+        return writer.finish();
+    }
+
+    private boolean isSpilled() {
+        return frozen != null || !files.all().isEmpty();
+    }
+
+    private boolean isWasteful() {
+        return waste.entries() > LEAST_WASTE && waste.entries() > files.entries();
+    }
+
+    private long countBefore(ByteArrayList key) {
+        long before = top.tree().countBefore(key) + (frozen == null ? 0 : frozen.tree().countBefore(key));
+        for (FileCursor file : counter.inFiles()) {
+            before += file.countBefore(key);
+        }
+        return before;
     }
 
     /** Each search takes the layers as they are then, and a spill leaves those as they were until the next change. */
-    private final class CurrentCursor implements Cursor {
-        private Layer seenTop = top;
-        private Cursor ofTop = top.tree.cursor();
+    final class Reader implements Cursor {
+        private int seenShape = shape;
+        private Cursor ofTop = top.tree().cursor();
         private Cursor cursor = ofTop;
+        private List<FileCursor> inFiles = List.of();
+        private @Nullable SummingCursor sum;
 
         @Override
         public boolean seek(ByteArrayList key) {
@@ -175,24 +231,39 @@ final class SpillingBag implements SortedBag, Tape.Part {
             cursor.copyKey(out);
         }
 
-        @SuppressWarnings("ReferenceEquality") // Layers are told apart by identity.
-        private Cursor overLayers() {
-            if (seenTop != top) {
-                seenTop = top;
-                ofTop = top.tree.cursor();
-            }
-            cursor = ofTop;
-            if (frozen != null || onDisk != null) {
-                List<Cursor> layers = new ArrayList<>(List.of(ofTop));
+        /** The sum of the layers as they are now. */
+        SummingCursor sum() {
+            follow();
+            if (sum == null) {
+                inFiles = files.all().stream().map(FileCursor::new).toList();
+                List<LayerCursor> layers = new ArrayList<>(inFiles);
+                layers.add(top.cursor());
                 if (frozen != null) {
-                    layers.add(frozen.tree.cursor());
+                    layers.add(frozen.cursor());
                 }
-                if (onDisk != null) {
-                    layers.add(new DiskCursor(onDisk.entries));
-                }
-                cursor = new SummingCursor(layers);
+                sum = new SummingCursor(layers, waste);
             }
+            return sum;
+        }
+
+        private List<FileCursor> inFiles() {
+            sum();
+            return inFiles;
+        }
+
+        private Cursor overLayers() {
+            follow();
+            cursor = isSpilled() ? sum() : ofTop;
             return cursor;
+        }
+
+        private void follow() {
+            if (seenShape != shape) {
+                seenShape = shape;
+                ofTop = top.tree().cursor();
+                inFiles = List.of();
+                sum = null;
+            }
         }
     }
 }

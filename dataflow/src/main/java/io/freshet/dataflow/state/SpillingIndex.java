@@ -3,18 +3,14 @@ package io.freshet.dataflow.state;
 import io.freshet.core.Bytes;
 import io.freshet.core.row.RowBuilder;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * An index that is hashed while it fits in memory. After that its keys move, a few at a time, into a bag in which each row
+ * An index that is hashed while it is small. After that its keys move, a few at a time, into a bag in which each row
  * comes after its key's hash. All the rows of a key are in one of the two.
  */
 final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
-    /** So many take about 10 ms to move. */
-    private static final int ROWS_MOVED_AT_ONCE = 16_384;
-
     private final HeapStore memory;
     private final Spiller spiller;
     private final PagedIndex hashed;
@@ -22,37 +18,17 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
     private final ByteArrayList entry = new ByteArrayList();
 
     /** The entry of a search of the bag is the complement of its place here. Joins that feed each other nest theirs. */
-    private final List<Search> searches = new ArrayList<>();
+    private final List<KeySearch> searches = new ArrayList<>();
 
     private int openSearches;
     private boolean moving;
     private boolean reportsKeys;
 
-    /** The rows of one key in the bag. */
-    private final class Search {
-        final SortedBag.Cursor cursor = bag.cursor();
-        final ByteArrayList start = new ByteArrayList();
-        final ByteArrayList found = new ByteArrayList();
-
-        boolean begin(byte[] key, int offset, int length, int hash) {
-            return isOfKey(cursor.seek(encode(start, hash, key, offset, length)));
-        }
-
-        boolean isOfKey(boolean atEntry) {
-            if (atEntry) {
-                cursor.copyKey(found);
-            }
-            return atEntry
-                    && found.size() >= start.size()
-                    && Bytes.equal(found.elements(), 0, start.elements(), 0, start.size());
-        }
-    }
-
     SpillingIndex(HeapStore store, Spiller spiller) {
         this.memory = store.part();
         this.spiller = spiller;
         this.hashed = new PagedIndex(memory);
-        this.bag = new SpillingBag(store, spiller);
+        this.bag = new SpillingBag(store, spiller, BagKind.HASHED);
         spiller.add(this);
     }
 
@@ -69,7 +45,7 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
     @Override
     public void prefetchRows(byte[] rows, int[] starts, int count) {
         // It comes before each batch of changes, when nobody holds an entry.
-        if (moving && spiller.isUrgent()) {
+        if (moving) {
             moveSome();
         }
         hashed.prefetchRows(rows, starts, count);
@@ -81,15 +57,9 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
             return hashed.add(row, offset, keyLength, rowLength, keyHash, diff);
         }
         openSearches = 0;
-        boolean had = reportsKeys && has(row, offset, keyLength, keyHash);
-        bag.add(encode(entry, keyHash, row, offset, rowLength), diff);
-        if (!reportsKeys) {
-            return KeyChange.NEITHER;
-        }
-        if (!had) {
-            return KeyChange.APPEARED;
-        }
-        return has(row, offset, keyLength, keyHash) ? KeyChange.NEITHER : KeyChange.VANISHED;
+        KeyChange change = reportsKeys ? keyChange(row, offset, keyLength, rowLength, keyHash, diff) : KeyChange.NEITHER;
+        bag.add(KeySearch.encode(entry, keyHash, row, offset, rowLength), diff);
+        return change;
     }
 
     @Override
@@ -110,8 +80,7 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
         if (entry > 0) {
             return hashed.next(entry);
         }
-        Search search = searches.get(~entry);
-        if (search.isOfKey(search.cursor.next())) {
+        if (searches.get(~entry).next()) {
             return entry;
         }
         openSearches = ~entry;
@@ -120,7 +89,7 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
 
     @Override
     public long count(int entry) {
-        return entry > 0 ? hashed.count(entry) : searches.get(~entry).cursor.count();
+        return entry > 0 ? hashed.count(entry) : searches.get(~entry).found().count;
     }
 
     @Override
@@ -128,14 +97,14 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
         if (entry > 0) {
             hashed.appendRow(entry, out);
         } else {
-            ByteArrayList found = searches.get(~entry).found;
-            out.addEncoded(found.elements(), Integer.BYTES, found.size() - Integer.BYTES);
+            LayerCursor found = searches.get(~entry).found();
+            out.addEncoded(found.key, KeySearch.ROW_AT, found.length - KeySearch.ROW_AT);
         }
     }
 
     @Override
     public long hashedBytes() {
-        return memory.bytes();
+        return hashed.isEmpty() ? 0 : memory.bytes();
     }
 
     @Override
@@ -154,7 +123,8 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
         while (more) {
             hashed.drain(
                     ROWS_MOVED_AT_ONCE,
-                    (hash, row, offset, length, count) -> bag.add(encode(entry, hash, row, offset, length), count));
+                    (hash, row, offset, length, count) ->
+                            bag.add(KeySearch.encode(entry, hash, row, offset, length), count));
             more = !hashed.isEmpty() && spiller.isUrgent();
         }
     }
@@ -166,17 +136,23 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
         bag.transfer(tape);
     }
 
-    private Search spareSearch() {
-        if (openSearches == searches.size()) {
-            searches.add(new Search());
+    /** What a change that is about to be made to the bag will do. */
+    private KeyChange keyChange(byte[] row, int offset, int keyLength, int rowLength, int keyHash, long diff) {
+        KeySearch search = spareSearch();
+        if (!search.begin(row, offset, keyLength, keyHash)) {
+            return KeyChange.APPEARED;
         }
-        return searches.get(openSearches);
+        LayerCursor first = search.found();
+        boolean cancels = first.count == -diff
+                && first.length == KeySearch.ROW_AT + rowLength
+                && Bytes.equal(first.key, KeySearch.ROW_AT, row, offset, rowLength);
+        return cancels && !search.next() ? KeyChange.VANISHED : KeyChange.NEITHER;
     }
 
-    private static ByteArrayList encode(ByteArrayList out, int hash, byte[] bytes, int offset, int length) {
-        out.size(Integer.BYTES);
-        ByteBuffer.wrap(out.elements()).putInt(hash);
-        out.addElements(Integer.BYTES, bytes, offset, length);
-        return out;
+    private KeySearch spareSearch() {
+        if (openSearches == searches.size()) {
+            searches.add(new KeySearch(bag));
+        }
+        return searches.get(openSearches);
     }
 }

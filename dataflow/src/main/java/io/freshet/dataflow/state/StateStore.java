@@ -9,7 +9,7 @@ public interface StateStore {
         return new HeapStore(null, null);
     }
 
-    /** A store whose join indexes, sorted bags and tallies go to disk when it is short of memory. */
+    /** A store whose structures go to disk when they are big or it is short of memory. */
     static StateStore spillingTo(Overflow overflow) {
         return new HeapStore(overflow);
     }
@@ -17,21 +17,14 @@ public interface StateStore {
     /** A table with this many words in each entry. */
     KeyedTable table(int words);
 
-    /** An index that stays in memory, and whose entries may be held across changes to others. */
+    /** Each search of an index must be followed to its end, unless it is changed first. */
     RowIndex index();
-
-    /** An index that may spill. Each search of it must be followed to its end, unless it is changed first. */
-    RowIndex joinIndex();
 
     Tally tally();
 
     SortedBag sortedBag();
 
     RankedBag rankedBag();
-
-    Blobs blobs();
-
-    WordLists wordLists();
 
     /** A store whose memory is counted on its own, and in this one too. */
     StateStore part();
@@ -56,4 +49,7 @@ public interface StateStore {
 
     /** Loads what a store of the same program saved, before any step. */
     void load(Tape.Source source);
+
+    /** Frees the whole store's files, after which it can't be used. Any thread may, at any time. */
+    void close();
 }

@@ -1,52 +1,70 @@
 package io.freshet.dataflow.state;
 
+import io.freshet.core.Bytes;
+import io.freshet.core.Check;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
-import java.util.Arrays;
 import java.util.List;
 
-/** A cursor over the sum of several bags. It passes over the strings whose counts cancel. */
-final class SummingCursor implements SortedBag.Cursor {
-    private final Part[] parts;
-    private final ByteArrayList key = new ByteArrayList();
-    private long count;
+/** A cursor over the sum of several layers. It passes over the strings whose counts cancel. */
+final class SummingCursor extends LayerCursor {
+    /** What searching one more layer costs, in entries that could be merged instead. */
+    private static final int SEARCH_COST = 8;
+
+    /** So many cancelled strings in a row are worth remembering. */
+    private static final int LONG_GAP = 8;
+
+    private final LayerCursor[] parts;
+    private final Waste waste;
+
+    /** The first eight bytes of each part's entry. */
+    private final long[] heads;
+
+    /** What every entry must start with. */
+    private final ByteArrayList required = new ByteArrayList();
+
+    private final ByteArrayList turningPoint = new ByteArrayList();
+    private final ByteArrayList lastCancelled = new ByteArrayList();
+
+    // Sets of parts: those that are at an entry, and those of them that make up this cursor's.
+    private long present;
+    private long summed;
+
     private boolean forward;
 
-    /** A bag's cursor, at the nearest entry beyond those that have been added up. */
-    private static final class Part {
-        final SortedBag.Cursor cursor;
-        final ByteArrayList key = new ByteArrayList();
-        boolean atEntry;
-
-        Part(SortedBag.Cursor cursor) {
-            this.cursor = cursor;
-        }
-
-        void moved(boolean found) {
-            atEntry = found;
-            if (found) {
-                cursor.copyKey(key);
-            }
-        }
-    }
-
-    SummingCursor(List<SortedBag.Cursor> cursors) {
-        this.parts = cursors.stream().map(Part::new).toArray(Part[]::new);
+    SummingCursor(List<? extends LayerCursor> layers, Waste waste) {
+        Check.that(layers.size() <= Long.SIZE, "a bag has %d layers", layers.size());
+        this.parts = layers.toArray(LayerCursor[]::new);
+        this.waste = waste;
+        this.heads = new long[parts.length];
     }
 
     @Override
     public boolean seek(ByteArrayList sought) {
-        forward = true;
-        for (Part part : parts) {
-            part.moved(part.cursor.seek(sought));
+        required.clear();
+        return seekIn(everyPart(), sought);
+    }
+
+    /** Moves to the first entry that starts with these bytes, of which there are four at least, and goes to no other. */
+    boolean seekStart(ByteArrayList start) {
+        int prefix = prefixOf(start.elements(), start.size());
+        long candidates = 0;
+        for (int part = 0; part < parts.length; part++) {
+            candidates |= parts[part].mayHave(prefix) ? 1L << part : 0;
         }
-        return advance();
+        if (candidates == 0) {
+            return false;
+        }
+        required.clear();
+        required.addElements(0, start.elements(), 0, start.size());
+        return seekIn(candidates, start);
     }
 
     @Override
     public boolean seekBefore(ByteArrayList sought) {
-        forward = false;
-        for (Part part : parts) {
-            part.moved(part.cursor.seekBefore(sought));
+        required.clear();
+        begin(false, everyPart());
+        for (int part = 0; part < parts.length; part++) {
+            moved(part, parts[part].seekBefore(sought));
         }
         return advance();
     }
@@ -56,63 +74,100 @@ final class SummingCursor implements SortedBag.Cursor {
         if (forward) {
             return advance();
         }
-        key.add((byte) 0);
-        return seek(key);
+        copyKey(turningPoint);
+        turningPoint.add((byte) 0);
+        return seek(turningPoint);
     }
 
     @Override
     public boolean previous() {
-        return forward ? seekBefore(key) : advance();
-    }
-
-    @Override
-    public int prefix() {
-        int prefix = 0;
-        for (int at = 0; at < Integer.BYTES; at++) {
-            prefix = prefix << Byte.SIZE | (at < key.size() ? key.getByte(at) & 0xFF : 0);
+        if (!forward) {
+            return advance();
         }
-        return prefix;
+        copyKey(turningPoint);
+        return seekBefore(turningPoint);
     }
 
-    @Override
-    public long count() {
-        return count;
+    private long everyPart() {
+        return -1L >>> (Long.SIZE - parts.length);
     }
 
-    @Override
-    public void copyKey(ByteArrayList out) {
-        copy(key, out);
+    private boolean seekIn(long candidates, ByteArrayList sought) {
+        ByteArrayList start = waste.pastGap(sought);
+        begin(true, candidates);
+        for (long left = candidates; left != 0; left &= left - 1) {
+            int part = Long.numberOfTrailingZeros(left);
+            moved(part, parts[part].seek(start));
+        }
+        lastCancelled.clear();
+        boolean found = advance();
+        if (!lastCancelled.isEmpty()) {
+            waste.noteGap(sought, lastCancelled);
+        }
+        return found;
+    }
+
+    private void begin(boolean forward, long searched) {
+        this.forward = forward;
+        present = 0;
+        summed = 0;
+        // Even a bag that has just been merged has a tree and a file.
+        waste.add((long) SEARCH_COST * Math.max(0, Long.bitCount(searched) - 2));
+    }
+
+    private void moved(int part, boolean found) {
+        LayerCursor cursor = parts[part];
+        if (found
+                && cursor.length >= required.size()
+                && Bytes.equal(cursor.key, 0, required.elements(), 0, required.size())) {
+            heads[part] = wordOf(cursor.key, cursor.length, 0);
+            present |= 1L << part;
+        } else {
+            present &= ~(1L << part);
+        }
     }
 
     private boolean advance() {
-        do {
-            Part nearest = null;
-            for (Part part : parts) {
-                if (part.atEntry && (nearest == null || compare(part.key, nearest.key) < 0 == forward)) {
-                    nearest = part;
-                }
+        for (int cancelled = 0; ; cancelled++) {
+            for (; summed != 0; summed &= summed - 1) {
+                int part = Long.numberOfTrailingZeros(summed);
+                moved(part, forward ? parts[part].next() : parts[part].previous());
             }
-            if (nearest == null) {
+            if (present == 0) {
                 return false;
             }
-            copy(nearest.key, key);
-            count = 0;
-            for (Part part : parts) {
-                if (part.atEntry && compare(part.key, key) == 0) {
-                    count = Counts.add(count, part.cursor.count());
-                    part.moved(forward ? part.cursor.next() : part.cursor.previous());
-                }
+            sumNearest();
+            if (count != 0) {
+                return true;
             }
-        } while (count == 0);
-        return true;
+            waste.add(1);
+            if (cancelled % LONG_GAP == LONG_GAP - 1) {
+                copyKey(lastCancelled);
+            }
+        }
     }
 
-    private static int compare(ByteArrayList first, ByteArrayList second) {
-        return Arrays.compareUnsigned(first.elements(), 0, first.size(), second.elements(), 0, second.size());
-    }
-
-    private static void copy(ByteArrayList from, ByteArrayList to) {
-        to.clear();
-        to.addElements(0, from.elements(), 0, from.size());
+    private void sumNearest() {
+        int nearest = Long.numberOfTrailingZeros(present);
+        long equal = 1L << nearest;
+        for (long others = present & (present - 1); others != 0; others &= others - 1) {
+            int part = Long.numberOfTrailingZeros(others);
+            int order = heads[part] != heads[nearest]
+                    ? Long.compare(heads[part], heads[nearest])
+                    : parts[part].compareTo(parts[nearest].key, parts[nearest].length);
+            if (order == 0) {
+                equal |= 1L << part;
+            } else if (order < 0 == forward) {
+                nearest = part;
+                equal = 1L << part;
+            }
+        }
+        summed = equal;
+        key = parts[nearest].key;
+        length = parts[nearest].length;
+        count = 0;
+        for (; equal != 0; equal &= equal - 1) {
+            count = Counts.add(count, parts[Long.numberOfTrailingZeros(equal)].count);
+        }
     }
 }

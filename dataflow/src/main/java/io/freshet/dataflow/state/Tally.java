@@ -17,7 +17,7 @@ public final class Tally implements Spiller.Hashed, Tape.Part {
     private static final int KEPT_CAPACITY = 1 << 14;
 
     private final HeapStore memory;
-    private final KeyedTable rows;
+    private final PagedTable rows;
     private final IntArrayList order = new IntArrayList();
     private final @Nullable SpillingBag bag;
     private final ByteArrayList key = new ByteArrayList(0);
@@ -31,8 +31,8 @@ public final class Tally implements Spiller.Hashed, Tape.Part {
 
     Tally(HeapStore store, @Nullable Spiller spiller) {
         this.memory = store.part();
-        this.rows = memory.table(2);
-        this.bag = spiller == null ? null : new SpillingBag(store, spiller);
+        this.rows = new PagedTable(memory, 2, false);
+        this.bag = spiller == null ? null : new SpillingBag(store, spiller, BagKind.SORTED);
         if (spiller != null) {
             spiller.add(this);
         }
@@ -91,6 +91,11 @@ public final class Tally implements Spiller.Hashed, Tape.Part {
     @Override
     public void startMoving() {
         moving = true;
+    }
+
+    @Override
+    public boolean outlastsSteps() {
+        return false;
     }
 
     private long takeHashed(RowBuilder row) {

@@ -1,7 +1,7 @@
 package io.freshet.dataflow.state;
 
 import io.freshet.core.Check;
-import io.freshet.core.storage.DiskMap;
+import io.freshet.core.storage.ScratchFile;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.LongBuffer;
@@ -15,18 +15,18 @@ import org.jspecify.annotations.Nullable;
 public final class Tape {
     private static final int BLOCK_BYTES = 1 << 20;
 
-    /** Takes a state. It must be done with a block, and have made its own of a map, when a call returns. */
+    /** Takes a state. It must be done with a block, and have made its own of a file, when a call returns. */
     public interface Sink {
         void write(ByteBuffer block);
 
-        void keep(DiskMap map);
+        void keep(ScratchFile file);
     }
 
     /** Gives back what a {@link Sink} took, in the same order. It throws if it can't. */
     public interface Source {
         ByteBuffer read();
 
-        DiskMap nextMap();
+        ScratchFile nextFile();
     }
 
     /** Something that outlasts a step. */
@@ -100,12 +100,12 @@ public final class Tape {
         }
     }
 
-    void keep(DiskMap map) {
-        Check.notNull(sink, "the sink").keep(map);
+    void keep(ScratchFile file) {
+        Check.notNull(sink, "the sink").keep(file);
     }
 
-    DiskMap nextMap() {
-        return Check.notNull(source, "the source").nextMap();
+    ScratchFile nextFile() {
+        return Check.notNull(source, "the source").nextFile();
     }
 
     private void require(int bytes) {

@@ -38,7 +38,7 @@ class BTreeTest {
 
     @Test
     void rankedTreeKnowsEveryKeysPlaceWhileItGrowsAndShrinks() {
-        RankedBag ranked = store.rankedBag();
+        BTree ranked = (BTree) store.rankedBag();
         Random random = new Random(1);
         for (int i = 1; i <= 60_000; i++) {
             byte[] key = key(random);
@@ -54,13 +54,13 @@ class BTreeTest {
         }
     }
 
-    private void checkPlaces(RankedBag ranked) {
+    private void checkPlaces(BTree ranked) {
         long place = 0;
         ByteArrayList found = new ByteArrayList();
         for (Map.Entry<byte[], Long> entry : model.entrySet()) {
             assertThat(ranked.countBefore(new ByteArrayList(entry.getKey()))).isEqualTo(place);
             place += entry.getValue();
-            ranked.copyKeyAt(place - 1, found);
+            ranked.copyKeyAt(0, place - 1 - ranked.countBefore(RankSearch.startOf(0)), found);
             assertThat(found.toByteArray()).isEqualTo(entry.getKey());
         }
     }

@@ -1,14 +1,16 @@
 package io.freshet.e2e.differential;
 
+import io.freshet.sim.SimScratchFile;
+import io.freshet.core.storage.ScratchFile;
 import io.freshet.core.storage.DiskMap;
-import io.freshet.core.storage.Scratch;
+import io.freshet.core.storage.ScratchFiles;
 import io.freshet.dataflow.Limits;
 import io.freshet.dataflow.state.Overflow;
 import io.freshet.sim.SimMap;
 import java.util.Random;
 
 /** A worker whose room comes and goes, so that even a few rows are met in memory, on their way to disk and there. */
-final class Cramped implements Scratch {
+final class Cramped implements ScratchFiles {
     private Cramped() {}
 
     static Limits limits(long seed) {
@@ -21,17 +23,15 @@ final class Cramped implements Scratch {
                     }
                 },
                 () -> random.nextInt(3) == 0 ? 0 : Long.MAX_VALUE,
+                Long.MAX_VALUE,
                 Long.MAX_VALUE);
         return new Limits(Long.MAX_VALUE, _ -> {}, Long.MAX_VALUE, overflow);
     }
 
     @Override
-    public DiskMap newMap() {
-        return new SimMap();
+    public ScratchFile newFile() {
+        return new SimScratchFile();
     }
-
-    @Override
-    public void reclaimMaps() {}
 
     @Override
     public long freeBytes() {

@@ -1,8 +1,9 @@
 package io.freshet.e2e.differential;
 
+import io.freshet.sim.SimScratchFile;
 import io.freshet.core.SqlException;
 import io.freshet.core.row.RowBatch;
-import io.freshet.core.storage.DiskMap;
+import io.freshet.core.storage.ScratchFile;
 import io.freshet.dataflow.Dataflow;
 import io.freshet.dataflow.Limits;
 import io.freshet.dataflow.OneShot;
@@ -130,15 +131,15 @@ final class Engine {
                 .toList();
     }
 
-    private record Saved(Deque<ByteBuffer> blocks, Deque<DiskMap> maps) implements Tape.Sink, Tape.Source {
+    private record Saved(Deque<ByteBuffer> blocks, Deque<ScratchFile> files) implements Tape.Sink, Tape.Source {
         @Override
         public void write(ByteBuffer block) {
             blocks.add(ByteBuffer.allocate(block.remaining()).put(block).flip());
         }
 
         @Override
-        public void keep(DiskMap map) {
-            maps.add(map.copy());
+        public void keep(ScratchFile file) {
+            files.add(((SimScratchFile) file).copy());
         }
 
         @Override
@@ -147,8 +148,8 @@ final class Engine {
         }
 
         @Override
-        public DiskMap nextMap() {
-            return maps.remove();
+        public ScratchFile nextFile() {
+            return files.remove();
         }
     }
 

@@ -16,13 +16,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A scratch file of the machine's. Nothing is synced. */
-final class ChannelFile implements ScratchFile {
+public final class ChannelFile implements ScratchFile {
     private static final Logger LOG = LoggerFactory.getLogger(ChannelFile.class);
 
     private final Path path;
     private final FileChannel channel;
 
-    ChannelFile(Path path) throws IOException {
+    public ChannelFile(Path path) throws IOException {
         this.path = path;
         this.channel = FileChannel.open(path, CREATE, READ, WRITE);
     }

@@ -2,6 +2,7 @@ package io.freshet.worker.checkpoint;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.freshet.core.storage.ScratchFile;
 import io.freshet.controller.placement.SavedRange;
 import io.freshet.core.codec.Codec;
 import io.freshet.core.storage.DiskMap;
@@ -61,21 +62,22 @@ public final class Checkpoints {
 
     /** Writes a range's state, which must stand still meanwhile. Then {@link #finish} or {@link #discard} it. */
     public Manifest.State write(SavedRange.Id id, RangeDataflow dataflow) {
-        List<List<DiskMap.SavedFile>> maps = new ArrayList<>();
         try (BlockFile pages = new BlockFile(disk, prefix(id) + PAGES)) {
             dataflow.save(new Tape.Sink() {
+                private int files;
+
                 @Override
                 public void write(ByteBuffer block) {
                     pages.write(block);
                 }
 
                 @Override
-                public void keep(DiskMap map) {
-                    maps.add(disk.saveMap(map, mapPrefix(id, maps.size())));
+                public void keep(ScratchFile file) {
+                    disk.saveFile(file, pathOf(id, files++));
                 }
             });
         }
-        return new Manifest.State(dataflow.stateBytes(), maps);
+        return new Manifest.State(dataflow.stateBytes());
     }
 
     /** Makes a checkpoint count, and discards its run's oldest. */
@@ -93,7 +95,7 @@ public final class Checkpoints {
         SavedRange.Id id = manifest.saved().id();
         try (BlockFile pages = new BlockFile(disk, prefix(id) + PAGES)) {
             dataflow.load(new Tape.Source() {
-                private int maps;
+                private int files;
 
                 @Override
                 public ByteBuffer read() {
@@ -101,14 +103,8 @@ public final class Checkpoints {
                 }
 
                 @Override
-                public DiskMap nextMap() {
-                    DiskMap map = disk.openMap(
-                            mapPrefix(id, maps), manifest.state().maps().get(maps));
-                    if (map == null) {
-                        throw new DiskException(mapPrefix(id, maps) + " is damaged or missing", null);
-                    }
-                    maps++;
-                    return map;
+                public ScratchFile nextFile() {
+                    return disk.openFile(pathOf(id, files++));
                 }
             });
         }
@@ -161,7 +157,7 @@ public final class Checkpoints {
         return FOLDER + "/" + id.run() + "-" + id.seq() + ".";
     }
 
-    private static String mapPrefix(SavedRange.Id id, int map) {
-        return prefix(id) + "map-" + map + ".";
+    private static String pathOf(SavedRange.Id id, int file) {
+        return prefix(id) + file + ".sorted";
     }
 }

@@ -19,5 +19,5 @@ public record Manifest(SavedRange saved, PackedViews definitions, State state, M
      *
      * @param heapBytes the memory that loading it takes
      */
-    public record State(long heapBytes, List<List<DiskMap.SavedFile>> maps) {}
+    public record State(long heapBytes) {}
 }

@@ -1,5 +1,7 @@
 package io.freshet.dataflow.operator.aggregate;
 
+import io.freshet.dataflow.state.StateStore;
+import io.freshet.dataflow.state.Touched;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.batch.ChunkWriter;
@@ -23,10 +25,6 @@ import java.util.stream.IntStream;
  * The old result is noted when a step first touches the group, and the pair is given at the flush.
  */
 public final class AggregateOperator extends Operator {
-    private static final int KEPT_CAPACITY = 1 << 14;
-    /** The end of the old results of a group that didn't exist. */
-    private static final int ABSENT = -1;
-
     private final Sieve sieve;
     private final PackedRows keys;
     private final Groups groups;
@@ -34,9 +32,10 @@ public final class AggregateOperator extends Operator {
     private final ChunkWriter output;
     private final int[] groupOfRow = new int[Chunk.CAPACITY];
 
-    private final IntArrayList dirty = new IntArrayList();
-    private final IntArrayList oldResultEnds = new IntArrayList();
-    private RowBuilder oldResults = new RowBuilder();
+
+    /** The note of a group that existed is a NULL, which tells it from one that didn't, and its old results. */
+    private final Touched touched;
+
     private final RowBuilder newResults = new RowBuilder();
 
     public AggregateOperator(Op.Aggregate aggregate, List<SqlType> inputTypes, Columns columns, Workspace workspace) {
@@ -53,6 +52,7 @@ public final class AggregateOperator extends Operator {
         this.keys = new PackedRows(Columns.toArray(aggregate.keys()));
         this.groups = new Groups(folds, inputTypes, workspace.store());
         this.table = groups.table();
+        this.touched = new Touched(table, Groups.DIRTY, workspace.store());
         this.output = workspace.writer(new Layout(columns.width(), places), this::emit);
     }
 
@@ -63,10 +63,11 @@ public final class AggregateOperator extends Operator {
             return;
         }
         keys.pack(chunk);
+        table.makeRoom();
         table.prefetch(keys.hashes(), chunk.size());
         for (int row = 0; row < chunk.size(); row++) {
             int group = table.findOrAdd(keys.data(), keys.start(row), keys.keyLength(row), keys.hash(row));
-            if (table.word(group, Groups.DIRTY) == 0) {
+            if (!touched.has(group)) {
                 touch(group);
             }
             groupOfRow[row] = group;
@@ -76,49 +77,37 @@ public final class AggregateOperator extends Operator {
 
     @Override
     public void flush() {
-        if (dirty.isEmpty()) {
+        if (touched.isEmpty()) {
             return;
         }
-        int start = 0;
-        for (int i = 0; i < dirty.size(); i++) {
-            int end = oldResultEnds.getInt(i);
-            settle(dirty.getInt(i), start, end);
-            start = Math.max(start, end);
+        for (int group = touched.take(); group != StateStore.NONE; group = touched.take()) {
+            settle(group, touched.noteData(), touched.noteStart() + 1, touched.noteEnd());
         }
         output.flush();
-        oldResults = dirty.size() > KEPT_CAPACITY ? new RowBuilder() : oldResults.clear();
-        dirty.clear();
-        dirty.trim(KEPT_CAPACITY);
-        oldResultEnds.clear();
-        oldResultEnds.trim(KEPT_CAPACITY);
     }
 
     private void touch(int group) {
-        boolean exists = table.word(group, Groups.ROWS) != 0;
-        if (exists) {
-            groups.appendResults(group, oldResults);
+        if (table.word(group, Groups.ROWS) != 0) {
+            groups.appendResults(group, touched.notes().addNull());
         }
-        table.setWord(group, Groups.DIRTY, 1);
-        dirty.add(group);
-        oldResultEnds.add(exists ? oldResults.length() : ABSENT);
+        touched.add(group);
     }
 
-    private void settle(int group, int oldStart, int oldEnd) {
-        boolean existed = oldEnd != ABSENT;
+    private void settle(int group, byte[] oldResults, int oldStart, int oldEnd) {
+        boolean existed = oldStart <= oldEnd;
         boolean exists = table.word(group, Groups.ROWS) != 0;
         if (exists) {
             groups.appendResults(group, newResults.clear());
         }
         boolean unchanged = existed
                 && exists
-                && Arrays.equals(oldResults.data(), oldStart, oldEnd, newResults.data(), 0, newResults.length());
+                && Arrays.equals(oldResults, oldStart, oldEnd, newResults.data(), 0, newResults.length());
         if (existed && !unchanged) {
-            write(group, -1, oldResults.data(), oldStart, oldEnd);
+            write(group, -1, oldResults, oldStart, oldEnd);
         }
         if (exists && !unchanged) {
             write(group, 1, newResults.data(), 0, newResults.length());
         }
-        table.setWord(group, Groups.DIRTY, 0);
         groups.removeIfEmpty(group);
     }
 

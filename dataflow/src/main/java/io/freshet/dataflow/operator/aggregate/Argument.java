@@ -1,5 +1,6 @@
 package io.freshet.dataflow.operator.aggregate;
 
+import io.freshet.dataflow.state.KeyedTable;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.Vector;
 import io.freshet.dataflow.batch.Chunk;
@@ -12,6 +13,7 @@ import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 
 /** An accumulator with its columns. While a group has an ERROR in them, its result is the least such error. */
 final class Argument {
+    private final KeyedTable table;
     private final int[] columns;
     private final Accumulator accumulator;
     private final SortedBag errors;
@@ -20,7 +22,8 @@ final class Argument {
     private final RowBuilder encoded = new RowBuilder();
     private boolean everFailed;
 
-    Argument(int[] columns, Accumulator accumulator, StateStore store) {
+    Argument(KeyedTable table, int[] columns, Accumulator accumulator, StateStore store) {
+        this.table = table;
         this.columns = columns;
         this.accumulator = accumulator;
         this.errors = store.sortedBag();
@@ -50,7 +53,7 @@ final class Argument {
             int input = firstError(inputs, row);
             if (input >= 0 && !inputs[0].isNull(row)) {
                 encoded.clear().add(inputs[input], row);
-                TreeKeys.appendRow(TreeKeys.start(key, groups[row]), encoded.data(), 0, encoded.length());
+                TreeKeys.appendRow(TreeKeys.start(key, table.id(groups[row])), encoded.data(), 0, encoded.length());
                 errors.add(key, chunk.diffs()[row]);
                 everFailed = true;
             }
@@ -58,7 +61,7 @@ final class Argument {
     }
 
     void appendResult(int group, Fold fold, RowBuilder out) {
-        if (everFailed && TreeKeys.seekFirst(cursor, group, key)) {
+        if (everFailed && TreeKeys.seekFirst(cursor, table.id(group), key)) {
             cursor.copyKey(key);
             out.addEncoded(key.elements(), TreeKeys.rowOffset(key), TreeKeys.rowLength(key));
         } else {

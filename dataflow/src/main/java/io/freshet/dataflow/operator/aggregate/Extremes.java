@@ -1,5 +1,6 @@
 package io.freshet.dataflow.operator.aggregate;
 
+import io.freshet.dataflow.state.KeyedTable;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.Vector;
 import io.freshet.dataflow.graph.Fold;
@@ -12,12 +13,14 @@ import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 
 /** {@code min} and {@code max} of any type, from one sorted bag of all groups' values. */
 final class Extremes implements Accumulator {
+    private final KeyedTable table;
     private final GroupedValues values;
     private final SortedBag bag;
     private final SortedBag.Cursor cursor;
     private final ByteArrayList key = new ByteArrayList();
 
-    Extremes(SqlType type, SortedBag bag) {
+    Extremes(KeyedTable table, SqlType type, SortedBag bag) {
+        this.table = table;
         this.values = new GroupedValues(ValueOrder.of(type));
         this.bag = bag;
         this.cursor = bag.cursor();
@@ -26,7 +29,7 @@ final class Extremes implements Accumulator {
     @Override
     public void add(int[] groups, Vector[] inputs, long[] diffs, int size) {
         for (int row = 0; row < size; row++) {
-            if (values.write(groups[row], inputs[0], row, key)) {
+            if (values.write(table.id(groups[row]), inputs[0], row, key)) {
                 bag.add(key, diffs[row]);
             }
         }
@@ -35,7 +38,8 @@ final class Extremes implements Accumulator {
     @Override
     public void appendResult(int group, Fold fold, RowBuilder out) {
         boolean least = fold.kind() == AggregateKind.MIN;
-        if (least ? TreeKeys.seekFirst(cursor, group, key) : TreeKeys.seekLast(cursor, group, key)) {
+        int id = table.id(group);
+        if (least ? TreeKeys.seekFirst(cursor, id, key) : TreeKeys.seekLast(cursor, id, key)) {
             cursor.copyKey(key);
             out.addEncoded(key.elements(), TreeKeys.rowOffset(key), TreeKeys.rowLength(key));
         } else {

@@ -64,7 +64,7 @@ public final class Groups {
             Need need = needs.get(i);
             List<SqlType> own = need.columns.stream().map(types::get).toList();
             arguments[i] =
-                    new Argument(Columns.toArray(need.columns), accumulator(need, own, table, slot, store), store);
+                    new Argument(table, Columns.toArray(need.columns), accumulator(need, own, table, slot, store), store);
             slot += need.method.words;
         }
         this.sources = new Argument[folds.size()];
@@ -130,13 +130,13 @@ public final class Groups {
         return switch (need.method) {
             case COUNT -> new Count(table, slot, false);
             case TOTAL -> new Count(table, slot, true);
-            case SUM -> new Sum(table, slot, type, store);
+            case SUM -> new Sum(table, slot, type);
             case WORD_EXTREMES -> new WordExtremes(table, slot, store);
-            case EXTREMES -> new Extremes(type, store.sortedBag());
-            case SPREAD -> new Spread(table, slot, type, store);
-            case LIST -> new Listing(need.order, types, store.sortedBag());
+            case EXTREMES -> new Extremes(table, type, store.sortedBag());
+            case SPREAD -> new Spread(table, slot, type);
+            case LIST -> new Listing(table, need.order, types, store.sortedBag());
             case PERCENTILES -> new Percentiles(table, slot, need.valueOrder(type), store.rankedBag());
-            case MODE -> new Mode(need.valueOrder(type), store);
+            case MODE -> new Mode(table, need.valueOrder(type), store);
         };
     }
 }

@@ -1,5 +1,6 @@
 package io.freshet.dataflow.operator.aggregate;
 
+import io.freshet.dataflow.state.KeyedTable;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBuilder;
@@ -23,6 +24,7 @@ final class Listing implements Accumulator {
     private static final SqlError TOO_LONG =
             new SqlError(SqlState.PROGRAM_LIMIT_EXCEEDED, "an aggregated string or array is over 16 MB");
 
+    private final KeyedTable table;
     private final int[] sortedBy;
     private final ValueOrder[] orders;
     private final SortedBag bag;
@@ -33,11 +35,12 @@ final class Listing implements Accumulator {
     private final RowReader item = new RowReader();
 
     /** @param types those of the fold's own columns */
-    Listing(List<SortKey> order, List<SqlType> types, SortedBag bag) {
+    Listing(KeyedTable table, List<SortKey> order, List<SqlType> types, SortedBag bag) {
         List<SortKey> keys = new ArrayList<>(order);
         keys.add(SortKey.ascending(0));
         keys.add(SortKey.ascending(1));
         keys.removeIf(sort -> !types.get(sort.column()).isComparable());
+        this.table = table;
         this.sortedBy = keys.stream().mapToInt(SortKey::column).toArray();
         this.orders = keys.stream()
                 .map(sort -> ValueOrder.of(types.get(sort.column()), sort.descending(), sort.nullsFirst()))
@@ -50,7 +53,7 @@ final class Listing implements Accumulator {
     public void add(int[] groups, Vector[] inputs, long[] diffs, int size) {
         for (int row = 0; row < size; row++) {
             if (!inputs[0].isNull(row) && Argument.firstError(inputs, row) < 0) {
-                TreeKeys.start(key, groups[row]);
+                TreeKeys.start(key, table.id(groups[row]));
                 for (int i = 0; i < orders.length; i++) {
                     orders[i].appendSortKey(inputs[sortedBy[i]], row, key);
                 }
@@ -66,8 +69,9 @@ final class Listing implements Accumulator {
         RowBuilder list = new RowBuilder();
         long items = 0;
         previous.clear();
-        boolean more = TreeKeys.seekFirst(cursor, group, key);
-        for (; more && list.length() <= MAX_BYTES; more = cursor.next() && cursor.prefix() == group) {
+        int id = table.id(group);
+        boolean more = TreeKeys.seekFirst(cursor, id, key);
+        for (; more && list.length() <= MAX_BYTES; more = cursor.next() && cursor.prefix() == id) {
             cursor.copyKey(key);
             item.wrap(key.elements(), TreeKeys.rowOffset(key), TreeKeys.rowLength(key));
             long copies = !fold.distinct() ? Math.min(cursor.count(), MAX_BYTES + 1L) : isRepeat() ? 0 : 1;

@@ -1,5 +1,6 @@
 package io.freshet.dataflow.operator.aggregate;
 
+import io.freshet.dataflow.state.KeyedTable;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.Vector;
 import io.freshet.dataflow.graph.Fold;
@@ -13,6 +14,7 @@ import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 final class Mode implements Accumulator {
     private static final int VALUE_AT = Integer.BYTES + Long.BYTES;
 
+    private final KeyedTable table;
     private final GroupedValues values;
 
     /** Each value as it was written. */
@@ -29,7 +31,8 @@ final class Mode implements Accumulator {
     private final ByteArrayList key = new ByteArrayList();
     private final ByteArrayList ranked = new ByteArrayList();
 
-    Mode(ValueOrder order, StateStore store) {
+    Mode(KeyedTable table, ValueOrder order, StateStore store) {
+        this.table = table;
         this.values = new GroupedValues(order);
         this.spellings = store.sortedBag();
         this.frequencies = store.sortedBag();
@@ -41,34 +44,35 @@ final class Mode implements Accumulator {
     @Override
     public void add(int[] groups, Vector[] inputs, long[] diffs, int size) {
         for (int row = 0; row < size; row++) {
-            if (values.write(groups[row], inputs[0], row, key)) {
+            int id = table.id(groups[row]);
+            if (values.write(id, inputs[0], row, key)) {
                 spellings.add(key, diffs[row]);
                 key.size(TreeKeys.rowOffset(key));
                 long before = frequencies.count(key);
                 frequencies.add(key, diffs[row]);
-                rank(groups[row], before, -1);
-                rank(groups[row], before + diffs[row], 1);
+                rank(id, before, -1);
+                rank(id, before + diffs[row], 1);
             }
         }
     }
 
     @Override
     public void appendResult(int group, Fold fold, RowBuilder out) {
-        if (!TreeKeys.seekFirst(inRanking, group, ranked)) {
+        if (!TreeKeys.seekFirst(inRanking, table.id(group), ranked)) {
             out.addNull();
             return;
         }
         inRanking.copyKey(ranked);
-        TreeKeys.start(key, group).addElements(Integer.BYTES, ranked.elements(), VALUE_AT, ranked.size() - VALUE_AT);
+        TreeKeys.start(key, table.id(group)).addElements(Integer.BYTES, ranked.elements(), VALUE_AT, ranked.size() - VALUE_AT);
         inSpellings.seek(key);
         inSpellings.copyKey(key);
         out.addEncoded(key.elements(), TreeKeys.rowOffset(key), TreeKeys.rowLength(key));
     }
 
     /** Enters the value in {@link #key} under a frequency, or takes it out. */
-    private void rank(int group, long frequency, long diff) {
+    private void rank(int id, long frequency, long diff) {
         if (frequency > 0) {
-            TreeKeys.appendLong(TreeKeys.start(ranked, group), -frequency);
+            TreeKeys.appendLong(TreeKeys.start(ranked, id), -frequency);
             ranked.addElements(VALUE_AT, key.elements(), Integer.BYTES, key.size() - Integer.BYTES);
             ranking.add(ranked, diff);
         }

@@ -35,7 +35,7 @@ final class Percentiles implements Accumulator {
     @Override
     public void add(int[] groups, Vector[] inputs, long[] diffs, int size) {
         for (int row = 0; row < size; row++) {
-            if (values.write(groups[row], inputs[0], row, key)) {
+            if (values.write(table.id(groups[row]), inputs[0], row, key)) {
                 bag.add(key, diffs[row]);
                 table.addWord(groups[row], countSlot, diffs[row]);
             }
@@ -49,21 +49,21 @@ final class Percentiles implements Accumulator {
             out.addNull();
             return;
         }
-        long first = bag.countBefore(TreeKeys.start(key, group));
+        int id = table.id(group);
         if (fold.kind() == AggregateKind.PERCENTILE_DISC) {
-            valueAt(first + Math.clamp((long) Math.ceil(fold.fraction() * (double) count), 1, count) - 1)
+            valueAt(id, Math.clamp((long) Math.ceil(fold.fraction() * (double) count), 1, count) - 1)
                     .addTo(out);
             return;
         }
         double place = fold.fraction() * (double) (count - 1);
         long below = Math.min((long) place, count - 1);
-        Datum low = valueAt(first + below);
+        Datum low = valueAt(id, below);
         double beyond = place % 1;
-        (beyond == 0 ? low : interpolate(low, valueAt(first + below + 1), beyond, fold.type())).addTo(out);
+        (beyond == 0 ? low : interpolate(low, valueAt(id, below + 1), beyond, fold.type())).addTo(out);
     }
 
-    private Datum valueAt(long place) {
-        bag.copyKeyAt(place, key);
+    private Datum valueAt(int id, long place) {
+        bag.copyKeyAt(id, place, key);
         return Datum.decode(key.elements(), TreeKeys.rowOffset(key));
     }
 

@@ -24,10 +24,10 @@ final class Spread implements Accumulator {
     private final RowBuilder state = new RowBuilder();
     private final RowReader reader = new RowReader();
 
-    Spread(KeyedTable table, int slot, SqlType type, StateStore store) {
+    Spread(KeyedTable table, int slot, SqlType type) {
         this.table = table;
         this.slot = slot;
-        this.blobs = store.blobs();
+        this.blobs = table.blobs(slot);
         this.sum = new ExactSum(type);
         this.squares = new ExactSum(type);
     }

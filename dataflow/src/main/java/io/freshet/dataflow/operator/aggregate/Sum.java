@@ -30,7 +30,7 @@ final class Sum implements Accumulator {
     private final KeyedTable table;
     private final int countSlot;
     private final int totalSlot;
-    /** The blob of the group's exact sum in the high half, and the scale of its word in the low half. */
+    /** The blob of the group's exact sum in the low half, and the scale of its word in the high half. */
     private final int extraSlot;
 
     private final boolean integers;
@@ -39,14 +39,14 @@ final class Sum implements Accumulator {
     private final ExactSum exact;
     private final RowBuilder state = new RowBuilder();
 
-    Sum(KeyedTable table, int firstSlot, SqlType type, StateStore store) {
+    Sum(KeyedTable table, int firstSlot, SqlType type) {
         this.table = table;
         this.countSlot = firstSlot;
         this.totalSlot = firstSlot + 1;
         this.extraSlot = firstSlot + 2;
         this.integers = type.kind().isInteger();
         this.numerics = type.kind() == TypeKind.NUMERIC;
-        this.blobs = store.blobs();
+        this.blobs = table.blobs(extraSlot);
         this.exact = new ExactSum(integers ? SqlType.NUMERIC : type);
     }
 
@@ -142,16 +142,16 @@ final class Sum implements Accumulator {
         }
     }
 
-    private int scale(int group) {
+    private int blob(int group) {
         return (int) table.word(group, extraSlot);
     }
 
-    private int blob(int group) {
+    private int scale(int group) {
         return (int) (table.word(group, extraSlot) >>> Integer.SIZE);
     }
 
     private void setExtra(int group, int blob, int scale) {
-        table.setWord(group, extraSlot, (long) blob << Integer.SIZE | scale);
+        table.setWord(group, extraSlot, (long) scale << Integer.SIZE | blob);
     }
 
     private static Datum toBigint(Datum numeric) {

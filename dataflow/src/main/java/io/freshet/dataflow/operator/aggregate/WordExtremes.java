@@ -48,9 +48,10 @@ final class WordExtremes implements Accumulator {
         this.minSlot = firstSlot + 1;
         this.maxSlot = firstSlot + 2;
         this.unsortedSlot = firstSlot + 3;
-        this.unsorted = store.wordLists();
+        this.unsorted = table.wordLists();
         this.bag = store.sortedBag();
         this.cursor = bag.cursor();
+        table.beforeEachMove(group -> sort(group, table.word(group, unsortedSlot)));
     }
 
     @Override
@@ -88,13 +89,19 @@ final class WordExtremes implements Accumulator {
 
     private void addSorted(int group, long value, long diff) {
         addToTree(group, value, diff);
+        if (diff > 0) {
+            // While an end is known, nothing at it or beyond has been retracted, so this can't be a value that cancels.
+            table.setWord(group, minSlot, Math.min(value, table.word(group, minSlot)));
+            table.setWord(group, maxSlot, Math.max(value, table.word(group, maxSlot)));
+            return;
+        }
         int stale = (value <= table.word(group, minSlot) ? KNOWS_MIN : 0)
                 | (value >= table.word(group, maxSlot) ? KNOWS_MAX : 0);
         table.setWord(group, knownSlot, table.word(group, knownSlot) & ~stale);
     }
 
     private void addToTree(int group, long value, long diff) {
-        TreeKeys.appendLong(TreeKeys.start(key, group), value);
+        TreeKeys.appendLong(TreeKeys.start(key, table.id(group)), value);
         bag.add(key, diff);
     }
 
@@ -105,7 +112,8 @@ final class WordExtremes implements Accumulator {
         int slot = least ? minSlot : maxSlot;
         long known = table.word(group, knownSlot);
         if ((known & flag) == 0) {
-            if (!(least ? TreeKeys.seekFirst(cursor, group, key) : TreeKeys.seekLast(cursor, group, key))) {
+            int id = table.id(group);
+            if (!(least ? TreeKeys.seekFirst(cursor, id, key) : TreeKeys.seekLast(cursor, id, key))) {
                 out.addNull();
                 return;
             }

@@ -1,5 +1,6 @@
 package io.freshet.dataflow.operator.band;
 
+import io.freshet.dataflow.state.Tally;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.Vector;
 import io.freshet.dataflow.batch.PackedRows;
@@ -34,6 +35,9 @@ final class Points {
     /** The keys whose rows are in {@link #sorted} instead. Every key that has an interval is here. */
     private final KeyedTable sortedKeys;
 
+    /** Entries on their way from the one to the other. */
+    private final Tally leaving;
+
     private final SortedBag sorted;
     private final SortedBag.Cursor cursor;
     private final ByteArrayList anywhere = ByteArrayList.of(ANYWHERE);
@@ -46,6 +50,7 @@ final class Points {
         this.order = order;
         this.unsorted = store.index();
         this.sortedKeys = store.table(0);
+        this.leaving = store.tally();
         this.sorted = store.sortedBag();
         store.keep(tape -> everFailed = tape.flag(everFailed));
         this.cursor = sorted.cursor();
@@ -64,6 +69,7 @@ final class Points {
 
     /** Hints that these entries are about to be added. */
     void prefetch(PackedRows entries, int count) {
+        sortedKeys.makeRoom();
         unsorted.prefetch(entries.hashes(), count);
         unsorted.prefetchRows(entries.data(), entries.starts(), count);
     }
@@ -113,20 +119,19 @@ final class Points {
     }
 
     private void sort(ByteArrayList group, int hash) {
+        sortedKeys.makeRoom();
         sortedKeys.findOrAdd(group.elements(), 0, group.size(), hash);
-        for (int first = firstUnsorted(group, hash); first != StateStore.NONE; first = firstUnsorted(group, hash)) {
-            long count = unsorted.count(first);
-            unsorted.appendRow(first, entry.clear());
+        for (int each = unsorted.first(group.elements(), 0, group.size(), hash); each != StateStore.NONE; each = unsorted.next(each)) {
+            unsorted.appendRow(each, entry.clear());
+            leaving.add(entry, unsorted.count(each));
+        }
+        for (long count = leaving.take(entry); count != 0; count = leaving.take(entry)) {
             unsorted.add(entry.data(), 0, group.size(), entry.length(), hash, -count);
             Vector point = Vector.over(entry.data(), 1);
             int rowAt = point.setEncoded(0, entry.data(), group.size());
             sortKey(point, 0, ANYWHERE, value);
             addSorted(group, value, entry.data(), rowAt, entry.length() - rowAt, count);
         }
-    }
-
-    private int firstUnsorted(ByteArrayList group, int hash) {
-        return unsorted.first(group.elements(), 0, group.size(), hash);
     }
 
     private void scan(

@@ -30,11 +30,14 @@ final class SetFixpoint extends FixpointOperator {
     private final PackedRows rows;
     private final KeyedTable facts;
     private final Blobs shownRows;
-    /** Each key is a fact's entry, a round, and the row as it was written in that derivation. */
+    /** Each key is a fact's id, a round, and the row as it was written in that derivation. */
     private final SortedBag derivations;
 
     private final SortedBag.Cursor cursor;
     private final ByteArrayList key = new ByteArrayList();
+
+    /** What is given while a fact is held can come back to {@link #accept} at once. */
+    private boolean settling;
 
     SetFixpoint(Op.Fixpoint fixpoint, Workspace workspace) {
         super(fixpoint, workspace);
@@ -42,7 +45,7 @@ final class SetFixpoint extends FixpointOperator {
         this.rows = new PackedRows(
                 IntStream.concat(canonical, IntStream.range(0, width)).toArray(), width);
         this.facts = workspace.store().table(2);
-        this.shownRows = workspace.store().blobs();
+        this.shownRows = facts.blobs(SHOWN);
         this.derivations = workspace.store().sortedBag();
         this.cursor = derivations.cursor();
     }
@@ -50,12 +53,15 @@ final class SetFixpoint extends FixpointOperator {
     @Override
     public void accept(Chunk changes) {
         rows.pack(changes);
+        if (!settling) {
+            facts.makeRoom();
+        }
         for (int row = 0; row < changes.size(); row++) {
             int round = (int) changes.vector(width).word(row);
             int start = rows.start(row);
             int keyLength = rows.keyLength(row);
             int fact = facts.findOrAdd(rows.data(), start, keyLength, rows.hash(row));
-            TreeKeys.appendInt(TreeKeys.start(key, fact), round);
+            TreeKeys.appendInt(TreeKeys.start(key, facts.id(fact)), round);
             key.addElements(ROW_AT, rows.data(), start + keyLength, rows.length(row) - keyLength);
             derivations.add(key, changes.diffs()[row]);
             schedule(round, rows.data(), start, keyLength, 1);
@@ -64,11 +70,18 @@ final class SetFixpoint extends FixpointOperator {
 
     @Override
     void settle(int round, byte[] row, int offset, int length, long count) {
+        facts.makeRoom();
+        settling = true;
+        settleFact(round, row, offset, length);
+        settling = false;
+    }
+
+    private void settleFact(int round, byte[] row, int offset, int length) {
         int fact = facts.find(row, offset, length, (int) Hashing.hash(row, offset, length));
         if (fact == NONE) {
             return;
         }
-        if (!TreeKeys.seekFirst(cursor, fact, key)) {
+        if (!TreeKeys.seekFirst(cursor, facts.id(fact), key)) {
             hide(fact);
             facts.remove(fact);
             return;

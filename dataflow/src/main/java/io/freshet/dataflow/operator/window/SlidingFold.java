@@ -39,6 +39,7 @@ final class SlidingFold {
 
     /** Starts on a segment as it was before the change. */
     void begin(int partition, Segment old) {
+        groups.table().makeRoom();
         key.clear().addWord(partition);
         group = groups.table().findOrAdd(key.data(), 0, key.length(), (int) Hashing.hash(key.data(), 0, key.length()));
         start = 0;

@@ -1,5 +1,7 @@
 package io.freshet.dataflow.operator.window;
 
+import io.freshet.dataflow.state.StateStore;
+import io.freshet.dataflow.state.Touched;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.batch.ChunkWriter;
@@ -33,6 +35,7 @@ public final class WindowOperator extends Operator {
     private static final int ROWS = 0;
     private static final int PEER_GROUPS = 1;
     private static final int CHANGES = 2;
+    private static final int DIRTY = 3;
 
     private static final int FIRST_FLANK = 4;
     /** About the rows that dealing with one change alone costs. */
@@ -46,7 +49,7 @@ public final class WindowOperator extends Operator {
     private final ChunkWriter output;
 
     private final KeyedTable partitions;
-    private final IntArrayList dirty = new IntArrayList();
+    private final Touched dirty;
     private final SortedBag rows;
     private final SortedBag pending;
     private final SortedBag.Cursor inRows;
@@ -68,7 +71,8 @@ public final class WindowOperator extends Operator {
                 .map(column -> columns.live().get(column) ? column : Layout.SKIP)
                 .toArray();
         this.output = workspace.writer(new Layout(columns.width(), places), this::emit);
-        this.partitions = workspace.store().table(CHANGES + 1);
+        this.partitions = workspace.store().table(DIRTY + 1);
+        this.dirty = new Touched(partitions, DIRTY, workspace.store());
         this.rows = workspace.store().sortedBag();
         this.pending = workspace.store().sortedBag();
         this.inRows = rows.cursor();
@@ -80,21 +84,21 @@ public final class WindowOperator extends Operator {
     public void accept(Chunk input) {
         Chunk chunk = sieve.apply(input);
         partitionKeys.pack(chunk);
+        partitions.makeRoom();
         for (int i = 0; i < chunk.size(); i++) {
             int partition = partitions.findOrAdd(
                     partitionKeys.data(), partitionKeys.start(i), partitionKeys.keyLength(i), partitionKeys.hash(i));
             if (partitions.addWord(partition, CHANGES, 1) == 1) {
                 dirty.add(partition);
             }
-            order.write(partition, chunk, i, key);
+            order.write(partitions.id(partition), chunk, i, key);
             pending.add(key, chunk.diffs()[i]);
         }
     }
 
     @Override
     public void flush() {
-        for (int i = 0; i < dirty.size(); i++) {
-            int partition = dirty.getInt(i);
+        for (int partition = dirty.take(); partition != StateStore.NONE; partition = dirty.take()) {
             refresh(partition);
             for (long diff = changes.take(row); diff != 0; diff = changes.take(row)) {
                 output.addRow(diff).addEncoded(row.data(), 0, row.length());
@@ -104,7 +108,6 @@ public final class WindowOperator extends Operator {
                 partitions.remove(partition);
             }
         }
-        dirty.clear();
         output.flush();
     }
 
@@ -112,10 +115,11 @@ public final class WindowOperator extends Operator {
     private void refresh(int partition) {
         boolean local = !shape.looksBackToStart() && !shape.looksAheadToEnd();
         long budget = partitions.word(partition, ROWS) - ROWS_PER_CHANGE * partitions.word(partition, CHANGES);
-        while (TreeKeys.seekFirst(inPending, partition, first)) {
+        int id = partitions.id(partition);
+        while (TreeKeys.seekFirst(inPending, id, first)) {
             inPending.copyKey(first);
             if (!local || budget <= 0) {
-                TreeKeys.seekLast(inPending, partition, last);
+                TreeKeys.seekLast(inPending, id, last);
             }
             inPending.copyKey(last);
             budget -= applyCore(partition);
@@ -124,18 +128,19 @@ public final class WindowOperator extends Operator {
 
     /** Applies the changes from {@link #first} to {@link #last}, and returns the number of rows that it visited. */
     private int applyCore(int partition) {
+        int id = partitions.id(partition);
         Stretch oldCore = Stretch.between(inRows, first, last);
         movePending();
         Stretch newCore = Stretch.between(inRows, first, last);
         boolean toEnd = shape.looksBackToStart() || shape.looksAheadToEnd();
         for (int flank = FIRST_FLANK; ; flank *= 4) {
             Stretch before =
-                    Stretch.before(inRows, partition, first, shape.looksAheadToEnd() ? Integer.MAX_VALUE : flank);
-            Stretch after = Stretch.after(inRows, partition, last, toEnd ? Integer.MAX_VALUE : flank);
+                    Stretch.before(inRows, id, first, shape.looksAheadToEnd() ? Integer.MAX_VALUE : flank);
+            Stretch after = Stretch.after(inRows, id, last, toEnd ? Integer.MAX_VALUE : flank);
             Segment old = new Segment(shape, before, oldCore, after);
             Segment current = new Segment(shape, before, newCore, after);
             if (old.isWideEnough(shape.frames()) && current.isWideEnough(shape.frames())) {
-                functions.compare(partition, prefix(partition, old), old, current, changes);
+                functions.compare(id, prefix(partition, old), old, current, changes);
                 partitions.addWord(partition, ROWS, current.size() - old.size());
                 partitions.addWord(partition, PEER_GROUPS, current.peerGroups() - old.peerGroups());
                 return current.size();
@@ -164,7 +169,7 @@ public final class WindowOperator extends Operator {
     }
 
     private Datum pickFromStart(int partition, WindowFunction.Pick pick) {
-        TreeKeys.seekFirst(inRows, partition, key);
+        TreeKeys.seekFirst(inRows, partitions.id(partition), key);
         for (long passed = inRows.count(); passed < pick.place(); passed += inRows.count()) {
             inRows.next();
         }

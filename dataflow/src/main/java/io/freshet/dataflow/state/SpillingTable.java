@@ -1,0 +1,192 @@
+package io.freshet.dataflow.state;
+
+import io.freshet.core.Hashing;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.core.row.RowFormat;
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table whose entries can all be moved into a bag. There an entry is a row of its key, id, words and blobs. A search takes it
+ * back, and retracts that row, so the entries that are in use gather in memory again.
+ */
+final class SpillingTable extends PagedTable implements Spiller.Hashed {
+    private final HeapStore memory;
+    private final Spiller spiller;
+    private final SpillingBag bag;
+    private final KeySearch search;
+
+    /** For each slot, the blobs that it refers to, if any. */
+    private final @Nullable Blobs[] blobsOfSlot;
+
+    private final List<Runnable> beforeMoves = new ArrayList<>();
+    private final List<IntConsumer> beforeEachMove = new ArrayList<>();
+    private final IntArrayList freeIds = new IntArrayList(0);
+    private final RowBuilder row = new RowBuilder();
+    private final ByteArrayList string = new ByteArrayList(0);
+    private int lastId;
+    private long inBag;
+    private boolean moving;
+
+    /** @param memory a part of {@code store} for this table alone */
+    SpillingTable(HeapStore store, HeapStore memory, int words, Spiller spiller) {
+        super(memory, words, true);
+        this.memory = memory;
+        this.spiller = spiller;
+        this.bag = new SpillingBag(store, spiller, BagKind.HASHED);
+        this.search = new KeySearch(bag);
+        this.blobsOfSlot = new Blobs[words];
+        spiller.add(this);
+    }
+
+    @Override
+    public int find(byte[] key, int offset, int length, int hash) {
+        int entry = super.find(key, offset, length, hash);
+        return entry == StateStore.NONE && inBag > 0 && search.begin(key, offset, length, hash)
+                ? takeBack(search.found(), length, hash)
+                : entry;
+    }
+
+    @Override
+    public void remove(int entry) {
+        if (storedId(entry) != StateStore.NONE) {
+            freeIds.add(storedId(entry));
+        }
+        super.remove(entry);
+    }
+
+    @Override
+    public int id(int entry) {
+        if (storedId(entry) == StateStore.NONE) {
+            setStoredId(entry, freeIds.isEmpty() ? newId() : freeIds.popInt());
+        }
+        return storedId(entry);
+    }
+
+    @Override
+    public Blobs blobs(int... slots) {
+        Blobs blobs = super.blobs(slots);
+        for (int slot : slots) {
+            blobsOfSlot[slot] = blobs;
+        }
+        return blobs;
+    }
+
+    @Override
+    public void beforeMoves(Runnable listener) {
+        beforeMoves.add(listener);
+    }
+
+    @Override
+    public void beforeEachMove(IntConsumer listener) {
+        beforeEachMove.add(listener);
+    }
+
+    @Override
+    public void makeRoom() {
+        if (moving) {
+            moveSome();
+        }
+    }
+
+    @Override
+    public long hashedBytes() {
+        return isEmpty() ? 0 : memory.bytes();
+    }
+
+    @Override
+    public boolean isMoving() {
+        return moving;
+    }
+
+    @Override
+    public void startMoving() {
+        moving = true;
+    }
+
+    @Override
+    public void moveSome() {
+        beforeMoves.forEach(Runnable::run);
+        do {
+            for (int left = ROWS_MOVED_AT_ONCE; left > 0 && !isEmpty(); left--) {
+                move(any());
+            }
+        } while (!isEmpty() && spiller.isUrgent());
+        if (isEmpty()) {
+            clear();
+            moving = false;
+        }
+    }
+
+    @Override
+    public void transfer(Tape tape) {
+        super.transfer(tape);
+        bag.transfer(tape);
+        inBag = tape.word(inBag);
+        lastId = tape.number(lastId);
+        freeIds.size(tape.number(freeIds.size()));
+        freeIds.replaceAll((int id) -> tape.number(id));
+    }
+
+    private int newId() {
+        if (lastId == Integer.MAX_VALUE - 1) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED, "one operator has over 2 billion groups in one key range");
+        }
+        return ++lastId;
+    }
+
+    private void move(int entry) {
+        for (int i = 0; i < beforeEachMove.size(); i++) {
+            beforeEachMove.get(i).accept(entry);
+        }
+        appendKey(entry, row.clear());
+        int hash = (int) Hashing.hash(row.data(), 0, row.length());
+        row.addWord(storedId(entry));
+        for (int slot = 0; slot < blobsOfSlot.length; slot++) {
+            long word = word(entry, slot);
+            Blobs blobs = blobsOfSlot[slot];
+            if (blobs == null) {
+                row.addWord(word);
+            } else if ((int) word == StateStore.NONE) {
+                row.addWord(word >> Integer.SIZE).addNull();
+            } else {
+                row.addWord(word >> Integer.SIZE).addBytes(blobs.get((int) word));
+                blobs.remove((int) word);
+            }
+        }
+        super.remove(entry);
+        inBag++;
+        bag.add(KeySearch.encode(string, hash, row.data(), 0, row.length()), 1);
+    }
+
+    private int takeBack(LayerCursor found, int keyLength, int hash) {
+        byte[] values = found.key;
+        int entry = add(values, KeySearch.ROW_AT, keyLength, hash);
+        int at = KeySearch.ROW_AT + keyLength;
+        setStoredId(entry, (int) RowFormat.word(values, at));
+        for (int slot = 0; slot < blobsOfSlot.length; slot++) {
+            at = RowFormat.skip(values, at);
+            long word = RowFormat.word(values, at);
+            Blobs blobs = blobsOfSlot[slot];
+            if (blobs != null) {
+                at = RowFormat.skip(values, at);
+                word <<= Integer.SIZE;
+                if (RowFormat.tag(values, at) != RowFormat.NULL) {
+                    word |= blobs.add(values, RowFormat.payloadOffset(values, at), RowFormat.payloadLength(values, at));
+                }
+            }
+            setWord(entry, slot, word);
+        }
+        found.copyKey(string);
+        inBag--;
+        bag.add(string, -1);
+        return entry;
+    }
+}
