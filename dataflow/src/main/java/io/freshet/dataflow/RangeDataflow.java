@@ -67,6 +67,9 @@ public interface RangeDataflow {
     /** The memory that state and pending output take. */
     long stateBytes();
 
+    /** The same without copies of what is on disk, which fill whatever room there is. */
+    long neededBytes();
+
     long diskBytes();
 
     /** Stands for a step with no input, in which state can still make way for that of other ranges. */

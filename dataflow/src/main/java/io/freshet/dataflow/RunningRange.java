@@ -134,6 +134,11 @@ final class RunningRange implements RangeDataflow {
     }
 
     @Override
+    public long neededBytes() {
+        return stateBytes() - store.cachedBytes();
+    }
+
+    @Override
     public long diskBytes() {
         return store.diskBytes();
     }

@@ -14,8 +14,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Real files and threads for the ranges of a benchmark. */
 final class BenchmarkDisk implements ScratchFiles {
-    private final Executor threads =
-            Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("writer").factory());
+    private final Executor threads = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("writer").factory());
     private final AtomicLong nanos = new AtomicLong();
 
     /** Each range has the megabytes of the property {@code room}, or no limit and no files if that isn't set. */

@@ -1,7 +1,5 @@
 package io.freshet.dataflow;
 
-import io.freshet.dataflow.state.TestOverflow;
-import java.util.stream.Collectors;
 import io.freshet.core.Check;
 import io.freshet.core.Hashing;
 import io.freshet.core.KeyRange;
@@ -9,10 +7,12 @@ import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowReader;
 import io.freshet.dataflow.operator.Columns;
+import io.freshet.dataflow.state.TestOverflow;
 import io.freshet.plan.TableDef;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 

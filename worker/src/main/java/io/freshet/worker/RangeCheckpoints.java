@@ -98,7 +98,7 @@ final class RangeCheckpoints {
         env.offload(
                 () -> {
                     try {
-                        if (env.disk().freeBytes() > dataflow.stateBytes() + DISK_RESERVE_BYTES) {
+                        if (env.disk().freeBytes() > dataflow.neededBytes() + DISK_RESERVE_BYTES) {
                             long began = env.nanoTime();
                             Manifest.State state = checkpoints.write(saved.id(), dataflow);
                             checkpoints.finish(new Manifest(saved, definitions, state, digests));

@@ -1,6 +1,5 @@
 package io.freshet.worker;
 
-import io.freshet.dataflow.state.DamagedState;
 import io.freshet.controller.load.RangeLoad;
 import io.freshet.controller.load.ViewShares;
 import io.freshet.controller.placement.RangeReport;
@@ -14,6 +13,7 @@ import io.freshet.core.row.Allowance;
 import io.freshet.dataflow.Dataflow;
 import io.freshet.dataflow.Limits;
 import io.freshet.dataflow.RangeDataflow;
+import io.freshet.dataflow.state.DamagedState;
 import io.freshet.dataflow.state.Overflow;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
@@ -177,7 +177,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
     RangeLoad measure() {
         operators.read();
         return meter.read(
-                dataflow.stateBytes(),
+                dataflow.neededBytes(),
                 times,
                 phase() == Phase.READY,
                 reportsShares ? operators.shares(run.views()) : ViewShares.NONE);

@@ -1,6 +1,5 @@
 package io.freshet.dataflow.operator;
 
-import io.freshet.dataflow.state.Touched;
 import io.freshet.core.Hashing;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowFormat;
@@ -12,10 +11,10 @@ import io.freshet.dataflow.state.Blobs;
 import io.freshet.dataflow.state.KeyedTable;
 import io.freshet.dataflow.state.StateStore;
 import io.freshet.dataflow.state.Tally;
+import io.freshet.dataflow.state.Touched;
 import io.freshet.expr.Datum;
 import io.freshet.expr.value.ValueOrder;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.stream.Stream;
 
 /**

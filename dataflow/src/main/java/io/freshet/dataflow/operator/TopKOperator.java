@@ -1,7 +1,5 @@
 package io.freshet.dataflow.operator;
 
-import io.freshet.dataflow.state.StateStore;
-import io.freshet.dataflow.state.Touched;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.dataflow.batch.Chunk;
@@ -12,9 +10,10 @@ import io.freshet.dataflow.batch.Sieve;
 import io.freshet.dataflow.graph.Op;
 import io.freshet.dataflow.state.KeyedTable;
 import io.freshet.dataflow.state.SortedBag;
+import io.freshet.dataflow.state.StateStore;
+import io.freshet.dataflow.state.Touched;
 import io.freshet.expr.SqlType;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -68,7 +68,8 @@ final class FileSet {
         List<CachedFile> idle = new ArrayList<>(files);
         idle.removeAll(merging);
         boolean everything = merging.isEmpty()
-                && (wantsOne || sum(files, each -> each.file().size().retractions()) * ENTRIES_PER_RETRACTION > entries());
+                && (wantsOne
+                        || sum(files, each -> each.file().size().retractions()) * ENTRIES_PER_RETRACTION > entries());
         long left = sum(idle, CachedFile::bytes);
         for (int first = 0; first + 1 < idle.size(); left -= idle.get(first++).bytes()) {
             long biggest = idle.get(first).bytes();

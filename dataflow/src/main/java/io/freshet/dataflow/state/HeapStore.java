@@ -64,6 +64,11 @@ final class HeapStore implements StateStore {
     }
 
     @Override
+    public long cachedBytes() {
+        return spiller == null ? 0 : spiller.cachedBytes();
+    }
+
+    @Override
     public long diskBytes() {
         return spiller == null ? 0 : spiller.diskBytes();
     }

@@ -1,7 +1,7 @@
 package io.freshet.dataflow.state;
 
-import java.util.function.IntConsumer;
 import io.freshet.core.row.RowBuilder;
+import java.util.function.IntConsumer;
 
 /**
  * A map from keys to a fixed number of words. An entry is known by a positive number, until it is removed or moves out of

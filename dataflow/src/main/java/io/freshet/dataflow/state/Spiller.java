@@ -101,7 +101,10 @@ final class Spiller {
     void relieve() {
         long room = overflow.roomBytes().getAsLong();
         long grain = Math.min(room, overflow.structureBytes()) / (2 * MARGIN_SHARE);
-        if (++calls >= CALLS_BETWEEN_REVIEWS || whole.bytes() - reviewedBytes >= grain || writes.anyDone() || room == 0) {
+        if (++calls >= CALLS_BETWEEN_REVIEWS
+                || whole.bytes() - reviewedBytes >= grain
+                || writes.anyDone()
+                || room == 0) {
             review(room);
         }
     }
@@ -137,8 +140,8 @@ final class Spiller {
     Supplier<SortedFileWriter> writerFor(BagKind kind, long prefixes, boolean alone) {
         long room = overflow.roomBytes().getAsLong();
         long onDisk = FileSet.sum(files, CachedFile::bytes);
-        int blockBytes = Math.clamp(
-                onDisk * BlockIndex.BYTES_PER_BLOCK / (room / 4 + 1), LEAST_BLOCK_BYTES, MOST_BLOCK_BYTES);
+        int blockBytes =
+                Math.clamp(onDisk * BlockIndex.BYTES_PER_BLOCK / (room / 4 + 1), LEAST_BLOCK_BYTES, MOST_BLOCK_BYTES);
         boolean filtered =
                 kind == BagKind.HASHED && indexBytes + HashFilter.bytesFor(prefixes) < room / (alone ? 4 : 2);
         return () -> new SortedFileWriter(
@@ -158,12 +161,16 @@ final class Spiller {
         }
         long structures = whole.bytes() - cachedBytes() - indexBytes;
         long leaving = bags.stream().mapToLong(SpillingBag::frozenBytes).sum()
-                + hashed.stream().mapToLong(each -> each.isMoving() ? each.hashedBytes() : 0).sum();
-        boolean isShort = structures - leaving > Math.max(room / MARGIN_SHARE, Math.min(room / 2, room - room / 4 - indexBytes));
+                + hashed.stream()
+                        .mapToLong(each -> each.isMoving() ? each.hashedBytes() : 0)
+                        .sum();
+        boolean isShort =
+                structures - leaving > Math.max(room / MARGIN_SHARE, Math.min(room / 2, room - room / 4 - indexBytes));
         moveBiggest(isShort, room);
         if (!files.isEmpty()) {
             merge();
-            // The structures shrink and grow with each write, and pages that made way only for that would be read again and again.
+            // The structures shrink and grow with each write, and pages that made way only for that would be read again
+            // and again.
             recentPeakBytes = Math.max(structures, recentPeakBytes - recentPeakBytes / 1024);
             CachedFile.share(files, room - indexBytes - recentPeakBytes);
         }

@@ -125,7 +125,8 @@ final class SpillingBag implements RankedBag, Tape.Part {
         top = new TreeLayer(store, kind);
         writtenForMerge = isWasteful();
         shape++;
-        Supplier<SortedFileWriter> writers = spiller.writerFor(kind, written.tree().entries(), false);
+        Supplier<SortedFileWriter> writers =
+                spiller.writerFor(kind, written.tree().entries(), false);
         return new BackgroundWrites.Write(
                 this,
                 0,
@@ -181,7 +182,8 @@ final class SpillingBag implements RankedBag, Tape.Part {
     }
 
     private long countBefore(ByteArrayList key) {
-        long before = top.tree().countBefore(key) + (frozen == null ? 0 : frozen.tree().countBefore(key));
+        long before = top.tree().countBefore(key)
+                + (frozen == null ? 0 : frozen.tree().countBefore(key));
         for (FileCursor file : counter.inFiles()) {
             before += file.countBefore(key);
         }

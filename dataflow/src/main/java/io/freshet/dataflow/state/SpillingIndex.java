@@ -57,7 +57,8 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
             return hashed.add(row, offset, keyLength, rowLength, keyHash, diff);
         }
         openSearches = 0;
-        KeyChange change = reportsKeys ? keyChange(row, offset, keyLength, rowLength, keyHash, diff) : KeyChange.NEITHER;
+        KeyChange change =
+                reportsKeys ? keyChange(row, offset, keyLength, rowLength, keyHash, diff) : KeyChange.NEITHER;
         bag.add(KeySearch.encode(entry, keyHash, row, offset, rowLength), diff);
         return change;
     }

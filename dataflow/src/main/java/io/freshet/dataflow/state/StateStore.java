@@ -32,6 +32,9 @@ public interface StateStore {
     /** The memory that all the structures take. */
     long bytes();
 
+    /** How much of the whole store's memory is copies of what is on disk, which it could do without. */
+    long cachedBytes();
+
     /** How much of its state is on disk. */
     long diskBytes();
 

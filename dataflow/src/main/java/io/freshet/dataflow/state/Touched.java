@@ -110,7 +110,8 @@ public final class Touched {
     private void defer() {
         while (taken < entries.size()) {
             table.appendKey(takeListed(), key.clear());
-            byte[] hash = RankSearch.startOf((int) Hashing.hash(key.data(), 0, key.length())).elements();
+            byte[] hash = RankSearch.startOf((int) Hashing.hash(key.data(), 0, key.length()))
+                    .elements();
             row.clear()
                     .addEncoded(hash, 0, Integer.BYTES)
                     .addBytes(key.data(), 0, key.length())

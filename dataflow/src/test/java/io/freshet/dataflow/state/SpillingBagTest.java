@@ -141,7 +141,10 @@ class SpillingBagTest {
         SortedBag.Cursor cursor = bag.cursor();
         boolean forward = random.nextBoolean();
         Map.Entry<byte[], Long> expected = forward ? model.ceilingEntry(key) : model.lowerEntry(key);
-        check(cursor, forward ? cursor.seek(new ByteArrayList(key)) : cursor.seekBefore(new ByteArrayList(key)), expected);
+        check(
+                cursor,
+                forward ? cursor.seek(new ByteArrayList(key)) : cursor.seekBefore(new ByteArrayList(key)),
+                expected);
         while (expected != null && random.nextInt(20) > 0) {
             store.relieve();
             forward ^= random.nextInt(10) == 0;

@@ -60,7 +60,7 @@ class MemoryTest {
         try (var _ = cluster) {
             watching = false;
             bystander.join();
-            // Every big view has been dropped. Sources and workers may keep what it read for longer.
+            // Every big view has been dropped. Sources may keep what it read for longer.
             Poll.until(() -> mapFiles().isEmpty(), Duration.ofMinutes(1));
             assertThat(mapFiles()).isEmpty();
         }
@@ -68,8 +68,10 @@ class MemoryTest {
 
     private static List<Path> mapFiles() {
         try (Stream<Path> files = Files.walk(cluster.dir())) {
-            return files.filter(
-                            file -> cluster.dir().relativize(file).toString().matches("(gateway|store)-.*\\.sst"))
+            return files.filter(file -> cluster.dir()
+                            .relativize(file)
+                            .toString()
+                            .matches("(gateway|store|worker)-.*\\.(sst|sorted)"))
                     .toList();
         } catch (IOException | UncheckedIOException e) {
             return List.of(cluster.dir()); // A folder has just been deleted.

@@ -1,12 +1,10 @@
 package io.freshet.e2e.differential;
 
-import io.freshet.sim.SimScratchFile;
 import io.freshet.core.storage.ScratchFile;
-import io.freshet.core.storage.DiskMap;
 import io.freshet.core.storage.ScratchFiles;
 import io.freshet.dataflow.Limits;
 import io.freshet.dataflow.state.Overflow;
-import io.freshet.sim.SimMap;
+import io.freshet.sim.SimScratchFile;
 import java.util.Random;
 
 /** A worker whose room comes and goes, so that even a few rows are met in memory, on their way to disk and there. */

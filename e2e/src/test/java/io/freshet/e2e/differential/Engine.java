@@ -1,6 +1,5 @@
 package io.freshet.e2e.differential;
 
-import io.freshet.sim.SimScratchFile;
 import io.freshet.core.SqlException;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.storage.ScratchFile;
@@ -23,6 +22,7 @@ import io.freshet.plan.Plan;
 import io.freshet.plan.Pushdown;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
+import io.freshet.sim.SimScratchFile;
 import io.freshet.sql.rel.Lists;
 import java.nio.ByteBuffer;
 import java.time.Instant;

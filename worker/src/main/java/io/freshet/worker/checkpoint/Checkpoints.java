@@ -2,17 +2,15 @@ package io.freshet.worker.checkpoint;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.freshet.core.storage.ScratchFile;
 import io.freshet.controller.placement.SavedRange;
 import io.freshet.core.codec.Codec;
-import io.freshet.core.storage.DiskMap;
+import io.freshet.core.storage.ScratchFile;
 import io.freshet.dataflow.RangeDataflow;
 import io.freshet.dataflow.state.Tape;
 import io.freshet.runtime.ThisBuild;
 import io.freshet.runtime.disk.Disk;
 import io.freshet.runtime.disk.DiskException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -77,7 +75,7 @@ public final class Checkpoints {
                 }
             });
         }
-        return new Manifest.State(dataflow.stateBytes());
+        return new Manifest.State(dataflow.neededBytes());
     }
 
     /** Makes a checkpoint count, and discards its run's oldest. */

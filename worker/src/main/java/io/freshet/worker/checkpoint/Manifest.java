@@ -2,9 +2,7 @@ package io.freshet.worker.checkpoint;
 
 import io.freshet.controller.placement.SavedRange;
 import io.freshet.controller.protocol.PackedViews;
-import io.freshet.core.storage.DiskMap;
 import io.freshet.store.rows.RowDigest;
-import java.util.List;
 import java.util.Map;
 
 /**

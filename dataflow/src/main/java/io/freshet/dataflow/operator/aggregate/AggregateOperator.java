@@ -1,7 +1,5 @@
 package io.freshet.dataflow.operator.aggregate;
 
-import io.freshet.dataflow.state.StateStore;
-import io.freshet.dataflow.state.Touched;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.batch.ChunkWriter;
@@ -14,8 +12,9 @@ import io.freshet.dataflow.operator.Columns;
 import io.freshet.dataflow.operator.Operator;
 import io.freshet.dataflow.operator.Workspace;
 import io.freshet.dataflow.state.KeyedTable;
+import io.freshet.dataflow.state.StateStore;
+import io.freshet.dataflow.state.Touched;
 import io.freshet.expr.SqlType;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -31,7 +30,6 @@ public final class AggregateOperator extends Operator {
     private final KeyedTable table;
     private final ChunkWriter output;
     private final int[] groupOfRow = new int[Chunk.CAPACITY];
-
 
     /** The note of a group that existed is a NULL, which tells it from one that didn't, and its old results. */
     private final Touched touched;

@@ -1,12 +1,12 @@
 package io.freshet.dataflow.operator.aggregate;
 
-import io.freshet.dataflow.state.KeyedTable;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.Vector;
 import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.graph.Fold;
 import io.freshet.dataflow.operator.Results;
 import io.freshet.dataflow.operator.TreeKeys;
+import io.freshet.dataflow.state.KeyedTable;
 import io.freshet.dataflow.state.SortedBag;
 import io.freshet.dataflow.state.StateStore;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;

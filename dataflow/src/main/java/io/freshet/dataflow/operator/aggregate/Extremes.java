@@ -1,10 +1,10 @@
 package io.freshet.dataflow.operator.aggregate;
 
-import io.freshet.dataflow.state.KeyedTable;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.Vector;
 import io.freshet.dataflow.graph.Fold;
 import io.freshet.dataflow.operator.TreeKeys;
+import io.freshet.dataflow.state.KeyedTable;
 import io.freshet.dataflow.state.SortedBag;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.aggregate.AggregateKind;

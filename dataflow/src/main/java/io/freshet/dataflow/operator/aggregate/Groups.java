@@ -63,8 +63,8 @@ public final class Groups {
         for (int i = 0; i < arguments.length; i++) {
             Need need = needs.get(i);
             List<SqlType> own = need.columns.stream().map(types::get).toList();
-            arguments[i] =
-                    new Argument(table, Columns.toArray(need.columns), accumulator(need, own, table, slot, store), store);
+            arguments[i] = new Argument(
+                    table, Columns.toArray(need.columns), accumulator(need, own, table, slot, store), store);
             slot += need.method.words;
         }
         this.sources = new Argument[folds.size()];

@@ -1,6 +1,5 @@
 package io.freshet.dataflow.operator.aggregate;
 
-import io.freshet.dataflow.state.KeyedTable;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBuilder;
@@ -8,6 +7,7 @@ import io.freshet.core.row.RowReader;
 import io.freshet.core.row.Vector;
 import io.freshet.dataflow.graph.Fold;
 import io.freshet.dataflow.operator.TreeKeys;
+import io.freshet.dataflow.state.KeyedTable;
 import io.freshet.dataflow.state.SortedBag;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.aggregate.AggregateKind;

@@ -1,10 +1,10 @@
 package io.freshet.dataflow.operator.aggregate;
 
-import io.freshet.dataflow.state.KeyedTable;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.Vector;
 import io.freshet.dataflow.graph.Fold;
 import io.freshet.dataflow.operator.TreeKeys;
+import io.freshet.dataflow.state.KeyedTable;
 import io.freshet.dataflow.state.SortedBag;
 import io.freshet.dataflow.state.StateStore;
 import io.freshet.expr.value.ValueOrder;
@@ -63,7 +63,8 @@ final class Mode implements Accumulator {
             return;
         }
         inRanking.copyKey(ranked);
-        TreeKeys.start(key, table.id(group)).addElements(Integer.BYTES, ranked.elements(), VALUE_AT, ranked.size() - VALUE_AT);
+        TreeKeys.start(key, table.id(group))
+                .addElements(Integer.BYTES, ranked.elements(), VALUE_AT, ranked.size() - VALUE_AT);
         inSpellings.seek(key);
         inSpellings.copyKey(key);
         out.addEncoded(key.elements(), TreeKeys.rowOffset(key), TreeKeys.rowLength(key));

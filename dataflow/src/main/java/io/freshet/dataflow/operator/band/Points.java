@@ -1,6 +1,5 @@
 package io.freshet.dataflow.operator.band;
 
-import io.freshet.dataflow.state.Tally;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.Vector;
 import io.freshet.dataflow.batch.PackedRows;
@@ -9,6 +8,7 @@ import io.freshet.dataflow.state.KeyedTable;
 import io.freshet.dataflow.state.RowIndex;
 import io.freshet.dataflow.state.SortedBag;
 import io.freshet.dataflow.state.StateStore;
+import io.freshet.dataflow.state.Tally;
 import io.freshet.expr.value.ValueOrder;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.util.function.ObjLongConsumer;
@@ -121,7 +121,9 @@ final class Points {
     private void sort(ByteArrayList group, int hash) {
         sortedKeys.makeRoom();
         sortedKeys.findOrAdd(group.elements(), 0, group.size(), hash);
-        for (int each = unsorted.first(group.elements(), 0, group.size(), hash); each != StateStore.NONE; each = unsorted.next(each)) {
+        for (int each = unsorted.first(group.elements(), 0, group.size(), hash);
+                each != StateStore.NONE;
+                each = unsorted.next(each)) {
             unsorted.appendRow(each, entry.clear());
             leaving.add(entry, unsorted.count(each));
         }

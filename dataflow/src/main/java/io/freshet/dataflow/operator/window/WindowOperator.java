@@ -1,7 +1,5 @@
 package io.freshet.dataflow.operator.window;
 
-import io.freshet.dataflow.state.StateStore;
-import io.freshet.dataflow.state.Touched;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.batch.ChunkWriter;
@@ -17,11 +15,12 @@ import io.freshet.dataflow.operator.TreeKeys;
 import io.freshet.dataflow.operator.Workspace;
 import io.freshet.dataflow.state.KeyedTable;
 import io.freshet.dataflow.state.SortedBag;
+import io.freshet.dataflow.state.StateStore;
 import io.freshet.dataflow.state.Tally;
+import io.freshet.dataflow.state.Touched;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -134,8 +133,7 @@ public final class WindowOperator extends Operator {
         Stretch newCore = Stretch.between(inRows, first, last);
         boolean toEnd = shape.looksBackToStart() || shape.looksAheadToEnd();
         for (int flank = FIRST_FLANK; ; flank *= 4) {
-            Stretch before =
-                    Stretch.before(inRows, id, first, shape.looksAheadToEnd() ? Integer.MAX_VALUE : flank);
+            Stretch before = Stretch.before(inRows, id, first, shape.looksAheadToEnd() ? Integer.MAX_VALUE : flank);
             Stretch after = Stretch.after(inRows, id, last, toEnd ? Integer.MAX_VALUE : flank);
             Segment old = new Segment(shape, before, oldCore, after);
             Segment current = new Segment(shape, before, newCore, after);
