@@ -1,5 +1,8 @@
 package io.freshet.controller;
 
+import java.util.stream.Collectors;
+import java.util.HashSet;
+import java.util.Set;
 import io.freshet.controller.ControllerState.Command;
 import io.freshet.controller.placement.Group;
 import io.freshet.core.Moment;
@@ -57,12 +60,15 @@ final class Switchovers {
             return;
         }
         forgetOldest(replacements.retired());
-        replacements.drafts().stream()
-                .filter(draft -> !replacements.isClosing(draft))
-                .forEach(draft -> abandonIfBroken(draft, groups));
+        if (replacements.drafts().isEmpty()) {
+return;
+}
+List<Group> broken = groups.stream().filter(group -> !group.superseded() && group.isBroken()).toList();
+replacements.drafts().stream() .filter(draft -> !replacements.isClosing(draft)) .forEach(draft -> abandonIfBroken(draft, broken));
+Set<Long> settled = groups.stream().filter(Group::isSettled).flatMap(group -> group.views().stream()).collect(Collectors.toSet());
         List<List<ViewDef>> due = replacements.switches().stream()
                 .filter(drafts ->
-                        drafts.stream().allMatch(draft -> replacements.isClosing(draft) || isSettled(draft, groups)))
+                        drafts.stream().allMatch(draft -> replacements.isClosing(draft) || settled.contains(draft.id())))
                 .toList();
         if (!due.isEmpty()) {
             unanswered++;
@@ -98,10 +104,7 @@ final class Switchovers {
         }
     }
 
-    private static boolean isSettled(ViewDef draft, List<Group> groups) {
-        return groups.stream()
-                .anyMatch(group -> group.isSettled() && group.views().contains(draft.id()));
-    }
+    
 
     private boolean isCurrent(ViewDef draft, @Nullable ViewStatus status) {
         Moment published = status == null ? null : status.published();
@@ -112,9 +115,7 @@ final class Switchovers {
                 && state.moments().latestTickMicros() - latest.tickMicros() < STALLED_MICROS;
     }
 
-    private void abandonIfBroken(ViewDef draft, List<Group> groups) {
-        for (Group group : groups) {
-            if (!group.superseded() && group.isBroken() && group.views().equals(List.of(draft.id()))) {
+    private void abandonIfBroken(ViewDef draft, List<Group> broken) { for (Group group : broken) { if (group.views().equals(List.of(draft.id()))) {
                 String reason = "materialized view " + draft.name() + " was not replaced: its new definition needs "
                         + group.breakage();
                 change(new CatalogChange.AbandonDrafts(
@@ -125,7 +126,7 @@ final class Switchovers {
 
     private void forgetOldest(List<ViewDef> retired) {
         List<Long> ids = retired.stream().map(ViewDef::id).toList();
-        retiredAt.keySet().retainAll(ids);
+        retiredAt.keySet().retainAll(new HashSet<>(ids));
         List<CatalogChange> expired = ids.stream()
                 .filter(id -> env.nanoTime() - retiredAt.computeIfAbsent(id, _ -> env.nanoTime()) > keptNanos)
                 .<CatalogChange>map(CatalogChange.ForgetRetired::new)

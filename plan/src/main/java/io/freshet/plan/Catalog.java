@@ -1,5 +1,6 @@
 package io.freshet.plan;
 
+import java.util.stream.Collectors;
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -45,6 +46,7 @@ public final class Catalog {
     final Replacements replacements;
     final List<IndexDef> indexes;
     private Roles roles;
+private volatile @Nullable Map<Long, List<IndexDef>> indexesByRelation;
 
     private record TableName(String source, String name) {}
 
@@ -167,7 +169,12 @@ public final class Catalog {
     }
 
     public List<IndexDef> indexesOf(ViewDef view) {
-        return indexes.stream().filter(index -> index.fits(view)).toList();
+        Map<Long, List<IndexDef>> known = indexesByRelation;
+if (known == null) {
+known = indexes.stream().collect(Collectors.groupingBy(IndexDef::relation));
+indexesByRelation = known;
+}
+return known.getOrDefault(view.relation(), List.of()).stream().filter(index -> index.fits(view)).toList();
     }
 
     public Optional<IndexDef> index(String name) {
@@ -250,7 +257,7 @@ public final class Catalog {
         List<ViewDef> all = runningViews();
         for (ViewDef view : all.reversed()) {
             if (needed.contains(view.id())) {
-                view.plan().find(Plan.ViewScan.class).forEach(scan -> needed.add(scan.viewId()));
+                needed.addAll(view.plan().scannedIds());
             }
         }
         return all.stream().filter(view -> needed.contains(view.id())).toList();

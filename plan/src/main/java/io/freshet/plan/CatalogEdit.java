@@ -1,5 +1,6 @@
 package io.freshet.plan;
 
+import java.util.Collection;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -68,7 +69,9 @@ final class CatalogEdit {
                         .toList(),
                 "source " + source.name());
         next.tablesOf(source.name()).forEach(this::drop);
-        next.replacements.forget(view -> view.sources().contains(source.name()));
+        next.replacements.retired().stream()
+.filter(view -> view.sources().contains(source.name()))
+.forEach(view -> next.replacements.forget(view.id()));
         next.followedRevisions.remove(source.id());
         next.sources.remove(source.name());
         next.followed.remove(source.name());
@@ -187,18 +190,18 @@ final class CatalogEdit {
             case CatalogChange.AbandonDrafts(long id, SqlError reason) -> next.replacements.abandon(id, reason);
             case CatalogChange.CloseViews(List<Long> drafts) -> next.replacements.close(drafts);
             case CatalogChange.SwitchViews change -> next.replacements.complete(change);
-            case CatalogChange.ForgetRetired(long id) -> next.replacements.forget(view -> view.id() == id);
+            case CatalogChange.ForgetRetired(long id) -> next.replacements.forget(id);
         }
     }
 
     private void drop(TableDef table) {
-        refuseIfAny(next.dependents(table.id()), "table " + table.qualifiedName());
-        next.replacements.forget(view -> view.plan().reads(table.id()));
+        refuseIfRead(table.id(), "table " + table.qualifiedName());
+next.replacements.forgetReadersOf(table.id());
         next.remove(table);
     }
 
     private void drop(ViewDef view) {
-        refuseIfAny(next.dependents(view.id()), "materialized view " + view.name());
+        refuseIfRead(view.id(), "materialized view " + view.name());
         next.replacements.dropped(view);
         next.views.remove(view.relation());
     }
@@ -232,9 +235,12 @@ final class CatalogEdit {
         return "column " + table.columns().get(place).name() + " of table " + table.qualifiedName();
     }
 
-    private static void refuseIfAny(List<ViewDef> dependents, String what) {
-        if (!dependents.isEmpty()) {
-            throw dependedOn(what, dependents.getFirst());
+    private void refuseIfRead(long id, String what) {
+refuseIfAny(next.views.readersOf(id), what);
+refuseIfAny(next.replacements.requestsReading(id), what);
+}
+
+private static void refuseIfAny(Collection<ViewDef> dependents, String what) { if (!dependents.isEmpty()) { throw dependedOn(what, dependents.iterator().next());
         }
     }
 

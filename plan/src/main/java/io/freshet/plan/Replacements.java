@@ -1,5 +1,10 @@
 package io.freshet.plan;
 
+import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.HashSet;
+import java.util.Set;
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
@@ -38,7 +43,7 @@ public final class Replacements {
     private final List<Request> requests;
     private final SortedSet<Long> closing;
     private final List<Ending> endings;
-    private final List<ViewDef> retired;
+    private final RetiredViews retired;
     private ViewNames drafts;
 
     /** A definition that was asked for. Those of one {@code batch} came from one transaction. */
@@ -67,7 +72,7 @@ public final class Replacements {
         this.requests = new ArrayList<>(saved.requests);
         this.drafts = new ViewNames(saved.drafts);
         this.closing = new TreeSet<>(saved.closing);
-        this.retired = new ArrayList<>(saved.retired);
+        this.retired = new RetiredViews(saved.retired);
         this.endings = new ArrayList<>(saved.endings);
     }
 
@@ -76,7 +81,7 @@ public final class Replacements {
                 List.copyOf(requests),
                 List.copyOf(drafts()),
                 List.copyOf(closing),
-                List.copyOf(retired),
+                retired.all(),
                 List.copyOf(endings));
     }
 
@@ -89,8 +94,11 @@ public final class Replacements {
     }
 
     public List<ViewDef> retired() {
-        return Collections.unmodifiableList(retired);
-    }
+        return retired.all(); }
+
+public boolean isRetired(long id) {
+return retired.withId(id) != null;
+}
 
     public boolean isClosing(ViewDef draft) {
         return closing.contains(draft.id());
@@ -100,7 +108,7 @@ public final class Replacements {
     public List<Long> closed() {
         Stream<ViewDef> replaced = named.all().stream()
                 .filter(view -> draftOf(view).filter(this::isClosing).isPresent());
-        return Stream.concat(replaced, retired.stream()).map(ViewDef::id).toList();
+        return Stream.concat(replaced, retired().stream()).map(ViewDef::id).toList();
     }
 
     public boolean isPending(long request) {
@@ -114,27 +122,36 @@ public final class Replacements {
 
     /** The drafts, in sets that must take their names together: they read each other, or were asked for together. */
     public List<List<ViewDef>> switches() {
-        List<List<ViewDef>> switches = new ArrayList<>();
-        for (ViewDef draft : drafts()) {
-            List<ViewDef> merged = new ArrayList<>();
-            switches.removeIf(
-                    other -> other.stream().anyMatch(member -> areLinked(draft, member)) && merged.addAll(other));
-            merged.add(draft);
-            switches.add(merged);
-        }
-        return switches;
-    }
+        Map<Long, Long> batches = new HashMap<>();
+requests.forEach(request -> batches.putIfAbsent(request.view.relation(), request.batch));
+Map<Long, Long> firstOfBatch = new HashMap<>();
+// Each draft points toward the one that stands for its set.
+Map<Long, Long> parents = new HashMap<>();
+for (ViewDef draft : drafts()) {
+Set<Long> linked = draft.plan().scannedIds();
+Long batch = batches.get(draft.relation());
+if (batch != null) {
+linked.add(firstOfBatch.computeIfAbsent(batch, _ -> draft.id()));
+}
+parents.put(draft.id(), draft.id());
+linked.stream().filter(parents::containsKey).forEach(other -> parents.put(root(parents, draft.id()), root(parents, other)));
+}
+Map<Long, List<ViewDef>> switches = new LinkedHashMap<>();
+drafts().forEach(draft -> switches.computeIfAbsent(root(parents, draft.id()), _ -> new ArrayList<>()).add(draft));
+return List.copyOf(switches.values());
+}
 
-    List<ViewDef> requested() {
+List<ViewDef> requested() {
         return requests.stream().map(Request::view).toList();
     }
 
-    @Nullable
-    ViewDef unnamed(long id) {
+    List<ViewDef> requestsReading(long id) {
+return requests.stream().map(Request::view).filter(view -> view.plan().reads(id)).toList();
+}
+
+@Nullable ViewDef unnamed(long id) {
         ViewDef draft = drafts.withId(id);
-        return draft != null
-                ? draft
-                : retired.stream().filter(view -> view.id() == id).findFirst().orElse(null);
+        return draft != null ? draft : retired.withId(id);
     }
 
     void request(ViewDef view, long batch) {
@@ -196,25 +213,24 @@ public final class Replacements {
     }
 
     void close(List<Long> ids) {
-        if (switches().stream()
-                .anyMatch(members -> members.stream().map(ViewDef::id).toList().equals(ids))) {
+        Set<Long> meant = new HashSet<>(ids);
+if (switches().stream().anyMatch(members -> members.size() == meant.size() && members.stream().map(ViewDef::id).allMatch(meant::contains))) {
             closing.addAll(ids);
         }
     }
 
     void complete(CatalogChange.SwitchViews change) {
-        List<ViewDef> replaced = new ArrayList<>();
+        Set<Long> replaced = new HashSet<>();
         List<ViewDef> before = List.copyOf(named.all());
         for (ViewDef draft : List.copyOf(drafts())) {
             Frontier frontier = change.frontiers().get(draft.id());
             if (frontier != null && closing.remove(draft.id())) {
                 ViewDef old = named.require(draft.name());
-                replaced.add(old);
+                replaced.add(old.id());
                 promote(draft.succeeding(old, change.seq(), frontier));
             }
         }
-        // At the front, since those that were retired earlier may read them.
-        retired.addAll(0, before.stream().filter(replaced::contains).toList());
+        retired.add(before.stream().filter(view -> replaced.contains(view.id())).toList());
     }
 
     /** Gives a draft its name. */
@@ -228,17 +244,23 @@ public final class Replacements {
     void dropped(ViewDef view) {
         end(request -> request.view.relation() == view.relation(), concurrent(view, "dropped"));
         draftOf(view).ifPresent(draft -> closing.remove(draft.id()));
-        forget(old -> old.relation() == view.relation() || old.plan().reads(view.id()));
+        retired.forgetRelation(view.relation());
+forgetReadersOf(view.id());
     }
 
-    /** Forgets these retired definitions, and those that read them. */
-    void forget(Predicate<ViewDef> which) {
-        List<Long> gone = new ArrayList<>();
-        retired.removeIf(
-                view -> (which.test(view) || gone.stream().anyMatch(view.plan()::reads)) && gone.add(view.id()));
-    }
+    /** Forgets a retired definition, and those that read it. */
+void forget(long id) {
+if (isRetired(id)) {
+retired.forgetWithReaders(id);
+}
+}
 
-    /** Brings the drafts into line with the requests and the named views, after a batch of changes. */
+/** Forgets the retired definitions that read a table or view which is gone. */
+void forgetReadersOf(long id) {
+retired.forgetWithReaders(id);
+}
+
+/** Brings the drafts into line with the requests and the named views, after a batch of changes. */
     void settle(long version) {
         if (requests.isEmpty() && closing.isEmpty()) {
             drafts = new ViewNames(List.of());
@@ -257,13 +279,16 @@ public final class Replacements {
         }
     }
 
-    private boolean areLinked(ViewDef later, ViewDef earlier) {
-        Optional<Long> batch = requestFor(later).map(Request::batch);
-        return later.plan().reads(earlier.id())
-                || (batch.isPresent() && batch.equals(requestFor(earlier).map(Request::batch)));
-    }
+    private static long root(Map<Long, Long> parents, long id) {
+long root = id;
+for (long parent = parents.getOrDefault(root, root); parent != root; parent = parents.getOrDefault(root, root)) {
+parents.put(root, parents.getOrDefault(parent, parent));
+root = parent;
+}
+return root;
+}
 
-    private Optional<Request> requestFor(ViewDef draft) {
+private Optional<Request> requestFor(ViewDef draft) {
         return requests.stream()
                 .filter(request -> request.view.relation() == draft.relation())
                 .findFirst();

@@ -42,7 +42,13 @@ final class Births {
         births.keySet().removeIf(isDone);
     }
 
-    Duration waited(long view, Duration now) {
+    /** How many views were created in the last second. */
+int justBorn(Duration now) {
+Duration since = now.minusSeconds(1);
+return (int) births.values().stream().filter(birth -> birth.at().compareTo(since) >= 0).count();
+}
+
+Duration waited(long view, Duration now) {
         Birth birth = births.get(view);
         return now.minus(birth == null ? Duration.ZERO : birth.at());
     }

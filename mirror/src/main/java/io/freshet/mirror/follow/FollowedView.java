@@ -188,7 +188,7 @@ public final class FollowedView {
 
     void onCatalog() {
         Catalog catalog = catalog();
-        if (catalog.replacements().retired().stream().anyMatch(view -> view.id() == ref.id())) {
+        if (catalog.replacements().isRetired(ref.id())) {
             onClosed();
         }
         waiting.removeIf(entry -> entry.request.leaves(catalog));

@@ -200,7 +200,7 @@ final class DefinitionBinder {
         Set<Long> dropped = new HashSet<>(ids);
         List<CatalogChange> changes = new ArrayList<>();
         for (ViewDef view : catalog.views()) {
-            if (cascade && !dropped.contains(view.id()) && dropped.stream().anyMatch(view.plan()::reads)) {
+            if (cascade && !dropped.contains(view.id()) && view.plan().readsAny(dropped)) {
                 dropped.add(view.id());
                 notices.add(cascadesTo(view));
             }

@@ -1,5 +1,7 @@
 package io.freshet.store.shard;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.freshet.core.Moment;
 import io.freshet.storage.MapOwner;
 import io.freshet.storage.SpillingMap;
@@ -131,8 +133,9 @@ public final class Shard implements MapOwner {
         }
         List<StoredView> arriving =
                 directory.all().stream().filter(directory::isArriving).toList();
-        List<StoredView> closing = directory.all().stream()
-                .filter(view -> declare.closed().contains(view.id()) && !directory.isClosed(view.id()))
+        Set<Long> closed = new HashSet<>(declare.closed());
+List<StoredView> closing = directory.all().stream()
+                .filter(view -> closed.contains(view.id()) && !directory.isClosed(view.id()))
                 .toList();
         List<StoredView> gone = directory.declare(declare);
         gone.forEach(leases::free);
