@@ -103,7 +103,7 @@ record Read(
     }
 
     private void run(Query query, Moment moment) {
-        var _ = query.run(env).whenComplete((rows, failure) -> {
+        var _ = query.run(env, () -> !answer.isDone()).whenComplete((rows, failure) -> {
             if (failure == null) {
                 answer.complete(new ViewRows(moment, rows, StreamedRows.heapBytes(rows)));
             } else {

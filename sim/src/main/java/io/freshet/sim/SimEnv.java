@@ -150,9 +150,7 @@ final class SimEnv implements Env, Network {
     /** Runs code on this loop, now or when the process's pause is over. */
     void run(Runnable code) {
         process.run(this, () -> {
-            if (!closed) {
-                code.run();
-            }
+            if (!closed) { process.simulation.takeTurn(name, code); }
         });
     }
 

@@ -208,4 +208,21 @@ class StatementsTest {
         small.sim.runFor(Duration.ofSeconds(1));
         assertThat(state(openAnother.get())).isEqualTo("ok");
     }
+
+    @Test
+    void commitsAndLongTransactionsOvertakeAReadWhoseConditionIsCostly() {
+        SimulatedSource busy = new SimulatedSource(1, SCHEMA);
+        LongFunction<long[]> row = id -> new long[] {id, id, id};
+        busy.load("accounts", 1, 6000, row);
+        List<TransactionResult> read = new ArrayList<>();
+        Operation costly = busy.sql.operation("SELECT id FROM s.accounts WHERE repeat('a', 150) || id ~ '(a{1,100}){1,3}7$'");
+        busy.writer.begin().commit(List.of(costly), read::add);
+
+        assertThat(count(busy.commit("DELETE FROM s.accounts WHERE id = 7"))).isEqualTo(1);
+        busy.load("accounts", 10_001, 13_000, row);
+
+        assertThat(read).isEmpty();
+        busy.sim.runUntil(() -> !read.isEmpty());
+        assertThat(count(read.getFirst())).isEqualTo(1);
+    }
 }

@@ -1,5 +1,6 @@
 package io.freshet.expr.function;
 
+import io.freshet.core.row.Effort;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.core.SqlException;
@@ -50,6 +51,7 @@ final class LikeFunctions {
         int p = 0;
         int retryText = 0;
         int retryPattern = -1;
+long wasted = 0;
         while (t < text.length) {
             byte symbol = p < pattern.length ? pattern[p] : 0;
             if (symbol == '\\' && p + 1 == pattern.length) {
@@ -65,7 +67,12 @@ final class LikeFunctions {
                 p += symbol == '\\' ? 2 : 1;
                 t++;
             } else if (retryPattern >= 0) {
-                retryText = Utf8.next(text, retryText);
+                wasted += t - retryText;
+if (wasted >= Effort.GATHERED_STEPS) {
+Effort.spend(wasted);
+wasted = 0;
+}
+retryText = Utf8.next(text, retryText);
                 t = retryText;
                 p = retryPattern;
             } else {

@@ -1,5 +1,6 @@
 package io.freshet.gateway.async;
 
+import io.freshet.core.row.Effort;
 import io.freshet.core.SqlError;
 import io.freshet.core.row.Allowance;
 import io.freshet.gateway.limit.Claim;
@@ -54,7 +55,7 @@ public final class Job {
 
     /** Runs heavy work on another thread. Whatever it throws fails the future, not the node. */
     public <T> CompletableFuture<T> offload(Supplier<T> work) {
-        return offload(work, newWait());
+        return offload(() -> Effort.until(this::checkpoint, work), newWait());
     }
 
     /** Like {@link #offload}, but once the work has begun, cancelling the job no longer ends the wait for it. */
@@ -75,7 +76,12 @@ public final class Job {
         return heavy ? offload(work) : CompletableFuture.completedFuture(Allowance.within(work));
     }
 
-    public CompletableFuture<Done> sleep(Duration duration) {
+    /** Runs work that evaluates expressions here, or if that proves heavy, again on another thread. */
+public <T> CompletableFuture<T> evaluate(Supplier<T> work) {
+return new Effort().ifLight(() -> Allowance.within(work)).map(CompletableFuture::completedFuture).orElseGet(() -> offload(work));
+}
+
+public CompletableFuture<Done> sleep(Duration duration) {
         CompletableFuture<Done> wait = newWait();
         Timer timer = env.schedule(duration, () -> {
             turnStart = env.nanoTime();

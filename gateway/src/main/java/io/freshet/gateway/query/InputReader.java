@@ -174,18 +174,17 @@ final class InputReader {
                                     .thenCompose(rows ->
                                             plain(Rows.filter(rows, relation.width(), relation.filter(), bindings)));
                         case Input.Values values ->
-                            plain(Rows.filter(compute(values), values.width(), values.filter(), bindings));
+                            job.evaluate(() -> compute(values)).thenCompose(rows -> plain(Rows.filter(rows, values.width(), values.filter(), bindings)));
                     });
         }
         return Futures.all(opened);
     }
 
     private CompletableFuture<ViewRows> readView(Input.View input, Snapshot.@Nullable Pinned at) {
-        Expr filter = Allowance.within(() -> Constants.fix(input.filter(), bindings));
-        return job.await(
+        return job.evaluate(() -> Constants.fix(input.filter(), bindings)).thenCompose(filter -> job.await(
                 at == null
                         ? cluster.mirror().read(input.view(), filter, top, scope.minFrontier())
-                        : at.pin().read(input.view(), filter, top));
+                        : at.pin().read(input.view(), filter, top)));
     }
 
     private RowSource readReplica(Input.Table input, Moment moment) {

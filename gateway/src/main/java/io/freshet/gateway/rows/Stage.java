@@ -1,5 +1,6 @@
 package io.freshet.gateway.rows;
 
+import io.freshet.core.row.Effort;
 import io.freshet.core.row.Allowance;
 import io.freshet.core.row.RowBatch;
 import io.freshet.gateway.async.Done;
@@ -11,26 +12,50 @@ import org.jspecify.annotations.Nullable;
 abstract class Stage implements RowSource {
     private final RowSource input;
 
+/** A batch that proved too heavy for the loop, and then what another thread has made of it. */
+private @Nullable RowBatch heavy;
+
+private @Nullable RowBatch made;
+
     Stage(RowSource input) {
         this.input = input;
     }
 
-    abstract RowBatch apply(RowBatch batch);
+    /** If it evaluates expressions, it may be broken off and called again on another thread. */
+abstract RowBatch apply(RowBatch batch);
 
     @Override
     public final @Nullable RowBatch poll() {
-        RowBatch batch = ended() ? null : input.poll();
-        return batch == null || batch.isEmpty() ? batch : Allowance.within(() -> apply(batch));
+        if (heavy != null) {
+RowBatch result = made;
+heavy = result == null ? heavy : null;
+made = null;
+return result;
+}
+RowBatch batch = ended() ? null : input.poll();
+if (batch == null || batch.isEmpty()) {
+return batch;
+}
+RowBatch result = new Effort().ifLight(() -> Allowance.within(() -> apply(batch))).orElse(null);
+heavy = result == null ? batch : null;
+return result;
     }
 
     @Override
     public boolean ended() {
-        return input.ended();
+        return heavy == null && input.ended();
     }
 
     @Override
     public final CompletableFuture<Done> await(Job job) {
-        return input.await(job);
+        RowBatch batch = heavy;
+if (batch == null) {
+return input.await(job);
+}
+return job.offload(() -> apply(batch)).thenApply(result -> {
+made = result;
+return Done.DONE;
+});
     }
 
     @Override

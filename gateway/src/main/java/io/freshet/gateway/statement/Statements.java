@@ -1,5 +1,6 @@
 package io.freshet.gateway.statement;
 
+import java.util.function.Supplier;
 import io.freshet.core.Heap;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -138,7 +139,7 @@ public final class Statements {
                 transaction.nowMicros(),
                 id -> transaction.user().mayUse(catalog, id),
                 zone);
-        return job.compute(statement.length() > LIGHT_TEXT_CHARACTERS, () -> {
+        Supplier<Planned> planning = () -> {
                     Planned planned = Planned.of(
                             catalog,
                             zone,
@@ -147,8 +148,9 @@ public final class Statements {
                     // A short text can hold big constants, which the cache doesn't weigh.
                     job.memory().add(Allowance.spent());
                     statement.setPlanned(statement.isDefinition() || Allowance.spent() > 0 ? null : planned);
-                    return planned;
-                })
-                .thenApply(planned -> planned.allowedFor(transaction.user()));
+                    return planned; };
+// What DDL takes grows with the catalog.
+boolean heavy = statement.length() > LIGHT_TEXT_CHARACTERS || statement.isDefinition();
+return (heavy ? job.offload(planning) : job.evaluate(planning)).thenApply(planned -> planned.allowedFor(transaction.user()));
     }
 }

@@ -62,7 +62,11 @@ public final class Filter {
         return keyColumns.isEmpty() && evaluator == null;
     }
 
-    public Slice key() {
+    public boolean hasResidual() {
+return evaluator != null;
+}
+
+public Slice key() {
         return key;
     }
 

@@ -1,5 +1,9 @@
 package io.freshet.mirror.contents;
 
+import io.freshet.core.SqlState;
+import io.freshet.core.row.Effort;
+import java.util.function.BooleanSupplier;
+import java.util.Optional;
 import io.freshet.core.Heap;
 import io.freshet.core.SqlException;
 import io.freshet.core.row.RowBatch;
@@ -29,11 +33,15 @@ public record Query(Filter filter, Changes added, Changes removed) {
 
     /** Gives each row once, perhaps as {@link StreamedRows}. It completes on the loop, and fails with an error row that remains, or the filter's. */
     public CompletableFuture<List<RowBatch>> run(Env env) {
-        if (added.byteSize() + removed.byteSize() <= MAX_INLINE_BYTES) {
-            return attempt();
-        }
+return run(env, () -> true);
+}
+
+/** The same, but a heavy filter is broken off once another thread finds that it is no longer wanted. */
+public CompletableFuture<List<RowBatch>> run(Env env, BooleanSupplier isWanted) {
+Optional<CompletableFuture<List<RowBatch>>> light = added.byteSize() + removed.byteSize() <= MAX_INLINE_BYTES ? new Effort().ifLight(this::attempt) : Optional.empty();
+if (light.isPresent()) { return light.get(); }
         CompletableFuture<List<RowBatch>> result = new CompletableFuture<>();
-        env.offload(this::attemptInTurn, done -> {
+        env.offload(() -> attemptInTurn(isWanted), done -> {
             if (done.isCompletedExceptionally()) {
                 result.completeExceptionally(done.exceptionNow());
             } else {
@@ -43,10 +51,11 @@ public record Query(Filter filter, Changes added, Changes removed) {
         return result;
     }
 
-    /** Runs it here and now, only to count. One that fails gives no rows. */
+    /** Runs it here and now, only to count. One that fails or is heavy gives no rows. */
     boolean givesAtLeast(long wanted) {
         long count = 0;
-        for (RowBatch rows : attempt().exceptionally(_ -> List.of()).resultNow()) {
+        List<RowBatch> answer = new Effort().ifLight(() -> attempt().exceptionally(_ -> List.of()).resultNow()).orElse(List.of());
+for (RowBatch rows : answer) {
             for (RowBatch.Cursor row = rows.cursor(); row.next(); ) {
                 count += row.diff();
             }
@@ -54,12 +63,10 @@ public record Query(Filter filter, Changes added, Changes removed) {
         return count >= wanted;
     }
 
-    private CompletableFuture<List<RowBatch>> attemptInTurn() {
+    private CompletableFuture<List<RowBatch>> attemptInTurn(BooleanSupplier isWanted) {
         int needed = (int) Math.min(WORKING_KIB, (COPIES * heapBytes()) >> 10);
         WORKING_MEMORY.acquireUninterruptibly(needed);
-        try {
-            return attempt();
-        } finally {
+        try { return Effort.until(() -> checkWanted(isWanted), this::attempt); } catch (SqlException e) { return CompletableFuture.failedFuture(e); } finally {
             WORKING_MEMORY.release(needed);
         }
     }
@@ -72,7 +79,13 @@ public record Query(Filter filter, Changes added, Changes removed) {
         }
     }
 
-    private boolean isStreamed() {
+    private static void checkWanted(BooleanSupplier isWanted) {
+if (!isWanted.getAsBoolean()) {
+throw new SqlException(SqlState.QUERY_CANCELED, "nobody waits for the answer any more");
+}
+}
+
+private boolean isStreamed() {
         return added.bagBytes() + removed.bagBytes() > MAX_COLLECTED_BYTES;
     }
 

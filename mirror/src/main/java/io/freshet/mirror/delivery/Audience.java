@@ -1,5 +1,6 @@
 package io.freshet.mirror.delivery;
 
+import io.freshet.core.row.Effort;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
@@ -90,8 +91,8 @@ final class Audience implements Watcher {
     @Override
     public void onChanges(RowBatch changes) {
         routers.values().forEach(router -> router.route(changes, touched));
-        for (Topic topic : touched) {
-            if (topic.endPiece()) {
+        Effort effort = new Effort();
+for (Topic topic : touched) { if (topic.endPiece(effort)) {
                 changed.add(topic);
             }
         }
@@ -111,7 +112,7 @@ final class Audience implements Watcher {
             return;
         }
         long now = env.nanoTime();
-        changed.forEach(topic -> topic.publish(moment, now));
+        changed.forEach(topic -> topic.publish(env, moment, now));
         changed.clear();
         for (Subscriber subscriber : due.toArray(Subscriber[]::new)) {
             if (!subscriber.hasReached(moment)) {

@@ -52,6 +52,7 @@ public final class Subscriber implements Subscription, Request {
     private @Nullable Timer timer;
     private boolean due;
     private boolean ended;
+private volatile boolean closed;
 
     /** A subscription that has yet to {@link #start}. {@code feeds} is asked on the loop. */
     public Subscriber(
@@ -93,6 +94,7 @@ public final class Subscriber implements Subscription, Request {
 
     @Override
     public void close() {
+closed = true;
         env.execute(() -> {
             stop();
             mailbox.discard();
@@ -189,7 +191,12 @@ public final class Subscriber implements Subscription, Request {
         mailbox.end(error);
     }
 
-    Filter filter() {
+    /** Whether its reader has gone. Any thread may ask. */
+boolean isClosed() {
+return closed;
+}
+
+Filter filter() {
         if (filter == null) {
             filter = Filter.compile(request.view(), request.filter());
         }

@@ -1,5 +1,10 @@
 package io.freshet.mirror.delivery;
 
+import io.freshet.mirror.contents.Changes;
+import io.freshet.mirror.contents.Query;
+import java.util.concurrent.CompletableFuture;
+import io.freshet.runtime.Env;
+import io.freshet.core.row.Effort;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
@@ -21,7 +26,10 @@ final class Topic {
     private @Nullable List<RowBatch> changes;
     private @Nullable SqlError failure;
 
-    Topic(Filter filter) {
+/** Whether some of the step's changes were too heavy to filter on the loop. */
+private boolean unfiltered;
+
+Topic(Filter filter) {
         this.filter = filter;
     }
 
@@ -44,14 +52,17 @@ final class Topic {
     }
 
     /** Filters the rows added since the last call, and says whether they were the first of their step. */
-    boolean endPiece() {
+    boolean endPiece(Effort effort) {
         boolean first = changes == null;
         if (changes == null) {
             changes = new ArrayList<>(1);
         }
         try {
             for (RowBatch rows : piece == null ? List.<RowBatch>of() : piece.take()) {
-                RowBatch passed = filter.applyResidual(rows);
+                RowBatch passed = unfiltered || !filter.hasResidual() ? rows : effort.ifLight(() -> filter.applyResidual(rows)).orElseGet(() -> {
+unfiltered = true;
+return rows;
+});
                 if (!passed.isEmpty()) {
                     changes.add(passed);
                 }
@@ -64,10 +75,12 @@ final class Topic {
     }
 
     /** Sends the step's changes, if any passed the filter. */
-    void publish(Moment moment, long nowNanos) {
+    void publish(Env env, Moment moment, long nowNanos) {
         if (failure != null) {
             end(failure);
-        } else if (changes != null && !changes.isEmpty()) {
+        } else if (changes != null && unfiltered) {
+sendWhenFiltered(env, changes, moment);
+} else if (changes != null && !changes.isEmpty()) {
             Mailbox.Entry entry = Mailbox.Entry.of(new Update(moment, changes, nowNanos));
             for (Subscriber subscriber : subscribers.toArray(Subscriber[]::new)) {
                 subscriber.send(entry, moment, nowNanos);
@@ -76,7 +89,17 @@ final class Topic {
         discard();
     }
 
-    void discard() {
+    private void sendWhenFiltered(Env env, List<RowBatch> rows, Moment moment) {
+List<Subscriber> readers = List.copyOf(subscribers);
+CompletableFuture<Update> update = new Query(filter, Changes.of(rows), Changes.NONE)
+.run(env, () -> !readers.stream().allMatch(Subscriber::isClosed))
+.thenApply(passed -> new Update(moment, passed));
+Mailbox.Entry entry = new Mailbox.Entry(update, 0);
+readers.forEach(subscriber -> subscriber.sendWhenComputed(entry, moment));
+}
+
+void discard() {
+unfiltered = false;
         changes = null;
         failure = null;
     }

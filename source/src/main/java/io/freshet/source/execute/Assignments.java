@@ -39,9 +39,16 @@ final class Assignments {
                 shape.definition().primaryKey().stream().anyMatch(column -> valueOfColumn[column] != UNASSIGNED);
     }
 
-    /** Gives each old row, which is the start of an input row, with the checked row that it becomes. */
-    void apply(RowBatch inputs, Bindings bindings, BiConsumer<Slice, Slice> oldAndNew) {
-        Vector[] assigned = values.evaluate(inputs, bindings);
+    /** Input rows, and the values that the clause gives for them. */
+record Assigned(RowBatch inputs, List<Vector> values) {}
+
+/** Any thread may call it. */
+Assigned evaluate(RowBatch inputs, Bindings bindings) {
+return new Assigned(inputs, List.of(values.evaluate(inputs, bindings)));
+}
+
+/** Gives each old row, which is the start of an input row, with the checked row that it becomes. */
+    void apply(Assigned assigned, BiConsumer<Slice, Slice> oldAndNew) { RowBatch inputs = assigned.inputs();
         RowBuilder updated = new RowBuilder();
         byte[] data = inputs.data();
         RowBatch.Cursor cursor = inputs.cursor();
@@ -53,7 +60,7 @@ final class Assignments {
                 if (value == UNASSIGNED) {
                     updated.addEncoded(data, at, next - at);
                 } else {
-                    updated.add(assigned[value], row);
+                    updated.add(assigned.values().get(value), row);
                 }
                 at = next;
             }

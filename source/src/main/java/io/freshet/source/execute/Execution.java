@@ -18,5 +18,5 @@ interface Execution {
      *
      * @param rows what a load inserts
      */
-    record Inputs(TableWork work, Bindings bindings, RowBatch rows, Output output) {}
+    record Inputs(TableWork work, Bindings bindings, RowBatch rows, Output output, Detour detour) {}
 }

@@ -37,7 +37,8 @@ public final class Job {
     private final Workspace workspace;
     private final List<Call> calls;
     private final List<TransactionResult.Effect> effects = new ArrayList<>(2);
-    private int next;
+    private final Detour detour = new Detour();
+private int next;
     private @Nullable Running running;
     private @Nullable SqlError error;
 
@@ -50,7 +51,11 @@ public final class Job {
         return workspace;
     }
 
-    /** The effects so far of the steps that had not been answered before. */
+    public Detour detour() {
+return detour;
+}
+
+/** The effects so far of the steps that had not been answered before. */
     public List<TransactionResult.Effect> effects() {
         return effects;
     }
@@ -69,6 +74,7 @@ public final class Job {
 
     /** Does what the turn allows, and says whether the job has ended. */
     public boolean advance(Turn turn) {
+detour.beginTurn();
         try {
             while (next < calls.size()) {
                 Call call = calls.get(next);
@@ -78,8 +84,9 @@ public final class Job {
                 }
                 next++;
             }
-        } catch (SqlException e) {
-            Call call = calls.get(next);
+        } catch (Detour.Needed _) {
+return false;
+} catch (SqlException e) { Call call = calls.get(next);
             boolean answeredBefore = call.step().expected() != null;
             boolean isOwnError = call.statement().isLoad() || e.state() == SqlState.UNDEFINED_TABLE;
             error = answeredBefore && !isOwnError ? CONFLICT : e.error();
@@ -139,8 +146,8 @@ public final class Job {
         WriterProtocol.Step step = call.step();
         TableWork work = workspace.open(call.statement());
         Bindings bindings = new Bindings(Datum.fromRow(step.parameters()), step.nowMicros());
-        Output output = call.statement().newOutput(work, bindings);
+        Output output = call.statement().newOutput(work, bindings, detour);
         RowBatch rows = Objects.requireNonNullElse(step.rows(), RowBatch.EMPTY);
-        return new Running(call.statement().start(new Execution.Inputs(work, bindings, rows, output)), output);
+        return new Running(call.statement().start(new Execution.Inputs(work, bindings, rows, output, detour)), output);
     }
 }

@@ -12,12 +12,17 @@ abstract class MatchingRows implements Execution {
     private final RowFinder finder;
     private @Nullable Candidates candidates;
 
+/** The batch in hand, at either of the points where a detour may interrupt it. */
+private @Nullable RowBatch unfiltered;
+
+private RowBatch passed = RowBatch.EMPTY;
+
     MatchingRows(Inputs inputs, RowFinder finder) {
         this.inputs = inputs;
         this.finder = finder;
     }
 
-    /** Takes the next rows that pass; never none. */
+    /** Takes the next rows that pass; never none. If it needs a detour, that comes before anything else. */
     abstract void accept(RowBatch rows);
 
     boolean wantsMore() {
@@ -25,7 +30,7 @@ abstract class MatchingRows implements Execution {
     }
 
     final boolean isReadingAnImage() {
-        return candidates != null && candidates.isFrozen();
+        return candidates != null && (candidates.isFrozen() || !candidates.hasMore());
     }
 
     @Override
@@ -36,19 +41,28 @@ abstract class MatchingRows implements Execution {
                 return false;
             }
         }
-        while (candidates.hasMore() && wantsMore()) {
-            if (turn.isSpent()) {
-                return false;
-            }
-            RowBatch rows = finder.filter(candidates.next(turn), inputs.bindings());
-            if (!rows.isEmpty()) {
-                accept(rows);
-            }
-        }
-        return true;
-    }
+        while (true) {
+inputs.output().catchUp();
+RowBatch found = unfiltered;
+if (found != null) {
+passed = inputs.detour().evaluate(() -> finder.filter(found, inputs.bindings()));
+unfiltered = null;
+}
+if (!passed.isEmpty()) {
+accept(passed);
+passed = RowBatch.EMPTY;
+}
+if (!candidates.hasMore() || !wantsMore()) {
+return true;
+}
+if (turn.isSpent()) {
+return false;
+}
+unfiltered = candidates.next(turn);
+}
+}
 
-    /** SELECT. */
+/** SELECT. */
     static final class Select extends MatchingRows {
         private final long limit;
 
@@ -105,7 +119,8 @@ abstract class MatchingRows implements Execution {
         @Override
         void accept(RowBatch rows) {
             RowBatch.Builder rekeyed = RowBatch.builder();
-            assignments.apply(rows, inputs.bindings(), (oldRow, newRow) -> {
+            Assignments.Assigned assigned = inputs.detour().evaluate(() -> assignments.evaluate(rows, inputs.bindings()));
+assignments.apply(assigned, (oldRow, newRow) -> {
                 if (!assignments.writeInPlace(inputs.work(), oldRow, newRow)) {
                     rekeyed.add(1, newRow.data(), newRow.offset(), newRow.length());
                 }

@@ -15,22 +15,33 @@ final class NewRows implements Execution {
     private static final int ROWS_PER_PREFETCH = 32;
 
     private final TableShape shape;
+private final Output output;
     private final Supplier<@Nullable Slice> next;
     private final Consumer<Slice> store;
 
-    private NewRows(TableShape shape, Supplier<@Nullable Slice> next, Consumer<Slice> store) {
-        this.shape = shape;
+    /** The row that is being stored, which a detour may interrupt. */
+private @Nullable Slice inHand;
+
+private NewRows(Inputs inputs, Supplier<@Nullable Slice> next, Consumer<Slice> store) {
+        this.shape = inputs.work().shape();
+this.output = inputs.output();
         this.next = next;
         this.store = store;
     }
 
     /** Passes each row of a VALUES list to {@code store}. */
     static NewRows ofValues(Inputs inputs, List<Scalar[]> rows, Consumer<Slice> store) {
-        Iterator<Scalar[]> remaining = rows.iterator();
+        int[] built = {0};
         RowBuilder row = new RowBuilder();
         return new NewRows(
-                inputs.work().shape(),
-                () -> remaining.hasNext() ? build(remaining.next(), inputs.bindings(), row.clear()) : null,
+                inputs, () -> {
+if (built[0] == rows.size()) {
+return null;
+}
+Slice next = inputs.detour().evaluate(() -> build(rows.get(built[0]), inputs.bindings(), row.clear()));
+built[0]++;
+return next;
+},
                 store);
     }
 
@@ -41,9 +52,7 @@ final class NewRows implements Execution {
         long[] places = new long[ROWS_PER_PREFETCH];
         int[] taken = {0};
         return new NewRows(
-                inputs.work().shape(),
-                () -> {
-                    if (taken[0]++ % places.length == 0) {
+                inputs, () -> { if (taken[0]++ % places.length == 0) {
                         prefetch(inputs.work(), ahead, places);
                     }
                     return rows.next() ? Slice.of(rows) : null;
@@ -72,12 +81,13 @@ final class NewRows implements Execution {
     @Override
     public boolean advance(Turn turn) {
         while (!turn.isSpent()) {
-            Slice row = next.get();
-            if (row == null) {
-                return true;
-            }
-            store.accept(shape.check(row));
-            turn.spend(1, row.length());
+            output.catchUp();
+if (inHand == null) {
+Slice row = next.get(); if (row == null) { return true; }
+inHand = shape.check(row);
+}
+store.accept(inHand); turn.spend(1, inHand.length());
+inHand = null;
         }
         return false;
     }

@@ -1,5 +1,7 @@
 package io.freshet.source.execute;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import io.freshet.core.row.Allowance;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
@@ -18,12 +20,15 @@ final class Output {
     private final ExecutionContext context;
     private final @Nullable RowExpressions returned;
     private final Bindings bindings;
-    private final RowBatch.Builder pending = RowBatch.builder();
+    private final Detour detour;
+private final Deque<RowBatch> unprojected = new ArrayDeque<>(0);
+private final RowBatch.Builder pending = RowBatch.builder();
     private List<RowBatch> batches = List.of();
     private long count;
     private long bytes;
 
-    Output(ExecutionContext context, @Nullable RowExpressions returned, Bindings bindings) {
+    Output(ExecutionContext context, @Nullable RowExpressions returned, Bindings bindings, Detour detour) {
+this.detour = detour;
         this.context = context;
         this.returned = returned;
         this.bindings = bindings;
@@ -42,23 +47,39 @@ final class Output {
         count++;
         if (returned != null) {
             pending.add(1, row.data(), row.offset(), row.length());
-            if (pending.byteSize() >= BATCH_BYTES) {
-                project(returned);
+            if (pending.byteSize() >= BATCH_BYTES) { unprojected.add(pending.build());
             }
         }
     }
 
-    TransactionResult.Effect finish() {
-        if (returned != null && !pending.isEmpty()) {
-            project(returned);
-        }
-        return new TransactionResult.Effect(count, batches);
-    }
+    /** Computes what is returned for the batches that have filled up. That may take a detour, so it is not part of adding. */
+void catchUp() {
+while (returned != null && !unprojected.isEmpty()) {
+RowBatch rows = unprojected.getFirst();
+RowBatch projected = detour.evaluate(() -> project(returned, rows));
+unprojected.removeFirst();
+bytes += projected.byteSize();
+context.checkReturned(bytes);
+Allowance.renew();
+if (batches.isEmpty()) {
+batches = new ArrayList<>();
+}
+batches.add(projected);
+}
+}
 
-    private void project(RowExpressions expressions) {
-        RowBatch rows = pending.build();
-        Vector[] columns = expressions.evaluate(rows, bindings);
-        RowBuilder projected = new RowBuilder();
+TransactionResult.Effect finish() {
+if (!pending.isEmpty()) {
+unprojected.add(pending.build());
+}
+catchUp();
+return new TransactionResult.Effect(count, batches);
+}
+
+private RowBatch project(RowExpressions expressions, RowBatch rows) {
+Vector[] columns = expressions.evaluate(rows, bindings);
+RowBatch.Builder result = RowBatch.builder();
+RowBuilder projected = new RowBuilder();
         for (int row = 0; row < rows.size(); row++) {
             projected.clear();
             for (Vector column : columns) {
@@ -67,14 +88,8 @@ final class Output {
                 }
                 projected.add(column, row);
             }
-            pending.add(1, projected);
-        }
-        bytes += pending.byteSize();
-        context.checkReturned(bytes);
-        Allowance.renew();
-        if (batches.isEmpty()) {
-            batches = new ArrayList<>();
-        }
-        batches.add(pending.build());
+            result.add(1, projected);
+}
+return result.build();
     }
 }

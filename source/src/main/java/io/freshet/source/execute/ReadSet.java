@@ -1,5 +1,7 @@
 package io.freshet.source.execute;
 
+import io.freshet.core.row.Effort;
+import java.util.Optional;
 import io.freshet.core.storage.RowMap;
 import io.freshet.core.storage.Slice;
 import io.freshet.expr.eval.Bindings;
@@ -22,7 +24,8 @@ final class ReadSet {
     private final SpillingMap keys = new SpillingMap();
     private final List<Values> byColumn = new ArrayList<>();
     private final List<Condition> conditions = new ArrayList<>();
-    private boolean everything;
+    private final Effort effort = new Effort();
+private boolean everything;
 
     SpillingMap keys() {
         return keys;
@@ -70,8 +73,10 @@ final class ReadSet {
             }
         }
         for (Condition condition : conditions) {
-            if (condition.filter().mayMatch(row, condition.bindings())) {
-                return true;
+            Optional<Boolean> matches = effort.ifLight(() -> condition.filter().mayMatch(row, condition.bindings()));
+// Others' commits can't wait for a costly condition.
+everything = matches.isEmpty();
+if (matches.orElse(true)) { return true;
             }
         }
         return false;

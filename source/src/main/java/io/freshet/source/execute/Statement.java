@@ -62,8 +62,8 @@ public final class Statement {
     }
 
     /** What a run's results are gathered in. */
-    Output newOutput(TableWork work, Bindings bindings) {
-        return new Output(work.context(), compiled().returned(), bindings);
+    Output newOutput(TableWork work, Bindings bindings, Detour detour) {
+        return new Output(work.context(), compiled().returned(), bindings, detour);
     }
 
     Execution start(Execution.Inputs inputs) {

@@ -41,9 +41,8 @@ final class Upserts {
                 if (affected.contains(key)) {
                     throw Write.Upsert.SECOND_TIME.toException();
                 }
-                assignments.apply(
-                        where.apply(pair(existing, proposed), inputs.bindings()),
-                        inputs.bindings(),
+                RowBatch both = pair(existing, proposed);
+assignments.apply(inputs.detour().evaluate(() -> assignments.evaluate(where.apply(both, inputs.bindings()), inputs.bindings())),
                         (oldRow, newRow) -> {
                             if (!assignments.writeInPlace(work, oldRow, newRow)) {
                                 work.insert(newRow);

@@ -1,5 +1,7 @@
 package io.freshet.source.voter;
 
+import java.util.ArrayList;
+import java.util.List;
 import io.freshet.runtime.Env;
 import io.freshet.source.execute.ExecutionContext;
 import io.freshet.source.execute.Job;
@@ -30,7 +32,10 @@ final class Lane implements Committer.Guard {
     private final KeptWorkspaces kept;
     private final Runnable onJobEnded;
     private final Deque<Submission> queue = new ArrayDeque<>();
-    private @Nullable Current current;
+    /** Reads that have left the lane to others while they are on a detour. */
+private final List<Current> aside = new ArrayList<>();
+
+private @Nullable Current current;
     /** Whether a turn is running or scheduled. */
     private boolean awake;
 
@@ -47,10 +52,22 @@ final class Lane implements Committer.Guard {
         /** Set once the job has run, while its commit waits for the writer's lease. */
         boolean awaitingLease;
 
+/** Set while another thread computes an expression for it. */
+boolean away;
+
         Current(Submission submission, Job job) {
             this.submission = submission;
-            this.job = job;
-        }
+            this.job = job; }
+
+boolean abandon() {
+job.detour().abandon();
+return true;
+}
+
+/** Whether others may change what it has read, at no greater cost than running its transaction again. */
+boolean mayBeSpoiled() {
+return job.onlyReadsAnImage() && !(submission.commits() && job.workspace().hasWrites());
+}
     }
 
     Lane(
@@ -72,6 +89,7 @@ final class Lane implements Committer.Guard {
 
     void add(Submission submission) {
         queue.add(submission);
+makeWay();
         wake();
     }
 
@@ -94,7 +112,7 @@ final class Lane implements Committer.Guard {
         while (changes.next()) {
             if (workspace.isTouchedBy(changes.tableId(), changes.key(), changes.oldRow(), changes.newRow())) {
                 current.spoiled =
-                        current.job.onlyReadsAnImage() && !(current.submission.commits() && workspace.hasWrites());
+                        current.mayBeSpoiled();
                 return current.spoiled;
             }
         }
@@ -103,7 +121,9 @@ final class Lane implements Committer.Guard {
 
     void forget(Predicate<Submission.Owner> which) {
         queue.removeIf(submission -> which.test(submission.transaction()));
-        if (current != null && which.test(current.submission.transaction()) && !isSealing()) {
+        aside.removeIf(read -> which.test(read.submission.transaction()) && read.abandon());
+if (current != null && which.test(current.submission.transaction()) && !isSealing()) {
+current.abandon();
             if (current.bigCommit != null) {
                 current.bigCommit.discard();
             }
@@ -112,6 +132,7 @@ final class Lane implements Committer.Guard {
     }
 
     void forEachMap(Consumer<SpillingMap> visitor) {
+aside.forEach(read -> read.job.workspace().forEachMap(visitor));
         if (current != null) {
             current.job.workspace().forEachMap(visitor);
         }
@@ -119,6 +140,10 @@ final class Lane implements Committer.Guard {
 
     void stop() {
         queue.clear();
+aside.removeIf(Current::abandon);
+if (current != null) {
+current.abandon();
+}
         current = null;
     }
 
@@ -133,12 +158,13 @@ final class Lane implements Committer.Guard {
         Turn turn = new Turn(queue.size() > 1 ? Turn.Kind.ONE_OF_MANY_WITH_A_QUEUE : Turn.Kind.ONE_OF_MANY);
         while (!turn.isSpent() && hasWork()) {
             if (current == null) {
-                start(queue.removeFirst());
+                startNext();
             } else if (current.bigCommit != null) {
                 current.bigCommit.advance(turn);
             } else if (current.job.advance(turn)) {
-                finish(current);
-            }
+                finish(current); } else if (current.job.detour().isNeeded()) {
+sendAway(current);
+}
         }
         storage.noteWritten(turn.spentBytes());
         awake = false;
@@ -149,12 +175,35 @@ final class Lane implements Committer.Guard {
 
     private boolean hasWork() {
         if (current == null) {
-            return !queue.isEmpty();
-        }
-        return current.bigCommit == null ? !current.awaitingLease : current.bigCommit.hasWork();
+            return !queue.isEmpty() || aside.stream().anyMatch(read -> !read.away); }
+        return current.bigCommit == null ? !current.awaitingLease && !current.away : current.bigCommit.hasWork();
     }
 
-    private void start(Submission submission) {
+    private void sendAway(Current running) {
+running.away = true;
+env.offload(running.job.detour()::compute, () -> {
+running.away = false;
+wake();
+});
+makeWay();
+}
+
+private void makeWay() {
+if (current != null && current.away && current.mayBeSpoiled() && !queue.isEmpty()) {
+current.spoiled = true;
+aside.add(current);
+endJob();
+}
+}
+
+private void startNext() {
+current = aside.stream().filter(read -> !read.away).findFirst().orElse(null);
+if (!aside.remove(current)) {
+start(queue.removeFirst());
+}
+}
+
+private void start(Submission submission) {
         Submission.Owner transaction = submission.transaction();
         Workspace workspace = submission.run().firstStep() == 0 ? new Workspace(context, true) : kept.take(transaction);
         if (workspace == null) {
