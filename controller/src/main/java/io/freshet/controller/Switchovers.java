@@ -1,8 +1,5 @@
 package io.freshet.controller;
 
-import java.util.stream.Collectors;
-import java.util.HashSet;
-import java.util.Set;
 import io.freshet.controller.ControllerState.Command;
 import io.freshet.controller.placement.Group;
 import io.freshet.core.Moment;
@@ -18,10 +15,13 @@ import io.freshet.store.StoreInspector;
 import io.freshet.store.ViewStatus;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,14 +61,21 @@ final class Switchovers {
         }
         forgetOldest(replacements.retired());
         if (replacements.drafts().isEmpty()) {
-return;
-}
-List<Group> broken = groups.stream().filter(group -> !group.superseded() && group.isBroken()).toList();
-replacements.drafts().stream() .filter(draft -> !replacements.isClosing(draft)) .forEach(draft -> abandonIfBroken(draft, broken));
-Set<Long> settled = groups.stream().filter(Group::isSettled).flatMap(group -> group.views().stream()).collect(Collectors.toSet());
+            return;
+        }
+        List<Group> broken = groups.stream()
+                .filter(group -> !group.superseded() && group.isBroken())
+                .toList();
+        replacements.drafts().stream()
+                .filter(draft -> !replacements.isClosing(draft))
+                .forEach(draft -> abandonIfBroken(draft, broken));
+        Set<Long> settled = groups.stream()
+                .filter(Group::isSettled)
+                .flatMap(group -> group.views().stream())
+                .collect(Collectors.toSet());
         List<List<ViewDef>> due = replacements.switches().stream()
-                .filter(drafts ->
-                        drafts.stream().allMatch(draft -> replacements.isClosing(draft) || settled.contains(draft.id())))
+                .filter(drafts -> drafts.stream()
+                        .allMatch(draft -> replacements.isClosing(draft) || settled.contains(draft.id())))
                 .toList();
         if (!due.isEmpty()) {
             unanswered++;
@@ -104,8 +111,6 @@ Set<Long> settled = groups.stream().filter(Group::isSettled).flatMap(group -> gr
         }
     }
 
-    
-
     private boolean isCurrent(ViewDef draft, @Nullable ViewStatus status) {
         Moment published = status == null ? null : status.published();
         Moment latest = state.moments().latest(draft.sources());
@@ -115,7 +120,9 @@ Set<Long> settled = groups.stream().filter(Group::isSettled).flatMap(group -> gr
                 && state.moments().latestTickMicros() - latest.tickMicros() < STALLED_MICROS;
     }
 
-    private void abandonIfBroken(ViewDef draft, List<Group> broken) { for (Group group : broken) { if (group.views().equals(List.of(draft.id()))) {
+    private void abandonIfBroken(ViewDef draft, List<Group> broken) {
+        for (Group group : broken) {
+            if (group.views().equals(List.of(draft.id()))) {
                 String reason = "materialized view " + draft.name() + " was not replaced: its new definition needs "
                         + group.breakage();
                 change(new CatalogChange.AbandonDrafts(

@@ -16,8 +16,10 @@ import io.freshet.gateway.net.Listener;
 import io.freshet.gateway.session.CancelKeys;
 import io.freshet.gateway.session.CommitLoops;
 import io.freshet.gateway.session.SqlServer;
+import io.freshet.gateway.statement.PlannerRehearsal;
 import io.freshet.gateway.statement.Statements;
 import io.freshet.gateway.subscribe.Feeds;
+import io.freshet.gateway.system.SystemCatalog;
 import io.freshet.mirror.Mirror;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
@@ -29,6 +31,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** A gateway, wired together. It serves real sockets, so it runs only on a real {@link Env}. */
 public final class GatewayNode implements Node {
@@ -37,12 +40,16 @@ public final class GatewayNode implements Node {
     private final ControllerClient controller;
     private final Meters meters;
     private final List<Listener> listeners;
+    private final CompletableFuture<?> warm;
 
     private GatewayNode(NettyEnv env) {
         Metrics metrics = new Metrics(env.metrics());
         mirror = Mirror.start(env);
         controller = new ControllerClient(env, mirror::adopt);
         mirror.adopt(controller.catalog());
+        CompletableFuture<Boolean> rehearsed = new CompletableFuture<>();
+        env.offload(() -> PlannerRehearsal.run(SystemCatalog.OBJECTS), () -> rehearsed.complete(true));
+        warm = CompletableFuture.allOf(rehearsed, mirror.warmUp());
         meters = Meters.in(env.metrics());
         Throttle throttle = new Throttle(env, controller, mirror);
 
@@ -95,10 +102,20 @@ public final class GatewayNode implements Node {
     }
 
     @Override
+    public int keepClients(int most) {
+        int clients = meters.connections().get();
+        if (clients > most) {
+            listeners.forEach(listener -> listener.shed(1 - (double) most / clients));
+        }
+        return clients;
+    }
+
+    @Override
     public NodeStatus status() {
         String detail = meters.connections().get() + " connections, "
                 + meters.subscriptions().get() + " subscriptions"
-                + (controller.isConnected() ? "" : "; the controller can't be reached");
-        return new NodeStatus(listeners.stream().allMatch(Listener::isOpen), false, 0, detail);
+                + (controller.isConnected() ? "" : "; the controller can't be reached")
+                + (warm.isDone() ? "" : "; warming up");
+        return new NodeStatus(warm.isDone() && listeners.stream().allMatch(Listener::isOpen), false, 0, detail);
     }
 }

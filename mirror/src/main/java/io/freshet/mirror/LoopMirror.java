@@ -11,6 +11,7 @@ import io.freshet.mirror.delivery.Backlog;
 import io.freshet.mirror.delivery.Subscriber;
 import io.freshet.mirror.follow.Pins;
 import io.freshet.mirror.follow.ShardFeeds;
+import io.freshet.mirror.follow.WarmUp;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.Top;
 import io.freshet.plan.ViewDef;
@@ -82,6 +83,13 @@ final class LoopMirror implements Mirror {
         CompletableFuture<Map<Long, ViewStatus>> answer = new CompletableFuture<>();
         env.execute(() -> Check.notNull(inspector, "the inspector").describe(STATUS_TIMEOUT, answer::complete));
         return answer;
+    }
+
+    @Override
+    public CompletableFuture<?> warmUp() {
+        CompletableFuture<Boolean> done = new CompletableFuture<>();
+        env.execute(() -> WarmUp.start(env, feeds, () -> done.complete(true)));
+        return done;
     }
 
     private CompletableFuture<ViewRows> read(

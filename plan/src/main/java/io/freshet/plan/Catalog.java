@@ -1,6 +1,5 @@
 package io.freshet.plan;
 
-import java.util.stream.Collectors;
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -22,6 +21,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +46,7 @@ public final class Catalog {
     final Replacements replacements;
     final List<IndexDef> indexes;
     private Roles roles;
-private volatile @Nullable Map<Long, List<IndexDef>> indexesByRelation;
+    private volatile @Nullable Map<Long, List<IndexDef>> indexesByRelation;
 
     private record TableName(String source, String name) {}
 
@@ -170,11 +170,13 @@ private volatile @Nullable Map<Long, List<IndexDef>> indexesByRelation;
 
     public List<IndexDef> indexesOf(ViewDef view) {
         Map<Long, List<IndexDef>> known = indexesByRelation;
-if (known == null) {
-known = indexes.stream().collect(Collectors.groupingBy(IndexDef::relation));
-indexesByRelation = known;
-}
-return known.getOrDefault(view.relation(), List.of()).stream().filter(index -> index.fits(view)).toList();
+        if (known == null) {
+            known = indexes.stream().collect(Collectors.groupingBy(IndexDef::relation));
+            indexesByRelation = known;
+        }
+        return known.getOrDefault(view.relation(), List.of()).stream()
+                .filter(index -> index.fits(view))
+                .toList();
     }
 
     public Optional<IndexDef> index(String name) {

@@ -1,12 +1,12 @@
 package io.freshet.plan;
 
-import java.util.Collection;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.plan.access.RoleChange;
 import io.freshet.plan.access.Roles;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -70,8 +70,8 @@ final class CatalogEdit {
                 "source " + source.name());
         next.tablesOf(source.name()).forEach(this::drop);
         next.replacements.retired().stream()
-.filter(view -> view.sources().contains(source.name()))
-.forEach(view -> next.replacements.forget(view.id()));
+                .filter(view -> view.sources().contains(source.name()))
+                .forEach(view -> next.replacements.forget(view.id()));
         next.followedRevisions.remove(source.id());
         next.sources.remove(source.name());
         next.followed.remove(source.name());
@@ -196,7 +196,7 @@ final class CatalogEdit {
 
     private void drop(TableDef table) {
         refuseIfRead(table.id(), "table " + table.qualifiedName());
-next.replacements.forgetReadersOf(table.id());
+        next.replacements.forgetReadersOf(table.id());
         next.remove(table);
     }
 
@@ -236,11 +236,13 @@ next.replacements.forgetReadersOf(table.id());
     }
 
     private void refuseIfRead(long id, String what) {
-refuseIfAny(next.views.readersOf(id), what);
-refuseIfAny(next.replacements.requestsReading(id), what);
-}
+        refuseIfAny(next.views.readersOf(id), what);
+        refuseIfAny(next.replacements.requestsReading(id), what);
+    }
 
-private static void refuseIfAny(Collection<ViewDef> dependents, String what) { if (!dependents.isEmpty()) { throw dependedOn(what, dependents.iterator().next());
+    private static void refuseIfAny(Collection<ViewDef> dependents, String what) {
+        if (!dependents.isEmpty()) {
+            throw dependedOn(what, dependents.iterator().next());
         }
     }
 

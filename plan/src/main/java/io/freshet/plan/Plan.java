@@ -96,26 +96,26 @@ public sealed interface Plan {
     }
 
     /** The ids of the tables and views that this tree scans. */
-default Set<Long> scannedIds() {
-Set<Long> ids = new LinkedHashSet<>();
-collectScannedIds(ids);
-return ids;
-}
+    default Set<Long> scannedIds() {
+        Set<Long> ids = new LinkedHashSet<>();
+        collectScannedIds(ids);
+        return ids;
+    }
 
-private void collectScannedIds(Set<Long> ids) {
-switch (this) {
-case TableScan scan -> ids.add(scan.table.id());
-case ViewScan scan -> ids.add(scan.viewId);
-default -> inputs().forEach(input -> input.collectScannedIds(ids));
-}
-}
+    private void collectScannedIds(Set<Long> ids) {
+        switch (this) {
+            case TableScan scan -> ids.add(scan.table.id());
+            case ViewScan scan -> ids.add(scan.viewId);
+            default -> inputs().forEach(input -> input.collectScannedIds(ids));
+        }
+    }
 
-/** Whether this tree scans any table or view with one of these ids. */
-default boolean readsAny(Set<Long> ids) {
-return scannedIds().stream().anyMatch(ids::contains);
-}
+    /** Whether this tree scans any table or view with one of these ids. */
+    default boolean readsAny(Set<Long> ids) {
+        return scannedIds().stream().anyMatch(ids::contains);
+    }
 
-/** Whether this tree scans the table or view with this id. */
+    /** Whether this tree scans the table or view with this id. */
     default boolean reads(long id) {
         return switch (this) {
             case TableScan scan -> scan.table.id() == id;

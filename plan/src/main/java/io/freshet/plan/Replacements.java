@@ -1,20 +1,19 @@
 package io.freshet.plan;
 
-import java.util.LinkedHashMap;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.HashSet;
-import java.util.Set;
 import io.freshet.core.Frontier;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -94,11 +93,12 @@ public final class Replacements {
     }
 
     public List<ViewDef> retired() {
-        return retired.all(); }
+        return retired.all();
+    }
 
-public boolean isRetired(long id) {
-return retired.withId(id) != null;
-}
+    public boolean isRetired(long id) {
+        return retired.withId(id) != null;
+    }
 
     public boolean isClosing(ViewDef draft) {
         return closing.contains(draft.id());
@@ -123,33 +123,40 @@ return retired.withId(id) != null;
     /** The drafts, in sets that must take their names together: they read each other, or were asked for together. */
     public List<List<ViewDef>> switches() {
         Map<Long, Long> batches = new HashMap<>();
-requests.forEach(request -> batches.putIfAbsent(request.view.relation(), request.batch));
-Map<Long, Long> firstOfBatch = new HashMap<>();
-// Each draft points toward the one that stands for its set.
-Map<Long, Long> parents = new HashMap<>();
-for (ViewDef draft : drafts()) {
-Set<Long> linked = draft.plan().scannedIds();
-Long batch = batches.get(draft.relation());
-if (batch != null) {
-linked.add(firstOfBatch.computeIfAbsent(batch, _ -> draft.id()));
-}
-parents.put(draft.id(), draft.id());
-linked.stream().filter(parents::containsKey).forEach(other -> parents.put(root(parents, draft.id()), root(parents, other)));
-}
-Map<Long, List<ViewDef>> switches = new LinkedHashMap<>();
-drafts().forEach(draft -> switches.computeIfAbsent(root(parents, draft.id()), _ -> new ArrayList<>()).add(draft));
-return List.copyOf(switches.values());
-}
+        requests.forEach(request -> batches.putIfAbsent(request.view.relation(), request.batch));
+        Map<Long, Long> firstOfBatch = new HashMap<>();
+        // Each draft points toward the one that stands for its set.
+        Map<Long, Long> parents = new HashMap<>();
+        for (ViewDef draft : drafts()) {
+            Set<Long> linked = draft.plan().scannedIds();
+            Long batch = batches.get(draft.relation());
+            if (batch != null) {
+                linked.add(firstOfBatch.computeIfAbsent(batch, _ -> draft.id()));
+            }
+            parents.put(draft.id(), draft.id());
+            linked.stream()
+                    .filter(parents::containsKey)
+                    .forEach(other -> parents.put(root(parents, draft.id()), root(parents, other)));
+        }
+        Map<Long, List<ViewDef>> switches = new LinkedHashMap<>();
+        drafts().forEach(draft -> switches.computeIfAbsent(root(parents, draft.id()), _ -> new ArrayList<>())
+                .add(draft));
+        return List.copyOf(switches.values());
+    }
 
-List<ViewDef> requested() {
+    List<ViewDef> requested() {
         return requests.stream().map(Request::view).toList();
     }
 
     List<ViewDef> requestsReading(long id) {
-return requests.stream().map(Request::view).filter(view -> view.plan().reads(id)).toList();
-}
+        return requests.stream()
+                .map(Request::view)
+                .filter(view -> view.plan().reads(id))
+                .toList();
+    }
 
-@Nullable ViewDef unnamed(long id) {
+    @Nullable
+    ViewDef unnamed(long id) {
         ViewDef draft = drafts.withId(id);
         return draft != null ? draft : retired.withId(id);
     }
@@ -214,7 +221,9 @@ return requests.stream().map(Request::view).filter(view -> view.plan().reads(id)
 
     void close(List<Long> ids) {
         Set<Long> meant = new HashSet<>(ids);
-if (switches().stream().anyMatch(members -> members.size() == meant.size() && members.stream().map(ViewDef::id).allMatch(meant::contains))) {
+        if (switches().stream()
+                .anyMatch(members -> members.size() == meant.size()
+                        && members.stream().map(ViewDef::id).allMatch(meant::contains))) {
             closing.addAll(ids);
         }
     }
@@ -245,22 +254,22 @@ if (switches().stream().anyMatch(members -> members.size() == meant.size() && me
         end(request -> request.view.relation() == view.relation(), concurrent(view, "dropped"));
         draftOf(view).ifPresent(draft -> closing.remove(draft.id()));
         retired.forgetRelation(view.relation());
-forgetReadersOf(view.id());
+        forgetReadersOf(view.id());
     }
 
     /** Forgets a retired definition, and those that read it. */
-void forget(long id) {
-if (isRetired(id)) {
-retired.forgetWithReaders(id);
-}
-}
+    void forget(long id) {
+        if (isRetired(id)) {
+            retired.forgetWithReaders(id);
+        }
+    }
 
-/** Forgets the retired definitions that read a table or view which is gone. */
-void forgetReadersOf(long id) {
-retired.forgetWithReaders(id);
-}
+    /** Forgets the retired definitions that read a table or view which is gone. */
+    void forgetReadersOf(long id) {
+        retired.forgetWithReaders(id);
+    }
 
-/** Brings the drafts into line with the requests and the named views, after a batch of changes. */
+    /** Brings the drafts into line with the requests and the named views, after a batch of changes. */
     void settle(long version) {
         if (requests.isEmpty() && closing.isEmpty()) {
             drafts = new ViewNames(List.of());
@@ -280,15 +289,17 @@ retired.forgetWithReaders(id);
     }
 
     private static long root(Map<Long, Long> parents, long id) {
-long root = id;
-for (long parent = parents.getOrDefault(root, root); parent != root; parent = parents.getOrDefault(root, root)) {
-parents.put(root, parents.getOrDefault(parent, parent));
-root = parent;
-}
-return root;
-}
+        long root = id;
+        for (long parent = parents.getOrDefault(root, root);
+                parent != root;
+                parent = parents.getOrDefault(root, root)) {
+            parents.put(root, parents.getOrDefault(parent, parent));
+            root = parent;
+        }
+        return root;
+    }
 
-private Optional<Request> requestFor(ViewDef draft) {
+    private Optional<Request> requestFor(ViewDef draft) {
         return requests.stream()
                 .filter(request -> request.view.relation() == draft.relation())
                 .findFirst();

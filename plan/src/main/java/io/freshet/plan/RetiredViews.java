@@ -57,9 +57,13 @@ final class RetiredViews {
         if (links == null) {
             links = new Links(new HashMap<>(), new HashMap<>());
             for (ViewDef view : byId.values()) {
-                links.ofRelation().computeIfAbsent(view.relation(), _ -> new ArrayList<>()).add(view.id());
+                links.ofRelation()
+                        .computeIfAbsent(view.relation(), _ -> new ArrayList<>())
+                        .add(view.id());
                 for (long input : view.plan().scannedIds()) {
-                    links.readers().computeIfAbsent(input, _ -> new ArrayList<>()).add(view.id());
+                    links.readers()
+                            .computeIfAbsent(input, _ -> new ArrayList<>())
+                            .add(view.id());
                 }
             }
         }

@@ -14,9 +14,9 @@ final class ViewNames {
     private final Map<String, ViewDef> byName = new HashMap<>();
 
     /** By the id of what they scan. Only a drop needs it, so it is made for the first. */
-private @Nullable Map<Long, Map<Long, ViewDef>> readers;
+    private @Nullable Map<Long, Map<Long, ViewDef>> readers;
 
-ViewNames(Collection<ViewDef> views) {
+    ViewNames(Collection<ViewDef> views) {
         views.forEach(this::put);
     }
 
@@ -48,23 +48,23 @@ ViewNames(Collection<ViewDef> views) {
     }
 
     /** The definitions that scan the table or view with this id, oldest first. Only a catalog's editor may ask. */
-Collection<ViewDef> readersOf(long id) {
-Map<Long, Map<Long, ViewDef>> known = readers;
-if (known == null) {
-known = new HashMap<>();
-readers = known;
-byId.values().forEach(this::addReader);
-}
-return known.getOrDefault(id, Map.of()).values();
-}
+    Collection<ViewDef> readersOf(long id) {
+        Map<Long, Map<Long, ViewDef>> known = readers;
+        if (known == null) {
+            known = new HashMap<>();
+            readers = known;
+            byId.values().forEach(this::addReader);
+        }
+        return known.getOrDefault(id, Map.of()).values();
+    }
 
-/** Adds a definition at the end, in place of any other of its relation. */
+    /** Adds a definition at the end, in place of any other of its relation. */
     void put(ViewDef view) {
         remove(view.relation());
         byId.put(view.id(), view);
         byRelation.put(view.relation(), view);
         byName.put(view.name(), view);
-addReader(view);
+        addReader(view);
     }
 
     void remove(long relation) {
@@ -72,19 +72,19 @@ addReader(view);
         if (view != null) {
             byId.remove(view.id());
             byName.remove(view.name());
-if (readers != null) {
-for (long input : view.plan().scannedIds()) {
-readers.getOrDefault(input, new HashMap<>()).remove(view.id());
-}
-}
+            if (readers != null) {
+                for (long input : view.plan().scannedIds()) {
+                    readers.getOrDefault(input, new HashMap<>()).remove(view.id());
+                }
+            }
         }
     }
 
-private void addReader(ViewDef view) {
-if (readers != null) {
-for (long input : view.plan().scannedIds()) {
-readers.computeIfAbsent(input, _ -> new LinkedHashMap<>()).put(view.id(), view);
-}
-}
-}
+    private void addReader(ViewDef view) {
+        if (readers != null) {
+            for (long input : view.plan().scannedIds()) {
+                readers.computeIfAbsent(input, _ -> new LinkedHashMap<>()).put(view.id(), view);
+            }
+        }
+    }
 }

@@ -20,4 +20,9 @@ public interface Node {
     default Duration windDown() {
         return Duration.ZERO;
     }
+
+    /** Starts to let go of its clients beyond this many, and returns how many it has. */
+    default int keepClients(int most) {
+        return 0;
+    }
 }

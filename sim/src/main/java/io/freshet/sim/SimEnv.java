@@ -150,7 +150,9 @@ final class SimEnv implements Env, Network {
     /** Runs code on this loop, now or when the process's pause is over. */
     void run(Runnable code) {
         process.run(this, () -> {
-            if (!closed) { process.simulation.takeTurn(name, code); }
+            if (!closed) {
+                process.simulation.takeTurn(name, code);
+            }
         });
     }
 

@@ -1,6 +1,5 @@
 package io.freshet.sim;
 
-import java.util.function.BiConsumer;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterConfig;
 import java.time.Duration;
@@ -9,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -37,7 +37,7 @@ public final class Simulation {
     private final Map<String, SimNode> nodes = new LinkedHashMap<>();
     private final List<Runnable> invariants = new ArrayList<>();
     private ClusterConfig config;
-private BiConsumer<String, Runnable> turns = (_, turn) -> turn.run();
+    private BiConsumer<String, Runnable> turns = (_, turn) -> turn.run();
 
     /** A cluster in which no node is running yet. */
     public Simulation(long seed, ClusterConfig config) {
@@ -151,12 +151,12 @@ private BiConsumer<String, Runnable> turns = (_, turn) -> turn.run();
         return "seed %d at %.6f s%s".formatted(seed, scheduler.now() / 1e9, scheduler.describeThread());
     }
 
-/** Has every turn of a loop run by this, which is given the loop's name, such as {@code gateway-1/main}. */
-public void runTurnsThrough(BiConsumer<String, Runnable> runner) {
-turns = runner;
-}
+    /** Has every turn of a loop run by this, which is given the loop's name, such as {@code gateway-1/main}. */
+    public void runTurnsThrough(BiConsumer<String, Runnable> runner) {
+        turns = runner;
+    }
 
-void takeTurn(String loop, Runnable turn) {
-turns.accept(loop, turn);
-}
+    void takeTurn(String loop, Runnable turn) {
+        turns.accept(loop, turn);
+    }
 }

@@ -214,9 +214,12 @@ class StatementsTest {
         SimulatedSource busy = new SimulatedSource(1, SCHEMA);
         LongFunction<long[]> row = id -> new long[] {id, id, id};
         busy.load("accounts", 1, 6000, row);
+        busy.sim.node(busy.primary()).setOffloadTime(Duration.ofMillis(100));
         List<TransactionResult> read = new ArrayList<>();
-        Operation costly = busy.sql.operation("SELECT id FROM s.accounts WHERE repeat('a', 150) || id ~ '(a{1,100}){1,3}7$'");
+        Operation costly =
+                busy.sql.operation("SELECT * FROM s.accounts WHERE repeat('a', 60) || id ~ '(a{1,40}){1,3}7$'");
         busy.writer.begin().commit(List.of(costly), read::add);
+        busy.sim.runFor(Duration.ofMillis(10));
 
         assertThat(count(busy.commit("DELETE FROM s.accounts WHERE id = 7"))).isEqualTo(1);
         busy.load("accounts", 10_001, 13_000, row);

@@ -93,7 +93,7 @@ final class Lead {
         boolean standsBy =
                 rank == 0 && phase == Phase.READY && publisher.status().leased() == 0;
         for (int room = WINDOW - mostOwed(); room > 0 && !backlog.isEmpty(); room--) {
-            if (standsBy && rests()) {
+            if (standsBy && !publisher.hasDesertedViews() && rests()) {
                 break;
             }
             released.add(standsBy ? leapOverPublished() : nextStep());

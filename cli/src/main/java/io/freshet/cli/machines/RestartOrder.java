@@ -6,20 +6,27 @@ import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Picks the nodes of a rolling restart that can go down together: those whose stand-ins are all ready, and stay up. */
 final class RestartOrder {
+    /** A JVM that starts takes two or three cores for some seconds, from the nodes that stand in for it. */
+    private static final int STARTS_ON_A_MACHINE = 3;
+
     private final List<NodeSpec> left;
     private final int machinesAtOnce;
     private final boolean hasStandbys;
 
     RestartOrder(ClusterConfig config, int machinesAtOnce) {
         this.left = new ArrayList<>(config.nodes());
+        // The groups take turns, so that a member has warmed up by the time that its group depends on it.
+        left.sort(Comparator.comparingInt(node -> config.groupOf(node).indexOf(node.name())));
         this.machinesAtOnce = machinesAtOnce;
         this.hasStandbys = config.get(ClusterSetting.STANDBYS) > 0
                 && config.active(Role.WORKER).size() > 1;
@@ -37,16 +44,30 @@ final class RestartOrder {
      * Takes the next batch, which is empty if no node can be spared yet.
      *
      * @param areReady whether all these nodes have caught up
+     * @param leads whether this voter leads its group
      * @param runs the runs as they are now, if the controller answers
      */
-    List<NodeSpec> next(ClusterConfig config, Predicate<List<String>> areReady, Optional<List<RunLoad>> runs) {
+    List<NodeSpec> next(
+            ClusterConfig config,
+            Predicate<List<String>> areReady,
+            Predicate<String> leads,
+            Optional<List<RunLoad>> runs) {
         left.removeIf(node -> !config.isActive(node.name()));
         List<NodeSpec> batch = new ArrayList<>();
         Set<String> machines = new HashSet<>();
         Set<String> groups = new HashSet<>();
         Set<String> workers = new HashSet<>();
+        boolean elects = false;
         for (NodeSpec node : left) {
             if (machines.size() >= machinesAtOnce && !machines.contains(node.machine())) {
+                continue;
+            }
+            if (isCrowded(node, batch)) {
+                continue;
+            }
+            // A leader goes last of its group, which then has only one election, and never along with another.
+            boolean isLeader = node.role().isVoter() && leads.test(node.name());
+            if (isLeader && (elects || standIns(node, config).stream().anyMatch(left()::contains))) {
                 continue;
             }
             boolean spared = node.role() == Role.WORKER
@@ -54,11 +75,22 @@ final class RestartOrder {
                     : groups.add(node.group()) && areReady.test(standIns(node, config));
             if (spared) {
                 batch.add(node);
+                elects |= isLeader;
                 machines.add(node.machine());
             }
         }
         left.removeAll(batch);
         return batch;
+    }
+
+    /** A machine's workers count as one, since each batch of them costs a rebuild of their runs. */
+    private static boolean isCrowded(NodeSpec node, List<NodeSpec> batch) {
+        return Stream.concat(batch.stream(), Stream.of(node))
+                        .filter(other -> other.machine().equals(node.machine()))
+                        .map(other -> other.role() == Role.WORKER ? "" : other.name())
+                        .distinct()
+                        .count()
+                > STARTS_ON_A_MACHINE;
     }
 
     private static List<String> standIns(NodeSpec node, ClusterConfig config) {

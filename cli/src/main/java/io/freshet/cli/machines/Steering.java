@@ -34,6 +34,9 @@ public final class Steering implements AutoCloseable {
 
     private static final Duration REMINDER = Duration.ofSeconds(10);
 
+    /** Not worth moving. */
+    private static final int FEW_CLIENTS = 10;
+
     private final ClusterFolder folder;
     private final Admin admin;
     private final ControllerClient controller;
@@ -114,7 +117,7 @@ public final class Steering implements AutoCloseable {
         while (!order.isDone()) {
             List<NodeSpec> batch = new ArrayList<>();
             await(() -> {
-                batch.addAll(order.next(admin.config(), this::isReady, runs()));
+                batch.addAll(order.next(admin.config(), this::isReady, this::leads, runs()));
                 return batch.isEmpty() && !order.isDone()
                         ? Optional.of("stand-ins for " + describe(order.left()))
                         : Optional.empty();
@@ -127,6 +130,7 @@ public final class Steering implements AutoCloseable {
                 restart(names);
             }
         }
+        spreadClients();
         await(() -> controller.catalog().views().stream()
                 .filter(view -> !controller.isSettled(view.id()))
                 .findFirst()
@@ -174,6 +178,33 @@ public final class Steering implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Clients that go to the next gateway in their list have all ended up on one. Each round moves its surplus on. */
+    private void spreadClients() {
+        List<String> gateways =
+                admin.config().active(Role.GATEWAY).stream().map(NodeSpec::name).toList();
+        for (int round = 1; round < gateways.size(); round++) {
+            Map<String, Integer> clients = admin.client().keepClients(gateways, Integer.MAX_VALUE);
+            int even = (int) Math.ceil(clients.values().stream()
+                    .mapToInt(Integer::intValue)
+                    .average()
+                    .orElse(0));
+            List<String> crowded = clients.keySet().stream()
+                    .filter(gateway -> clients.getOrDefault(gateway, 0) > even + even / 4 + FEW_CLIENTS)
+                    .toList();
+            if (crowded.isEmpty()) {
+                return;
+            }
+            progress.accept("Spreading the clients of " + describe(crowded));
+            admin.client().keepClients(crowded, even);
+            awaitReady(crowded, Map.of());
+        }
+    }
+
+    private boolean leads(String voter) {
+        return admin.reports(List.of(voter)).values().stream()
+                .anyMatch(report -> report.status().leader());
     }
 
     private boolean isReady(List<String> names) {

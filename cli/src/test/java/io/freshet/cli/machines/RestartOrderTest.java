@@ -9,6 +9,7 @@ import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 
 class RestartOrderTest {
     private final ClusterConfig config = ClusterConfig.of(new Layout(List.of("s"), 1, 4, 2, 6543).nodes());
+    private final Set<String> leaders = new HashSet<>();
     private final RestartOrder order = new RestartOrder(config, 1);
 
     private static RunLoad run(long id, boolean ready, String... workers) {
@@ -35,21 +37,48 @@ class RestartOrderTest {
     }
 
     private List<String> next(Set<String> notReady, RunLoad... runs) {
-        return order.next(config, names -> Collections.disjoint(names, notReady), Optional.of(List.of(runs))).stream()
+        return order
+                .next(
+                        config,
+                        names -> Collections.disjoint(names, notReady),
+                        leaders::contains,
+                        Optional.of(List.of(runs)))
+                .stream()
                 .map(NodeSpec::name)
+                .toList();
+    }
+
+    /** The batches that can go while nothing changes. */
+    private List<List<String>> batches(Set<String> notReady, RunLoad... runs) {
+        return Stream.generate(() -> next(notReady, runs))
+                .takeWhile(batch -> !batch.isEmpty())
                 .toList();
     }
 
     @Test
     void takesOneOfEachGroupAndOneRunOfEachGroupOfViews() {
-        assertThat(next(Set.of(), run(1, true, "worker-1", "worker-3"), run(2, true, "worker-2", "worker-4")))
-                .contains("s-1", "s-r1", "controller-1", "store-1-1", "gateway-1", "worker-1", "worker-3")
-                .doesNotContain("s-2", "s-r2", "controller-2", "store-1-2", "gateway-2", "worker-2", "worker-4");
+        List<List<String>> batches =
+                batches(Set.of(), run(1, true, "worker-1", "worker-3"), run(2, true, "worker-2", "worker-4"));
+
+        assertThat(order.isDone()).isTrue();
+        assertThat(batches).anyMatch(batch -> batch.containsAll(List.of("worker-1", "worker-3")));
+        for (List<String> batch : batches) {
+            assertThat(batch.stream()
+                            .filter(name -> !name.startsWith("worker"))
+                            .map(name -> config.node(name).group()))
+                    .doesNotHaveDuplicates()
+                    .hasSizeLessThanOrEqualTo(3);
+            assertThat(Collections.disjoint(batch, Set.of("worker-1", "worker-3"))
+                            || Collections.disjoint(batch, Set.of("worker-2", "worker-4")))
+                    .as("%s spares a run", batch)
+                    .isTrue();
+        }
     }
 
     @Test
     void leavesANodeAloneWhileItsStandInIsNotReady() {
-        assertThat(next(Set.of("s-3", "s-r2"), run(1, true, "worker-1"), run(2, false, "worker-2")))
+        assertThat(batches(Set.of("s-3", "s-r2"), run(1, true, "worker-1"), run(2, false, "worker-2")).stream()
+                        .flatMap(List::stream))
                 .doesNotContain("s-1", "s-2", "s-r1", "worker-1")
                 .contains("worker-2");
     }
@@ -63,5 +92,16 @@ class RestartOrderTest {
 
         assertThat(waits).startsWith(200L, 400L, 800L).endsWith(30_000L, 30_000L);
         assertThat(backoff.afterFailure(Duration.ofMinutes(2).toNanos())).hasMillis(200);
+    }
+
+    @Test
+    void aLeaderGoesLastOfItsGroup() {
+        leaders.add("s-1");
+        List<String> voters = batches(Set.of()).stream()
+                .flatMap(List::stream)
+                .filter(name -> name.matches("s-\\d"))
+                .toList();
+
+        assertThat(voters).containsExactly("s-2", "s-3", "s-1");
     }
 }

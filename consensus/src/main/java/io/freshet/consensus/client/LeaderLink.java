@@ -199,6 +199,9 @@ public final class LeaderLink<Q, R> {
         private final Link<SessionFrame> link;
         private int quietTicks;
 
+        /** In ticks. A session that ends as soon as it begins is not made again before the next. */
+        private int age;
+
         Attempt(int member) {
             this.member = member;
             this.link = env.network().connect(members.get(member), carrier, this);
@@ -225,6 +228,7 @@ public final class LeaderLink<Q, R> {
 
         /** If the member's machine has restarted, only a write finds out that the link is gone. */
         int countQuietTick() {
+            age++;
             if (++quietTicks % SILENT_TICKS == 0) {
                 link.send(new SessionFrame.Heartbeat());
             }
@@ -251,6 +255,9 @@ public final class LeaderLink<Q, R> {
         public void onClosed() {
             if (equals(session)) {
                 endSession();
+                if (!closed && age > 0) {
+                    search();
+                }
             } else {
                 waiting[member] = null;
             }

@@ -43,12 +43,14 @@ final class Births {
     }
 
     /** How many views were created in the last second. */
-int justBorn(Duration now) {
-Duration since = now.minusSeconds(1);
-return (int) births.values().stream().filter(birth -> birth.at().compareTo(since) >= 0).count();
-}
+    int justBorn(Duration now) {
+        Duration since = now.minusSeconds(1);
+        return (int) births.values().stream()
+                .filter(birth -> birth.at().compareTo(since) >= 0)
+                .count();
+    }
 
-Duration waited(long view, Duration now) {
+    Duration waited(long view, Duration now) {
         Birth birth = births.get(view);
         return now.minus(birth == null ? Duration.ZERO : birth.at());
     }

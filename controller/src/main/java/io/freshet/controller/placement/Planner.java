@@ -189,7 +189,9 @@ public final class Planner {
                 }
             }
             // Those that were just placed count too, or a script's views would each start the fill again.
-return count > 0 && Regrouping.shouldPlace(Math.max(count, births.justBorn(now)), quiet, longest) ? bySources : Map.of();
+            return count > 0 && Regrouping.shouldPlace(Math.max(count, births.justBorn(now)), quiet, longest)
+                    ? bySources
+                    : Map.of();
         }
 
         /** A table of PostgreSQL's that was copied late has no contents at the moments before that. */

@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Effort {
     /** Each call of {@link #spend} reads a thread-local, so a tight loop gathers this many for one. */
-public static final int GATHERED_STEPS = 1024;
+    public static final int GATHERED_STEPS = 1024;
 
-/** A few milliseconds. */
+    /** A few milliseconds. */
     private static final long LIGHT_STEPS = 1 << 19;
 
     private static final ThreadLocal<LongConsumer> METER = ThreadLocal.withInitial(() -> _ -> {});
@@ -37,10 +37,11 @@ public static final int GATHERED_STEPS = 1024;
     }
 
     /** The work's result, or nothing if it was broken off because this effort is used up. It must be safe to run again. */
-public <T> Optional<T> ifLight(Supplier<T> work) {
+    public <T> Optional<T> ifLight(Supplier<T> work) {
         try {
             return Optional.of(metered(work, steps -> {
-                stepsLeft -= steps; if (stepsLeft < 0) {
+                stepsLeft -= steps;
+                if (stepsLeft < 0) {
                     throw new Stopped(null);
                 }
             }));

@@ -24,7 +24,7 @@ class HeldLoopsSimulationTest {
     private static final Duration LONGEST_TURN = Duration.ofMillis(300);
 
     private static final int VIEWS = Integer.getInteger("held.views", 1000);
-private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final String COSTLY = "'(a{1,200}){1,20}c'";
 
     private final Scenario scenario = new Scenario(1);
@@ -60,15 +60,21 @@ private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
             run("INSERT INTO a.texts VALUES (1, " + text + " || 'c'), (2, " + text + ")");
             run("CREATE MATERIALIZED VIEW texts AS SELECT * FROM a.texts");
             for (String from : new String[] {"a.texts", "texts"}) {
-                assertThat(run("SELECT id FROM " + from + " WHERE s ~ " + COSTLY)).isEqualTo("1");
-                assertThat(run("SELECT s ~ " + COSTLY + " FROM " + from + " WHERE id = 1")).isEqualTo("t");
+                assertThat(run("SELECT id FROM " + from + " WHERE s ~ " + COSTLY))
+                        .isEqualTo("1");
+                assertThat(run("SELECT s ~ " + COSTLY + " FROM " + from + " WHERE id = 1"))
+                        .isEqualTo("t");
             }
             assertThat(run("SELECT " + text + " ~ " + COSTLY)).isEqualTo("f");
-            assertThat(run("UPDATE a.texts SET id = id + regexp_count(s, " + COSTLY + ") * 10 WHERE s ~ " + COSTLY + " RETURNING id + regexp_count(s, " + COSTLY + ")"))
+            assertThat(run("UPDATE a.texts SET id = id + regexp_count(s, " + COSTLY + ") * 10 WHERE s ~ " + COSTLY
+                            + " RETURNING id + regexp_count(s, " + COSTLY + ")"))
                     .isEqualTo("12");
-            assertThat(run("INSERT INTO a.texts AS t VALUES (11, '') ON CONFLICT (id) DO UPDATE SET s = 'x' WHERE t.s ~ " + COSTLY + " RETURNING s"))
+            assertThat(run(
+                            "INSERT INTO a.texts AS t VALUES (11, '') ON CONFLICT (id) DO UPDATE SET s = 'x' WHERE t.s ~ "
+                                    + COSTLY + " RETURNING s"))
                     .isEqualTo("x");
-            assertThat(run("DELETE FROM a.texts WHERE s !~ " + COSTLY + " AND s <> 'x' RETURNING id")).isEqualTo("2");
+            assertThat(run("DELETE FROM a.texts WHERE s !~ " + COSTLY + " AND s <> 'x' RETURNING id"))
+                    .isEqualTo("2");
             run("DROP TABLE a.texts CASCADE");
         });
     }
@@ -83,7 +89,8 @@ private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
         run("INSERT INTO a.base VALUES (0)");
         run("CREATE OR REPLACE MATERIALIZED VIEW w0 AS SELECT id + 1 AS id FROM a.base");
         assertThat(run("SELECT id FROM w" + views)).isEqualTo(String.valueOf(views + 1));
-        assertThat(run("SELECT count(*) FROM freshet.views WHERE name LIKE 'w%'")).isEqualTo(String.valueOf(views + 1));
+        assertThat(run("SELECT count(*) FROM freshet.views WHERE name LIKE 'w%'"))
+                .isEqualTo(String.valueOf(views + 1));
         run("DROP TABLE a.base CASCADE");
     }
 
@@ -94,7 +101,7 @@ private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
             turn.run();
             Duration taken = Duration.ofNanos(THREADS.getCurrentThreadCpuTime() - start);
             // A key range has its loop to itself.
-            
+
             if (taken.compareTo(LONGEST_TURN) > 0 && !loop.contains("-range-")) {
                 held.put(loop + " in " + running, taken);
             }

@@ -1,10 +1,10 @@
 package io.freshet.expr.function;
 
-import io.freshet.core.row.Effort;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.core.row.Effort;
 import io.freshet.expr.Datum;
 import io.freshet.expr.value.Utf8;
 import java.nio.charset.StandardCharsets;
@@ -51,7 +51,7 @@ final class LikeFunctions {
         int p = 0;
         int retryText = 0;
         int retryPattern = -1;
-long wasted = 0;
+        long wasted = 0;
         while (t < text.length) {
             byte symbol = p < pattern.length ? pattern[p] : 0;
             if (symbol == '\\' && p + 1 == pattern.length) {
@@ -68,11 +68,11 @@ long wasted = 0;
                 t++;
             } else if (retryPattern >= 0) {
                 wasted += t - retryText;
-if (wasted >= Effort.GATHERED_STEPS) {
-Effort.spend(wasted);
-wasted = 0;
-}
-retryText = Utf8.next(text, retryText);
+                if (wasted >= Effort.GATHERED_STEPS) {
+                    Effort.spend(wasted);
+                    wasted = 0;
+                }
+                retryText = Utf8.next(text, retryText);
                 t = retryText;
                 p = retryPattern;
             } else {

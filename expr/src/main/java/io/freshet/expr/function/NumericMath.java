@@ -1,8 +1,8 @@
 package io.freshet.expr.function;
 
-import io.freshet.core.row.Effort;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.core.row.Effort;
 import io.freshet.expr.Datum;
 import io.freshet.expr.TypeKind;
 import io.freshet.expr.value.Errors;
@@ -138,7 +138,7 @@ final class NumericMath {
     /** Halves x until its series converges quickly, and squares the sum as many times. */
     private static BigDecimal exp(BigDecimal x, MathContext digits) {
         spendOnSeries(digits);
-int halvings = x.abs().toBigInteger().bitLength() + 8;
+        int halvings = x.abs().toBigInteger().bitLength() + 8;
         BigDecimal small = x.divide(BigDecimal.TWO.pow(halvings), digits);
         BigDecimal sum = BigDecimal.ONE;
         BigDecimal term = BigDecimal.ONE;
@@ -152,7 +152,7 @@ int halvings = x.abs().toBigInteger().bitLength() + 8;
     /** Takes roots until x is near 1, where ln x = 2 (z + z³/3 + z⁵/5...) with z = (x − 1) / (x + 1). */
     private static BigDecimal ln(BigDecimal x, MathContext digits) {
         spendOnSeries(digits);
-BigDecimal root = x;
+        BigDecimal root = x;
         BigDecimal factor = BigDecimal.TWO;
         while (!isNearOne(root)) {
             root = root.sqrt(digits);
@@ -171,10 +171,10 @@ BigDecimal root = x;
 
     /** Roughly the power of ten of ln x. */
     private static void spendOnSeries(MathContext digits) {
-Effort.spend(8L * digits.getPrecision() * digits.getPrecision());
-}
+        Effort.spend(8L * digits.getPrecision() * digits.getPrecision());
+    }
 
-private static int exponentOfLn(BigDecimal x) {
+    private static int exponentOfLn(BigDecimal x) {
         if (isNearOne(x)) {
             return x.compareTo(BigDecimal.ONE) == 0 ? 0 : exponent(x.subtract(BigDecimal.ONE));
         }

@@ -1,7 +1,7 @@
 package io.freshet.expr.regex;
 
-import io.freshet.core.row.Effort;
 import com.ibm.icu.text.UnicodeSet;
+import io.freshet.core.row.Effort;
 import io.freshet.expr.value.Errors;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
@@ -16,7 +16,7 @@ final class Subject {
     private final IdentityHashMap<Automaton, Scan> scans = new IdentityHashMap<>(2);
     private final IdentityHashMap<Automaton, BitSet> looks = new IdentityHashMap<>(0);
     private long steps;
-private long meteredSteps;
+    private long meteredSteps;
 
     Subject(String text, UnicodeSet word) {
         this.text = text;
@@ -29,10 +29,10 @@ private long meteredSteps;
 
     void spend(int work) {
         steps += work;
-if (steps - meteredSteps >= Effort.GATHERED_STEPS) {
-Effort.spend(steps - meteredSteps);
-meteredSteps = steps;
-}
+        if (steps - meteredSteps >= Effort.GATHERED_STEPS) {
+            Effort.spend(steps - meteredSteps);
+            meteredSteps = steps;
+        }
         if (steps > MAX_STEPS) {
             throw Errors.limitExceeded("matching the regular expression takes too long");
         }

@@ -1,9 +1,9 @@
 package io.freshet.expr.value;
 
-import io.freshet.core.row.Effort;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.Allowance;
+import io.freshet.core.row.Effort;
 import io.freshet.expr.TypeKind;
 
 /** The failures that several types and functions share, in PostgreSQL's words. */
@@ -55,9 +55,9 @@ public final class Errors {
         }
         // A value is copied once or twice while it is built.
         Allowance.require(2 * bytes);
-if (bytes >= Effort.GATHERED_STEPS) {
-Effort.spend(bytes);
-}
+        if (bytes >= Effort.GATHERED_STEPS) {
+            Effort.spend(bytes);
+        }
     }
 
     public static SqlException zoneOutOfRange(String text) {

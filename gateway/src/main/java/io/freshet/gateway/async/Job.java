@@ -1,8 +1,8 @@
 package io.freshet.gateway.async;
 
-import io.freshet.core.row.Effort;
 import io.freshet.core.SqlError;
 import io.freshet.core.row.Allowance;
+import io.freshet.core.row.Effort;
 import io.freshet.gateway.limit.Claim;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
@@ -77,11 +77,14 @@ public final class Job {
     }
 
     /** Runs work that evaluates expressions here, or if that proves heavy, again on another thread. */
-public <T> CompletableFuture<T> evaluate(Supplier<T> work) {
-return new Effort().ifLight(() -> Allowance.within(work)).map(CompletableFuture::completedFuture).orElseGet(() -> offload(work));
-}
+    public <T> CompletableFuture<T> evaluate(Supplier<T> work) {
+        return new Effort()
+                .ifLight(() -> Allowance.within(work))
+                .map(CompletableFuture::completedFuture)
+                .orElseGet(() -> offload(work));
+    }
 
-public CompletableFuture<Done> sleep(Duration duration) {
+    public CompletableFuture<Done> sleep(Duration duration) {
         CompletableFuture<Done> wait = newWait();
         Timer timer = env.schedule(duration, () -> {
             turnStart = env.nanoTime();

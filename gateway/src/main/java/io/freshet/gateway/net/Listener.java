@@ -10,8 +10,11 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.util.AttributeKey;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,6 +31,10 @@ public final class Listener {
     private static final int BACKLOG = 32_768;
 
     public static final Duration DRAIN_TIME = Duration.ofSeconds(10);
+    /** How long a client that is being let go has to come to the end of a transaction. */
+    private static final Duration GRACE = Duration.ofSeconds(1);
+
+    private static final AttributeKey<Boolean> DISMISSED = AttributeKey.valueOf("dismissed");
     private static final WriteBufferWaterMark WATER_MARKS = new WriteBufferWaterMark(64 << 10, 256 << 10);
 
     /** A loop, and what adds the handlers of a new connection on it. */
@@ -39,6 +46,7 @@ public final class Listener {
     private final Set<Channel> clients = ConcurrentHashMap.newKeySet();
     private final NettyEnv env;
     private boolean draining;
+    private boolean shedding;
     private int next;
 
     /** Starts to listen. If the port can't be had, the node stops. */
@@ -65,19 +73,42 @@ public final class Listener {
                 }));
     }
 
+    /** Whether the client's session should end as soon as that leaves nothing in doubt. */
+    public static boolean isDismissed(Channel client) {
+        return client.hasAttr(DISMISSED);
+    }
+
+    /** Whether it takes new clients. */
     public boolean isOpen() {
-        return bound.isSuccess();
+        return bound.isSuccess() && !shedding;
     }
 
     /** Refuses new clients, and lets the others go a few at a time, so that they don't all descend on another gateway. */
     public void drain() {
         if (!draining) {
             draining = true;
-            for (Channel client : clients) {
-                env.schedule(
-                        Duration.ofNanos(env.random().nextLong(DRAIN_TIME.toNanos())), () -> Channels.close(client));
-            }
+            clients.forEach(this::dismissSoon);
         }
+    }
+
+    /** Lets this share of the clients go in the same way. It refuses new ones meanwhile, or they might come straight back. */
+    public void shed(double share) {
+        if (!shedding) {
+            shedding = true;
+            env.schedule(DRAIN_TIME, () -> shedding = false);
+            List<Channel> all = new ArrayList<>(clients);
+            Collections.shuffle(all, env.random());
+            all.subList(0, (int) Math.round(share * all.size())).forEach(this::dismissSoon);
+        }
+    }
+
+    private void dismissSoon(Channel client) {
+        // Few go at first, since the gateway that they go to may have just started, with cold code.
+        double lateness = Math.sqrt(env.random().nextDouble());
+        env.schedule(Duration.ofNanos((long) (lateness * DRAIN_TIME.minus(GRACE).toNanos())), () -> {
+            client.attr(DISMISSED).set(true);
+            env.schedule(GRACE, () -> Channels.close(client));
+        });
     }
 
     private void followMembership() {
@@ -92,7 +123,7 @@ public final class Listener {
         @Override
         public void channelRead(ChannelHandlerContext context, Object accepted) {
             Channel client = (Channel) accepted;
-            if (draining) {
+            if (draining || shedding) {
                 client.unsafe().closeForcibly();
                 return;
             }

@@ -8,7 +8,6 @@ import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowReader;
 import io.freshet.expr.Datum;
-import io.freshet.expr.Expr;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
 import io.freshet.gateway.async.Futures;
@@ -174,17 +173,20 @@ final class InputReader {
                                     .thenCompose(rows ->
                                             plain(Rows.filter(rows, relation.width(), relation.filter(), bindings)));
                         case Input.Values values ->
-                            job.evaluate(() -> compute(values)).thenCompose(rows -> plain(Rows.filter(rows, values.width(), values.filter(), bindings)));
+                            job.evaluate(() -> compute(values))
+                                    .thenCompose(rows ->
+                                            plain(Rows.filter(rows, values.width(), values.filter(), bindings)));
                     });
         }
         return Futures.all(opened);
     }
 
     private CompletableFuture<ViewRows> readView(Input.View input, Snapshot.@Nullable Pinned at) {
-        return job.evaluate(() -> Constants.fix(input.filter(), bindings)).thenCompose(filter -> job.await(
-                at == null
-                        ? cluster.mirror().read(input.view(), filter, top, scope.minFrontier())
-                        : at.pin().read(input.view(), filter, top)));
+        return job.evaluate(() -> Constants.fix(input.filter(), bindings))
+                .thenCompose(filter -> job.await(
+                        at == null
+                                ? cluster.mirror().read(input.view(), filter, top, scope.minFrontier())
+                                : at.pin().read(input.view(), filter, top)));
     }
 
     private RowSource readReplica(Input.Table input, Moment moment) {

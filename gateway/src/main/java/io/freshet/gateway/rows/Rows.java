@@ -33,7 +33,8 @@ public final class Rows {
 
     /** The rows, of {@code width} columns, for which the condition is true. */
     public static RowSource filter(RowSource input, int width, Evaluator condition, Bindings bindings) {
-        return map(input, batch -> { RowBatch.Builder kept = RowBatch.builder();
+        return map(input, batch -> {
+            RowBatch.Builder kept = RowBatch.builder();
             Vector verdicts = condition.evaluate(batch.toColumns(width), batch.size(), bindings);
             RowBatch.Cursor entry = batch.cursor();
             for (int i = 0; entry.next(); i++) {
@@ -47,7 +48,9 @@ public final class Rows {
 
     /** The outputs of each row of {@code width} columns. */
     public static RowSource project(RowSource input, int width, List<Evaluator> outputs, Bindings bindings) {
-        return map(input, batch -> { RowBatch.Builder result = RowBatch.builder(); RowBuilder row = new RowBuilder();
+        return map(input, batch -> {
+            RowBatch.Builder result = RowBatch.builder();
+            RowBuilder row = new RowBuilder();
             Vector[] columns = batch.toColumns(width);
             List<Vector> values = outputs.stream()
                     .map(output -> output.evaluate(columns, batch.size(), bindings))

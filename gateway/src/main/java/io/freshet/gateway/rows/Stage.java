@@ -1,7 +1,7 @@
 package io.freshet.gateway.rows;
 
-import io.freshet.core.row.Effort;
 import io.freshet.core.row.Allowance;
+import io.freshet.core.row.Effort;
 import io.freshet.core.row.RowBatch;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Job;
@@ -12,33 +12,34 @@ import org.jspecify.annotations.Nullable;
 abstract class Stage implements RowSource {
     private final RowSource input;
 
-/** A batch that proved too heavy for the loop, and then what another thread has made of it. */
-private @Nullable RowBatch heavy;
+    /** A batch that proved too heavy for the loop, and then what another thread has made of it. */
+    private @Nullable RowBatch heavy;
 
-private @Nullable RowBatch made;
+    private @Nullable RowBatch made;
 
     Stage(RowSource input) {
         this.input = input;
     }
 
     /** If it evaluates expressions, it may be broken off and called again on another thread. */
-abstract RowBatch apply(RowBatch batch);
+    abstract RowBatch apply(RowBatch batch);
 
     @Override
     public final @Nullable RowBatch poll() {
         if (heavy != null) {
-RowBatch result = made;
-heavy = result == null ? heavy : null;
-made = null;
-return result;
-}
-RowBatch batch = ended() ? null : input.poll();
-if (batch == null || batch.isEmpty()) {
-return batch;
-}
-RowBatch result = new Effort().ifLight(() -> Allowance.within(() -> apply(batch))).orElse(null);
-heavy = result == null ? batch : null;
-return result;
+            RowBatch result = made;
+            heavy = result == null ? heavy : null;
+            made = null;
+            return result;
+        }
+        RowBatch batch = ended() ? null : input.poll();
+        if (batch == null || batch.isEmpty()) {
+            return batch;
+        }
+        RowBatch result =
+                new Effort().ifLight(() -> Allowance.within(() -> apply(batch))).orElse(null);
+        heavy = result == null ? batch : null;
+        return result;
     }
 
     @Override
@@ -49,13 +50,13 @@ return result;
     @Override
     public final CompletableFuture<Done> await(Job job) {
         RowBatch batch = heavy;
-if (batch == null) {
-return input.await(job);
-}
-return job.offload(() -> apply(batch)).thenApply(result -> {
-made = result;
-return Done.DONE;
-});
+        if (batch == null) {
+            return input.await(job);
+        }
+        return job.offload(() -> apply(batch)).thenApply(result -> {
+            made = result;
+            return Done.DONE;
+        });
     }
 
     @Override

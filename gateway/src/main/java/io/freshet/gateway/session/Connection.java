@@ -9,6 +9,7 @@ import io.freshet.gateway.async.Job;
 import io.freshet.gateway.auth.User;
 import io.freshet.gateway.copy.CopyException;
 import io.freshet.gateway.net.Channels;
+import io.freshet.gateway.net.Listener;
 import io.freshet.gateway.net.Output;
 import io.freshet.gateway.settings.Settings;
 import io.freshet.gateway.wire.Backend;
@@ -30,6 +31,11 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
     private static final SqlError DISCONNECTED = new SqlError(SqlState.CONNECTION_FAILURE, "the client has gone");
     private static final SqlError IDLE_TOO_LONG = new SqlError(
             SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT, "terminating connection due to idle-in-transaction timeout");
+
+    private static final SqlError DISMISSED = new SqlError(
+            SqlState.ADMIN_SHUTDOWN,
+            "terminating connection because this gateway is letting clients go",
+            "Nothing that was sent after the last answer has been run. Connect to another gateway.");
 
     private final SqlServer home;
     private final IntFunction<SqlServer> writers;
@@ -124,6 +130,9 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
     private CompletableFuture<Boolean> next() {
         life.checkpoint();
         Frontend.Request request = session.inbox.poll();
+        if (request == null && Listener.isDismissed(channel) && !skipping && session.canMove()) {
+            throw DISMISSED.toException();
+        }
         return switch (request) {
             case null -> wantsToMove() ? Futures.stop() : Futures.againAfter(awaitRequest());
             case Frontend.Terminate _ -> Futures.stop();

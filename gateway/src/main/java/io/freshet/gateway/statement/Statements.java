@@ -1,6 +1,5 @@
 package io.freshet.gateway.statement;
 
-import java.util.function.Supplier;
 import io.freshet.core.Heap;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -140,17 +139,19 @@ public final class Statements {
                 id -> transaction.user().mayUse(catalog, id),
                 zone);
         Supplier<Planned> planning = () -> {
-                    Planned planned = Planned.of(
-                            catalog,
-                            zone,
-                            Sql.bind(statement.parsed, environment, statement.key.declared),
-                            transaction::isStored);
-                    // A short text can hold big constants, which the cache doesn't weigh.
-                    job.memory().add(Allowance.spent());
-                    statement.setPlanned(statement.isDefinition() || Allowance.spent() > 0 ? null : planned);
-                    return planned; };
-// What DDL takes grows with the catalog.
-boolean heavy = statement.length() > LIGHT_TEXT_CHARACTERS || statement.isDefinition();
-return (heavy ? job.offload(planning) : job.evaluate(planning)).thenApply(planned -> planned.allowedFor(transaction.user()));
+            Planned planned = Planned.of(
+                    catalog,
+                    zone,
+                    Sql.bind(statement.parsed, environment, statement.key.declared),
+                    transaction::isStored);
+            // A short text can hold big constants, which the cache doesn't weigh.
+            job.memory().add(Allowance.spent());
+            statement.setPlanned(statement.isDefinition() || Allowance.spent() > 0 ? null : planned);
+            return planned;
+        };
+        // What DDL takes grows with the catalog.
+        boolean heavy = statement.length() > LIGHT_TEXT_CHARACTERS || statement.isDefinition();
+        return (heavy ? job.offload(planning) : job.evaluate(planning))
+                .thenApply(planned -> planned.allowedFor(transaction.user()));
     }
 }

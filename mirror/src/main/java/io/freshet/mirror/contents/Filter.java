@@ -63,10 +63,10 @@ public final class Filter {
     }
 
     public boolean hasResidual() {
-return evaluator != null;
-}
+        return evaluator != null;
+    }
 
-public Slice key() {
+    public Slice key() {
         return key;
     }
 

@@ -20,13 +20,17 @@ public final class KeyColumns {
     private final @Nullable ValueType[] canonical;
 
     /** Takes the columns in ascending order, and the types of all the view's columns. */
-    KeyColumns(int[] columns, List<SqlType> types) {
+    public KeyColumns(int[] columns, List<SqlType> types) {
         this.columns = columns;
         this.canonical = new ValueType[columns.length];
         for (int i = 0; i < columns.length; i++) {
             SqlType type = types.get(columns[i]).withoutModifier();
             canonical[i] = type.hasUniqueEncoding() ? null : ValueType.of(type);
         }
+    }
+
+    public int[] places() {
+        return columns.clone();
     }
 
     public boolean isEmpty() {

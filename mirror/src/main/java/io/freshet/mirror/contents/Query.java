@@ -1,11 +1,9 @@
 package io.freshet.mirror.contents;
 
-import io.freshet.core.SqlState;
-import io.freshet.core.row.Effort;
-import java.util.function.BooleanSupplier;
-import java.util.Optional;
 import io.freshet.core.Heap;
 import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.core.row.Effort;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.runtime.Env;
@@ -14,8 +12,10 @@ import io.freshet.store.rows.Pieces;
 import io.freshet.store.rows.RowSum;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 
 /** The rows of {@code added} less those of {@code removed}, under a filter. Every read and first update is one. */
 public record Query(Filter filter, Changes added, Changes removed) {
@@ -33,13 +33,17 @@ public record Query(Filter filter, Changes added, Changes removed) {
 
     /** Gives each row once, perhaps as {@link StreamedRows}. It completes on the loop, and fails with an error row that remains, or the filter's. */
     public CompletableFuture<List<RowBatch>> run(Env env) {
-return run(env, () -> true);
-}
+        return run(env, () -> true);
+    }
 
-/** The same, but a heavy filter is broken off once another thread finds that it is no longer wanted. */
-public CompletableFuture<List<RowBatch>> run(Env env, BooleanSupplier isWanted) {
-Optional<CompletableFuture<List<RowBatch>>> light = added.byteSize() + removed.byteSize() <= MAX_INLINE_BYTES ? new Effort().ifLight(this::attempt) : Optional.empty();
-if (light.isPresent()) { return light.get(); }
+    /** The same, but a heavy filter is broken off once another thread finds that it is no longer wanted. */
+    public CompletableFuture<List<RowBatch>> run(Env env, BooleanSupplier isWanted) {
+        Optional<CompletableFuture<List<RowBatch>>> light = added.byteSize() + removed.byteSize() <= MAX_INLINE_BYTES
+                ? new Effort().ifLight(this::attempt)
+                : Optional.empty();
+        if (light.isPresent()) {
+            return light.get();
+        }
         CompletableFuture<List<RowBatch>> result = new CompletableFuture<>();
         env.offload(() -> attemptInTurn(isWanted), done -> {
             if (done.isCompletedExceptionally()) {
@@ -54,8 +58,10 @@ if (light.isPresent()) { return light.get(); }
     /** Runs it here and now, only to count. One that fails or is heavy gives no rows. */
     boolean givesAtLeast(long wanted) {
         long count = 0;
-        List<RowBatch> answer = new Effort().ifLight(() -> attempt().exceptionally(_ -> List.of()).resultNow()).orElse(List.of());
-for (RowBatch rows : answer) {
+        List<RowBatch> answer = new Effort()
+                .ifLight(() -> attempt().exceptionally(_ -> List.of()).resultNow())
+                .orElse(List.of());
+        for (RowBatch rows : answer) {
             for (RowBatch.Cursor row = rows.cursor(); row.next(); ) {
                 count += row.diff();
             }
@@ -66,7 +72,11 @@ for (RowBatch rows : answer) {
     private CompletableFuture<List<RowBatch>> attemptInTurn(BooleanSupplier isWanted) {
         int needed = (int) Math.min(WORKING_KIB, (COPIES * heapBytes()) >> 10);
         WORKING_MEMORY.acquireUninterruptibly(needed);
-        try { return Effort.until(() -> checkWanted(isWanted), this::attempt); } catch (SqlException e) { return CompletableFuture.failedFuture(e); } finally {
+        try {
+            return Effort.until(() -> checkWanted(isWanted), this::attempt);
+        } catch (SqlException e) {
+            return CompletableFuture.failedFuture(e);
+        } finally {
             WORKING_MEMORY.release(needed);
         }
     }
@@ -80,12 +90,12 @@ for (RowBatch rows : answer) {
     }
 
     private static void checkWanted(BooleanSupplier isWanted) {
-if (!isWanted.getAsBoolean()) {
-throw new SqlException(SqlState.QUERY_CANCELED, "nobody waits for the answer any more");
-}
-}
+        if (!isWanted.getAsBoolean()) {
+            throw new SqlException(SqlState.QUERY_CANCELED, "nobody waits for the answer any more");
+        }
+    }
 
-private boolean isStreamed() {
+    private boolean isStreamed() {
         return added.bagBytes() + removed.bagBytes() > MAX_COLLECTED_BYTES;
     }
 

@@ -1,9 +1,9 @@
 package io.freshet.mirror.delivery;
 
-import io.freshet.core.row.Effort;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
+import io.freshet.core.row.Effort;
 import io.freshet.core.row.RowBatch;
 import io.freshet.mirror.Update;
 import io.freshet.mirror.contents.Filter;
@@ -92,7 +92,8 @@ final class Audience implements Watcher {
     public void onChanges(RowBatch changes) {
         routers.values().forEach(router -> router.route(changes, touched));
         Effort effort = new Effort();
-for (Topic topic : touched) { if (topic.endPiece(effort)) {
+        for (Topic topic : touched) {
+            if (topic.endPiece(effort)) {
                 changed.add(topic);
             }
         }

@@ -52,7 +52,7 @@ public final class Subscriber implements Subscription, Request {
     private @Nullable Timer timer;
     private boolean due;
     private boolean ended;
-private volatile boolean closed;
+    private volatile boolean closed;
 
     /** A subscription that has yet to {@link #start}. {@code feeds} is asked on the loop. */
     public Subscriber(
@@ -94,7 +94,7 @@ private volatile boolean closed;
 
     @Override
     public void close() {
-closed = true;
+        closed = true;
         env.execute(() -> {
             stop();
             mailbox.discard();
@@ -192,11 +192,11 @@ closed = true;
     }
 
     /** Whether its reader has gone. Any thread may ask. */
-boolean isClosed() {
-return closed;
-}
+    boolean isClosed() {
+        return closed;
+    }
 
-Filter filter() {
+    Filter filter() {
         if (filter == null) {
             filter = Filter.compile(request.view(), request.filter());
         }

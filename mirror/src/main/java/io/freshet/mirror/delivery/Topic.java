@@ -1,21 +1,21 @@
 package io.freshet.mirror.delivery;
 
-import io.freshet.mirror.contents.Changes;
-import io.freshet.mirror.contents.Query;
-import java.util.concurrent.CompletableFuture;
-import io.freshet.runtime.Env;
-import io.freshet.core.row.Effort;
 import io.freshet.core.Moment;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
+import io.freshet.core.row.Effort;
 import io.freshet.core.row.RowBatch;
 import io.freshet.mirror.Update;
+import io.freshet.mirror.contents.Changes;
 import io.freshet.mirror.contents.Filter;
+import io.freshet.mirror.contents.Query;
+import io.freshet.runtime.Env;
 import io.freshet.store.rows.Batches;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The subscribers of one view who have the same filter, and so get the same updates. */
@@ -26,10 +26,10 @@ final class Topic {
     private @Nullable List<RowBatch> changes;
     private @Nullable SqlError failure;
 
-/** Whether some of the step's changes were too heavy to filter on the loop. */
-private boolean unfiltered;
+    /** Whether some of the step's changes were too heavy to filter on the loop. */
+    private boolean unfiltered;
 
-Topic(Filter filter) {
+    Topic(Filter filter) {
         this.filter = filter;
     }
 
@@ -59,10 +59,12 @@ Topic(Filter filter) {
         }
         try {
             for (RowBatch rows : piece == null ? List.<RowBatch>of() : piece.take()) {
-                RowBatch passed = unfiltered || !filter.hasResidual() ? rows : effort.ifLight(() -> filter.applyResidual(rows)).orElseGet(() -> {
-unfiltered = true;
-return rows;
-});
+                RowBatch passed = unfiltered || !filter.hasResidual()
+                        ? rows
+                        : effort.ifLight(() -> filter.applyResidual(rows)).orElseGet(() -> {
+                            unfiltered = true;
+                            return rows;
+                        });
                 if (!passed.isEmpty()) {
                     changes.add(passed);
                 }
@@ -79,8 +81,8 @@ return rows;
         if (failure != null) {
             end(failure);
         } else if (changes != null && unfiltered) {
-sendWhenFiltered(env, changes, moment);
-} else if (changes != null && !changes.isEmpty()) {
+            sendWhenFiltered(env, changes, moment);
+        } else if (changes != null && !changes.isEmpty()) {
             Mailbox.Entry entry = Mailbox.Entry.of(new Update(moment, changes, nowNanos));
             for (Subscriber subscriber : subscribers.toArray(Subscriber[]::new)) {
                 subscriber.send(entry, moment, nowNanos);
@@ -90,16 +92,16 @@ sendWhenFiltered(env, changes, moment);
     }
 
     private void sendWhenFiltered(Env env, List<RowBatch> rows, Moment moment) {
-List<Subscriber> readers = List.copyOf(subscribers);
-CompletableFuture<Update> update = new Query(filter, Changes.of(rows), Changes.NONE)
-.run(env, () -> !readers.stream().allMatch(Subscriber::isClosed))
-.thenApply(passed -> new Update(moment, passed));
-Mailbox.Entry entry = new Mailbox.Entry(update, 0);
-readers.forEach(subscriber -> subscriber.sendWhenComputed(entry, moment));
-}
+        List<Subscriber> readers = List.copyOf(subscribers);
+        CompletableFuture<Update> update = new Query(filter, Changes.of(rows), Changes.NONE)
+                .run(env, () -> !readers.stream().allMatch(Subscriber::isClosed))
+                .thenApply(passed -> new Update(moment, passed));
+        Mailbox.Entry entry = new Mailbox.Entry(update, 0);
+        readers.forEach(subscriber -> subscriber.sendWhenComputed(entry, moment));
+    }
 
-void discard() {
-unfiltered = false;
+    void discard() {
+        unfiltered = false;
         changes = null;
         failure = null;
     }

@@ -129,6 +129,10 @@ public final class FollowedView {
         history.forEachMap(visitor::accept);
     }
 
+    KeyColumns firstIndex() {
+        return firstIndex;
+    }
+
     int handle() {
         return handle;
     }

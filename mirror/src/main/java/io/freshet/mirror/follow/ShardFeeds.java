@@ -55,6 +55,17 @@ public final class ShardFeeds {
         feeds.values().forEach(feed -> feed.forget(view));
     }
 
+    /** The views that it has the contents of. */
+    List<WarmUp.Followed> inUse() {
+        return feeds.values().stream()
+                .flatMap(ShardFeed::views)
+                .filter(view -> view.moment() != null)
+                .flatMap(view -> catalog.view(view.ref().id()).stream()
+                        .map(definition -> new WarmUp.Followed(
+                                view.ref(), view.firstIndex().places(), definition.types())))
+                .toList();
+    }
+
     private void followMembership(MirrorMemory memory) {
         ClusterConfig config = env.config();
         map = config.shardMap();

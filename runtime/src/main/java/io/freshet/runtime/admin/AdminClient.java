@@ -105,6 +105,17 @@ public final class AdminClient {
         order(nodes, new AdminMessages.Restart());
     }
 
+    /** Has these gateways start to let go of their clients beyond so many, and gives how many each that answers has. */
+    public Map<String, Integer> keepClients(List<String> gateways, int most) {
+        Map<String, Integer> counts = new LinkedHashMap<>();
+        ask(gateways, new AdminMessages.KeepClients(most), ORDER_TIMEOUT).forEach((gateway, outcome) -> {
+            if (outcome instanceof Outcome.Done(AdminMessages.Clients(int count))) {
+                counts.put(gateway, count);
+            }
+        });
+        return counts;
+    }
+
     /** Makes these nodes end at once, for their agents to start them again after that many seconds. */
     public void crash(List<String> nodes, int secondsDown) throws IOException {
         order(nodes, new AdminMessages.Crash(secondsDown));

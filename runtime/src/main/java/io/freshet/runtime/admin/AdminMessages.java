@@ -26,6 +26,9 @@ final class AdminMessages {
     @Tag(4)
     record Restart() implements Request {}
 
+    @Tag(10)
+    record KeepClients(int most) implements Request {}
+
     sealed interface Fault extends Request {}
 
     @Tag(5)
@@ -57,4 +60,7 @@ final class AdminMessages {
 
     @Tag(4)
     record Obeyed() implements Reply {}
+
+    @Tag(5)
+    record Clients(int count) implements Reply {}
 }

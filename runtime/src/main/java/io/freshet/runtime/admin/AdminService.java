@@ -32,6 +32,7 @@ public final class AdminService {
     private static final Logger LOG = LoggerFactory.getLogger(AdminService.class);
     private static final Duration BUSY_AFTER = Duration.ofMillis(500);
     private static final Duration GOSSIP_PERIOD = Duration.ofMillis(100);
+    private static final Duration CLOSING = Duration.ofMillis(100);
     private static final int GOSSIPS_AT_ONCE = 40;
     private static final Duration GOSSIP_TIMEOUT = Duration.ofSeconds(1);
 
@@ -45,6 +46,9 @@ public final class AdminService {
 
         /** Makes the process stop itself at the next {@link Env#aboutToSendDelta}. */
         void freezeAtNextDelta(int seconds);
+
+        /** Ends every other loop, with its links. */
+        void closeLoopsBut(Env kept);
     }
 
     private final Env env;
@@ -92,6 +96,11 @@ public final class AdminService {
                 answerThen(responder, () -> controls.pause(pause.seconds(), pause.thenDie()));
             case AdminMessages.Crash crash -> answerThen(responder, () -> exit(crash.secondsDown()));
             case AdminMessages.Restart _ -> answerThen(responder, () -> nodeLoop.execute(this::restart));
+            case AdminMessages.KeepClients(int most) ->
+                nodeLoop.execute(() -> {
+                    int clients = node == null ? 0 : node.keepClients(most);
+                    env.execute(() -> responder.accept(new AdminMessages.Clients(clients)));
+                });
             case AdminMessages.MergeCuts merge -> {
                 learn(merge.cuts());
                 responder.accept(new AdminMessages.KnownCuts(cuts));
@@ -106,7 +115,11 @@ public final class AdminService {
     }
 
     private void restart() {
-        nodeLoop.schedule(node == null ? Duration.ZERO : node.windDown(), () -> exit(0));
+        nodeLoop.schedule(node == null ? Duration.ZERO : node.windDown(), () -> {
+            // The kernel would close them only after it has freed the heap, and peers would wait that long to stand in.
+            controls.closeLoopsBut(env);
+            env.execute(() -> env.schedule(CLOSING, () -> exit(0)));
+        });
     }
 
     private static void exit(int secondsDown) {

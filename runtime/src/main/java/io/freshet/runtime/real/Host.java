@@ -1,5 +1,6 @@
 package io.freshet.runtime.real;
 
+import io.freshet.runtime.Env;
 import io.freshet.runtime.admin.AdminService;
 import io.freshet.runtime.admin.Cuts;
 import io.freshet.runtime.config.ClusterConfig;
@@ -123,6 +124,11 @@ final class Host implements AdminService.Controls {
         if (old != null && !old.address().equals(node.address())) {
             loops.forEach(loop -> loop.execute(() -> loop.links().breakLinksTo(node.name())));
         }
+    }
+
+    @Override
+    public void closeLoopsBut(Env kept) {
+        loops.stream().filter(loop -> !loop.equals(kept)).toList().forEach(NettyEnv::close);
     }
 
     @Override

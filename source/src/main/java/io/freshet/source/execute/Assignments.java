@@ -40,15 +40,16 @@ final class Assignments {
     }
 
     /** Input rows, and the values that the clause gives for them. */
-record Assigned(RowBatch inputs, List<Vector> values) {}
+    record Assigned(RowBatch inputs, List<Vector> values) {}
 
-/** Any thread may call it. */
-Assigned evaluate(RowBatch inputs, Bindings bindings) {
-return new Assigned(inputs, List.of(values.evaluate(inputs, bindings)));
-}
+    /** Any thread may call it. */
+    Assigned evaluate(RowBatch inputs, Bindings bindings) {
+        return new Assigned(inputs, List.of(values.evaluate(inputs, bindings)));
+    }
 
-/** Gives each old row, which is the start of an input row, with the checked row that it becomes. */
-    void apply(Assigned assigned, BiConsumer<Slice, Slice> oldAndNew) { RowBatch inputs = assigned.inputs();
+    /** Gives each old row, which is the start of an input row, with the checked row that it becomes. */
+    void apply(Assigned assigned, BiConsumer<Slice, Slice> oldAndNew) {
+        RowBatch inputs = assigned.inputs();
         RowBuilder updated = new RowBuilder();
         byte[] data = inputs.data();
         RowBatch.Cursor cursor = inputs.cursor();

@@ -38,7 +38,7 @@ public final class Job {
     private final List<Call> calls;
     private final List<TransactionResult.Effect> effects = new ArrayList<>(2);
     private final Detour detour = new Detour();
-private int next;
+    private int next;
     private @Nullable Running running;
     private @Nullable SqlError error;
 
@@ -52,10 +52,10 @@ private int next;
     }
 
     public Detour detour() {
-return detour;
-}
+        return detour;
+    }
 
-/** The effects so far of the steps that had not been answered before. */
+    /** The effects so far of the steps that had not been answered before. */
     public List<TransactionResult.Effect> effects() {
         return effects;
     }
@@ -74,7 +74,7 @@ return detour;
 
     /** Does what the turn allows, and says whether the job has ended. */
     public boolean advance(Turn turn) {
-detour.beginTurn();
+        detour.beginTurn();
         try {
             while (next < calls.size()) {
                 Call call = calls.get(next);
@@ -85,8 +85,9 @@ detour.beginTurn();
                 next++;
             }
         } catch (Detour.Needed _) {
-return false;
-} catch (SqlException e) { Call call = calls.get(next);
+            return false;
+        } catch (SqlException e) {
+            Call call = calls.get(next);
             boolean answeredBefore = call.step().expected() != null;
             boolean isOwnError = call.statement().isLoad() || e.state() == SqlState.UNDEFINED_TABLE;
             error = answeredBefore && !isOwnError ? CONFLICT : e.error();

@@ -12,10 +12,10 @@ abstract class MatchingRows implements Execution {
     private final RowFinder finder;
     private @Nullable Candidates candidates;
 
-/** The batch in hand, at either of the points where a detour may interrupt it. */
-private @Nullable RowBatch unfiltered;
+    /** The batch in hand, at either of the points where a detour may interrupt it. */
+    private @Nullable RowBatch unfiltered;
 
-private RowBatch passed = RowBatch.EMPTY;
+    private RowBatch passed = RowBatch.EMPTY;
 
     MatchingRows(Inputs inputs, RowFinder finder) {
         this.inputs = inputs;
@@ -42,27 +42,27 @@ private RowBatch passed = RowBatch.EMPTY;
             }
         }
         while (true) {
-inputs.output().catchUp();
-RowBatch found = unfiltered;
-if (found != null) {
-passed = inputs.detour().evaluate(() -> finder.filter(found, inputs.bindings()));
-unfiltered = null;
-}
-if (!passed.isEmpty()) {
-accept(passed);
-passed = RowBatch.EMPTY;
-}
-if (!candidates.hasMore() || !wantsMore()) {
-return true;
-}
-if (turn.isSpent()) {
-return false;
-}
-unfiltered = candidates.next(turn);
-}
-}
+            inputs.output().catchUp();
+            RowBatch found = unfiltered;
+            if (found != null) {
+                passed = inputs.detour().evaluate(() -> finder.filter(found, inputs.bindings()));
+                unfiltered = null;
+            }
+            if (!passed.isEmpty()) {
+                accept(passed);
+                passed = RowBatch.EMPTY;
+            }
+            if (!candidates.hasMore() || !wantsMore()) {
+                return true;
+            }
+            if (turn.isSpent()) {
+                return false;
+            }
+            unfiltered = candidates.next(turn);
+        }
+    }
 
-/** SELECT. */
+    /** SELECT. */
     static final class Select extends MatchingRows {
         private final long limit;
 
@@ -119,8 +119,9 @@ unfiltered = candidates.next(turn);
         @Override
         void accept(RowBatch rows) {
             RowBatch.Builder rekeyed = RowBatch.builder();
-            Assignments.Assigned assigned = inputs.detour().evaluate(() -> assignments.evaluate(rows, inputs.bindings()));
-assignments.apply(assigned, (oldRow, newRow) -> {
+            Assignments.Assigned assigned =
+                    inputs.detour().evaluate(() -> assignments.evaluate(rows, inputs.bindings()));
+            assignments.apply(assigned, (oldRow, newRow) -> {
                 if (!assignments.writeInPlace(inputs.work(), oldRow, newRow)) {
                     rekeyed.add(1, newRow.data(), newRow.offset(), newRow.length());
                 }

@@ -4,7 +4,6 @@ import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Slice;
 import io.freshet.expr.eval.Bindings;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -15,16 +14,16 @@ final class NewRows implements Execution {
     private static final int ROWS_PER_PREFETCH = 32;
 
     private final TableShape shape;
-private final Output output;
+    private final Output output;
     private final Supplier<@Nullable Slice> next;
     private final Consumer<Slice> store;
 
     /** The row that is being stored, which a detour may interrupt. */
-private @Nullable Slice inHand;
+    private @Nullable Slice inHand;
 
-private NewRows(Inputs inputs, Supplier<@Nullable Slice> next, Consumer<Slice> store) {
+    private NewRows(Inputs inputs, Supplier<@Nullable Slice> next, Consumer<Slice> store) {
         this.shape = inputs.work().shape();
-this.output = inputs.output();
+        this.output = inputs.output();
         this.next = next;
         this.store = store;
     }
@@ -34,14 +33,16 @@ this.output = inputs.output();
         int[] built = {0};
         RowBuilder row = new RowBuilder();
         return new NewRows(
-                inputs, () -> {
-if (built[0] == rows.size()) {
-return null;
-}
-Slice next = inputs.detour().evaluate(() -> build(rows.get(built[0]), inputs.bindings(), row.clear()));
-built[0]++;
-return next;
-},
+                inputs,
+                () -> {
+                    if (built[0] == rows.size()) {
+                        return null;
+                    }
+                    Slice next =
+                            inputs.detour().evaluate(() -> build(rows.get(built[0]), inputs.bindings(), row.clear()));
+                    built[0]++;
+                    return next;
+                },
                 store);
     }
 
@@ -52,7 +53,9 @@ return next;
         long[] places = new long[ROWS_PER_PREFETCH];
         int[] taken = {0};
         return new NewRows(
-                inputs, () -> { if (taken[0]++ % places.length == 0) {
+                inputs,
+                () -> {
+                    if (taken[0]++ % places.length == 0) {
                         prefetch(inputs.work(), ahead, places);
                     }
                     return rows.next() ? Slice.of(rows) : null;
@@ -82,12 +85,16 @@ return next;
     public boolean advance(Turn turn) {
         while (!turn.isSpent()) {
             output.catchUp();
-if (inHand == null) {
-Slice row = next.get(); if (row == null) { return true; }
-inHand = shape.check(row);
-}
-store.accept(inHand); turn.spend(1, inHand.length());
-inHand = null;
+            if (inHand == null) {
+                Slice row = next.get();
+                if (row == null) {
+                    return true;
+                }
+                inHand = shape.check(row);
+            }
+            store.accept(inHand);
+            turn.spend(1, inHand.length());
+            inHand = null;
         }
         return false;
     }

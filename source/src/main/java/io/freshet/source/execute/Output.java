@@ -1,7 +1,5 @@
 package io.freshet.source.execute;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import io.freshet.core.row.Allowance;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
@@ -9,7 +7,9 @@ import io.freshet.core.row.Vector;
 import io.freshet.core.storage.Slice;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.source.TransactionResult;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,14 +21,14 @@ final class Output {
     private final @Nullable RowExpressions returned;
     private final Bindings bindings;
     private final Detour detour;
-private final Deque<RowBatch> unprojected = new ArrayDeque<>(0);
-private final RowBatch.Builder pending = RowBatch.builder();
+    private final Deque<RowBatch> unprojected = new ArrayDeque<>(0);
+    private final RowBatch.Builder pending = RowBatch.builder();
     private List<RowBatch> batches = List.of();
     private long count;
     private long bytes;
 
     Output(ExecutionContext context, @Nullable RowExpressions returned, Bindings bindings, Detour detour) {
-this.detour = detour;
+        this.detour = detour;
         this.context = context;
         this.returned = returned;
         this.bindings = bindings;
@@ -47,39 +47,40 @@ this.detour = detour;
         count++;
         if (returned != null) {
             pending.add(1, row.data(), row.offset(), row.length());
-            if (pending.byteSize() >= BATCH_BYTES) { unprojected.add(pending.build());
+            if (pending.byteSize() >= BATCH_BYTES) {
+                unprojected.add(pending.build());
             }
         }
     }
 
     /** Computes what is returned for the batches that have filled up. That may take a detour, so it is not part of adding. */
-void catchUp() {
-while (returned != null && !unprojected.isEmpty()) {
-RowBatch rows = unprojected.getFirst();
-RowBatch projected = detour.evaluate(() -> project(returned, rows));
-unprojected.removeFirst();
-bytes += projected.byteSize();
-context.checkReturned(bytes);
-Allowance.renew();
-if (batches.isEmpty()) {
-batches = new ArrayList<>();
-}
-batches.add(projected);
-}
-}
+    void catchUp() {
+        while (returned != null && !unprojected.isEmpty()) {
+            RowBatch rows = unprojected.getFirst();
+            RowBatch projected = detour.evaluate(() -> project(returned, rows));
+            unprojected.removeFirst();
+            bytes += projected.byteSize();
+            context.checkReturned(bytes);
+            Allowance.renew();
+            if (batches.isEmpty()) {
+                batches = new ArrayList<>();
+            }
+            batches.add(projected);
+        }
+    }
 
-TransactionResult.Effect finish() {
-if (!pending.isEmpty()) {
-unprojected.add(pending.build());
-}
-catchUp();
-return new TransactionResult.Effect(count, batches);
-}
+    TransactionResult.Effect finish() {
+        if (!pending.isEmpty()) {
+            unprojected.add(pending.build());
+        }
+        catchUp();
+        return new TransactionResult.Effect(count, batches);
+    }
 
-private RowBatch project(RowExpressions expressions, RowBatch rows) {
-Vector[] columns = expressions.evaluate(rows, bindings);
-RowBatch.Builder result = RowBatch.builder();
-RowBuilder projected = new RowBuilder();
+    private RowBatch project(RowExpressions expressions, RowBatch rows) {
+        Vector[] columns = expressions.evaluate(rows, bindings);
+        RowBatch.Builder result = RowBatch.builder();
+        RowBuilder projected = new RowBuilder();
         for (int row = 0; row < rows.size(); row++) {
             projected.clear();
             for (Vector column : columns) {
@@ -89,7 +90,7 @@ RowBuilder projected = new RowBuilder();
                 projected.add(column, row);
             }
             result.add(1, projected);
-}
-return result.build();
+        }
+        return result.build();
     }
 }

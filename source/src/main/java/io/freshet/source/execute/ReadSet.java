@@ -1,7 +1,6 @@
 package io.freshet.source.execute;
 
 import io.freshet.core.row.Effort;
-import java.util.Optional;
 import io.freshet.core.storage.RowMap;
 import io.freshet.core.storage.Slice;
 import io.freshet.expr.eval.Bindings;
@@ -10,6 +9,7 @@ import io.freshet.source.state.KeyEncoder;
 import io.freshet.storage.SpillingMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What a transaction has read of one table, the absence of rows included. It may say more, but never less. */
@@ -25,7 +25,7 @@ final class ReadSet {
     private final List<Values> byColumn = new ArrayList<>();
     private final List<Condition> conditions = new ArrayList<>();
     private final Effort effort = new Effort();
-private boolean everything;
+    private boolean everything;
 
     SpillingMap keys() {
         return keys;
@@ -74,9 +74,10 @@ private boolean everything;
         }
         for (Condition condition : conditions) {
             Optional<Boolean> matches = effort.ifLight(() -> condition.filter().mayMatch(row, condition.bindings()));
-// Others' commits can't wait for a costly condition.
-everything = matches.isEmpty();
-if (matches.orElse(true)) { return true;
+            // Others' commits can't wait for a costly condition.
+            everything = matches.isEmpty();
+            if (matches.orElse(true)) {
+                return true;
             }
         }
         return false;

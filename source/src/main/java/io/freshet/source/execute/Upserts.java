@@ -42,7 +42,10 @@ final class Upserts {
                     throw Write.Upsert.SECOND_TIME.toException();
                 }
                 RowBatch both = pair(existing, proposed);
-assignments.apply(inputs.detour().evaluate(() -> assignments.evaluate(where.apply(both, inputs.bindings()), inputs.bindings())),
+                assignments.apply(
+                        inputs.detour()
+                                .evaluate(() ->
+                                        assignments.evaluate(where.apply(both, inputs.bindings()), inputs.bindings())),
                         (oldRow, newRow) -> {
                             if (!assignments.writeInPlace(work, oldRow, newRow)) {
                                 work.insert(newRow);

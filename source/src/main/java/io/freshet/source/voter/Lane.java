@@ -1,7 +1,5 @@
 package io.freshet.source.voter;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.freshet.runtime.Env;
 import io.freshet.source.execute.ExecutionContext;
 import io.freshet.source.execute.Job;
@@ -13,7 +11,9 @@ import io.freshet.storage.SpillingMap;
 import io.freshet.storage.Storage;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -33,9 +33,9 @@ final class Lane implements Committer.Guard {
     private final Runnable onJobEnded;
     private final Deque<Submission> queue = new ArrayDeque<>();
     /** Reads that have left the lane to others while they are on a detour. */
-private final List<Current> aside = new ArrayList<>();
+    private final List<Current> aside = new ArrayList<>();
 
-private @Nullable Current current;
+    private @Nullable Current current;
     /** Whether a turn is running or scheduled. */
     private boolean awake;
 
@@ -52,22 +52,24 @@ private @Nullable Current current;
         /** Set once the job has run, while its commit waits for the writer's lease. */
         boolean awaitingLease;
 
-/** Set while another thread computes an expression for it. */
-boolean away;
+        /** Set while another thread computes an expression for it. */
+        boolean away;
 
         Current(Submission submission, Job job) {
             this.submission = submission;
-            this.job = job; }
+            this.job = job;
+        }
 
-boolean abandon() {
-job.detour().abandon();
-return true;
-}
+        boolean abandon() {
+            job.detour().abandon();
+            return true;
+        }
 
-/** Whether others may change what it has read, at no greater cost than running its transaction again. */
-boolean mayBeSpoiled() {
-return job.onlyReadsAnImage() && !(submission.commits() && job.workspace().hasWrites());
-}
+        /** Whether others may change what it has read, at no greater cost than running its transaction again. */
+        boolean mayBeSpoiled() {
+            return job.onlyReadsAnImage()
+                    && !(submission.commits() && job.workspace().hasWrites());
+        }
     }
 
     Lane(
@@ -89,7 +91,7 @@ return job.onlyReadsAnImage() && !(submission.commits() && job.workspace().hasWr
 
     void add(Submission submission) {
         queue.add(submission);
-makeWay();
+        makeWay();
         wake();
     }
 
@@ -111,8 +113,7 @@ makeWay();
         Workspace workspace = current.job.workspace();
         while (changes.next()) {
             if (workspace.isTouchedBy(changes.tableId(), changes.key(), changes.oldRow(), changes.newRow())) {
-                current.spoiled =
-                        current.mayBeSpoiled();
+                current.spoiled = current.mayBeSpoiled();
                 return current.spoiled;
             }
         }
@@ -122,8 +123,8 @@ makeWay();
     void forget(Predicate<Submission.Owner> which) {
         queue.removeIf(submission -> which.test(submission.transaction()));
         aside.removeIf(read -> which.test(read.submission.transaction()) && read.abandon());
-if (current != null && which.test(current.submission.transaction()) && !isSealing()) {
-current.abandon();
+        if (current != null && which.test(current.submission.transaction()) && !isSealing()) {
+            current.abandon();
             if (current.bigCommit != null) {
                 current.bigCommit.discard();
             }
@@ -132,7 +133,7 @@ current.abandon();
     }
 
     void forEachMap(Consumer<SpillingMap> visitor) {
-aside.forEach(read -> read.job.workspace().forEachMap(visitor));
+        aside.forEach(read -> read.job.workspace().forEachMap(visitor));
         if (current != null) {
             current.job.workspace().forEachMap(visitor);
         }
@@ -140,10 +141,10 @@ aside.forEach(read -> read.job.workspace().forEachMap(visitor));
 
     void stop() {
         queue.clear();
-aside.removeIf(Current::abandon);
-if (current != null) {
-current.abandon();
-}
+        aside.removeIf(Current::abandon);
+        if (current != null) {
+            current.abandon();
+        }
         current = null;
     }
 
@@ -162,9 +163,10 @@ current.abandon();
             } else if (current.bigCommit != null) {
                 current.bigCommit.advance(turn);
             } else if (current.job.advance(turn)) {
-                finish(current); } else if (current.job.detour().isNeeded()) {
-sendAway(current);
-}
+                finish(current);
+            } else if (current.job.detour().isNeeded()) {
+                sendAway(current);
+            }
         }
         storage.noteWritten(turn.spentBytes());
         awake = false;
@@ -175,35 +177,36 @@ sendAway(current);
 
     private boolean hasWork() {
         if (current == null) {
-            return !queue.isEmpty() || aside.stream().anyMatch(read -> !read.away); }
+            return !queue.isEmpty() || aside.stream().anyMatch(read -> !read.away);
+        }
         return current.bigCommit == null ? !current.awaitingLease && !current.away : current.bigCommit.hasWork();
     }
 
     private void sendAway(Current running) {
-running.away = true;
-env.offload(running.job.detour()::compute, () -> {
-running.away = false;
-wake();
-});
-makeWay();
-}
+        running.away = true;
+        env.offload(running.job.detour()::compute, () -> {
+            running.away = false;
+            wake();
+        });
+        makeWay();
+    }
 
-private void makeWay() {
-if (current != null && current.away && current.mayBeSpoiled() && !queue.isEmpty()) {
-current.spoiled = true;
-aside.add(current);
-endJob();
-}
-}
+    private void makeWay() {
+        if (current != null && current.away && current.mayBeSpoiled() && !queue.isEmpty()) {
+            current.spoiled = true;
+            aside.add(current);
+            endJob();
+        }
+    }
 
-private void startNext() {
-current = aside.stream().filter(read -> !read.away).findFirst().orElse(null);
-if (!aside.remove(current)) {
-start(queue.removeFirst());
-}
-}
+    private void startNext() {
+        current = aside.stream().filter(read -> !read.away).findFirst().orElse(null);
+        if (!aside.remove(current)) {
+            start(queue.removeFirst());
+        }
+    }
 
-private void start(Submission submission) {
+    private void start(Submission submission) {
         Submission.Owner transaction = submission.transaction();
         Workspace workspace = submission.run().firstStep() == 0 ? new Workspace(context, true) : kept.take(transaction);
         if (workspace == null) {

@@ -11,6 +11,11 @@ import org.jspecify.annotations.Nullable;
  * @param stillSince the tick since which the holder has made no progress
  */
 record Cohort(long[] views, long version, Publishing.@Nullable Holder holder, long stillSince) {
+    /** Whether they have been published, and their holder has gone. */
+    boolean isDeserted() {
+        return holder == null && version > 0;
+    }
+
     boolean isUnder(FencingToken token) {
         return holder != null && holder.token().equals(token);
     }

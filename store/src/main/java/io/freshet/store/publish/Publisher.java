@@ -31,6 +31,7 @@ public final class Publisher {
     private long digestsWantedAt;
     private Consumer<Map<Long, RowDigest>> digestsWantedBy = _ -> {};
     private boolean wasFull;
+    private boolean wasDeserted;
     private boolean closed;
 
     /**
@@ -38,7 +39,7 @@ public final class Publisher {
      *
      * @param run an id that no other live run has
      * @param ranges how many deliver each step: key ranges, or ranges that speak for several
-     * @param onRoom called when {@link #hasRoom} has turned true again
+     * @param onRoom called when {@link #hasRoom} or {@link #hasDesertedViews} has turned true
      */
     public Publisher(Env env, long run, List<ViewRef> views, int ranges, Runnable onRoom) {
         this.env = env;
@@ -118,6 +119,11 @@ public final class Publisher {
         return shards.stream().mapToLong(ShardPublisher::leapLimit).min().orElse(Long.MAX_VALUE);
     }
 
+    /** Whether some of the views have lost their holder, so that a standby should hurry. */
+    public boolean hasDesertedViews() {
+        return shards.stream().anyMatch(ShardPublisher::hasDesertedViews);
+    }
+
     public PublisherStatus status() {
         List<PublisherStatus> parts = shards.stream()
                 .map(ShardPublisher::status)
@@ -179,7 +185,8 @@ public final class Publisher {
 
     private void watchRoom() {
         boolean full = !hasRoom();
-        if (wasFull && !full) {
+        boolean deserted = hasDesertedViews();
+        if ((wasFull && !full) || (deserted && !wasDeserted)) {
             env.execute(() -> {
                 if (!closed) {
                     onRoom.run();
@@ -187,5 +194,6 @@ public final class Publisher {
             });
         }
         wasFull = full;
+        wasDeserted = deserted;
     }
 }

@@ -111,6 +111,10 @@ final class ShardPublisher implements LeaderLink.Listener<Publishing.Reply> {
         }
     }
 
+    boolean hasDesertedViews() {
+        return standings.cohorts().stream().anyMatch(Cohort::isDeserted);
+    }
+
     boolean isTooBig() {
         return tooBig;
     }
@@ -175,6 +179,7 @@ final class ShardPublisher implements LeaderLink.Listener<Publishing.Reply> {
     private void onReport(Publishing.Report report) {
         standings.update(report, policy.now());
         reported = true;
+        onTrimmed.run();
         if (tenure != null && report.cohorts() != null) {
             LongSet held = new LongOpenHashSet();
             for (Cohort cohort : standings.cohorts()) {

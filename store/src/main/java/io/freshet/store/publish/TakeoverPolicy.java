@@ -87,7 +87,7 @@ final class TakeoverPolicy {
             long ahead = now - Math.max(watchingSince, backlog.aheadSince(cohort.version(), now));
             long patience = (long) PATIENCE << doublings;
             if (holder == null) {
-                if (rank > 0 || ahead > patience) {
+                if (rank > 0 || ahead > patience || (cohort.isDeserted() && canGoOnFrom(cohort))) {
                     rescues.add(new Command.Claim(cohort.views(), null, null));
                 }
             } else if (holder.run() == run) {
@@ -101,6 +101,10 @@ final class TakeoverPolicy {
         }
         // A lease starts from its oldest view, so views that are being served stay where they are until it is current.
         return rescues.isEmpty() ? handovers : rescues;
+    }
+
+    private boolean canGoOnFrom(Cohort cohort) {
+        return !backlog.needsFill(cohort.version()) && !backlog.leapsOver(cohort.version());
     }
 
     /** A run that has leapt over the holder's version can't go on from it. Its claim only gets it rebuilt, so it is a last resort. */

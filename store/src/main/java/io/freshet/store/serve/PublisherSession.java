@@ -2,6 +2,7 @@ package io.freshet.store.serve;
 
 import io.freshet.runtime.net.Link;
 import io.freshet.store.protocol.Command;
+import io.freshet.store.protocol.FencingToken;
 import io.freshet.store.protocol.Publishing;
 import io.freshet.store.protocol.Publishing.Standing;
 import io.freshet.store.protocol.Result;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Proposes one publisher's commands, and keeps it told where its views stand. The publisher bounds what is in flight. */
 final class PublisherSession implements Link.Listener<Publishing.Request> {
@@ -27,6 +29,7 @@ final class PublisherSession implements Link.Listener<Publishing.Request> {
     private long[] watched = {};
     private List<List<StoredView>> cohorts = List.of();
     private List<Standing> reported = List.of();
+    private @Nullable FencingToken held;
     private boolean regrouped;
     private boolean begun;
 
@@ -61,6 +64,9 @@ final class PublisherSession implements Link.Listener<Publishing.Request> {
                 report();
             }
             case Publishing.Submit(long id, Command command) -> {
+                if (command instanceof Command.Leased leased) {
+                    held = leased.token();
+                }
                 if (command instanceof Command.Apply piece && !fits(piece)) {
                     link.send(new Publishing.Answer(id, new Result.NoRoom(maxBytes)));
                 } else {
@@ -70,9 +76,13 @@ final class PublisherSession implements Link.Listener<Publishing.Request> {
         }
     }
 
+    /** The holder has most likely died, and a standby takes a free lease sooner. A long step is left to be sent again. */
     @Override
     public void onClosed() {
         onClosed.accept(this);
+        if (held != null && leadership.shard().leases().isBetweenSteps(held)) {
+            leadership.propose(new Command.Release(held), _ -> {});
+        }
     }
 
     void onRegrouped() {

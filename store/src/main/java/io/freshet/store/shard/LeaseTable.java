@@ -38,6 +38,12 @@ public final class LeaseTable {
         return leases.get(token);
     }
 
+    /** Whether the lease is current, and has no step half staged. */
+    public boolean isBetweenSteps(FencingToken token) {
+        Lease lease = find(token);
+        return lease != null && lease.staging() == null;
+    }
+
     long lastToken() {
         return lastToken;
     }

@@ -1,13 +1,13 @@
 package io.freshet.store.shard;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.freshet.core.Moment;
 import io.freshet.storage.MapOwner;
 import io.freshet.storage.SpillingMap;
 import io.freshet.store.protocol.Command;
 import io.freshet.store.protocol.Result;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -134,7 +134,7 @@ public final class Shard implements MapOwner {
         List<StoredView> arriving =
                 directory.all().stream().filter(directory::isArriving).toList();
         Set<Long> closed = new HashSet<>(declare.closed());
-List<StoredView> closing = directory.all().stream()
+        List<StoredView> closing = directory.all().stream()
                 .filter(view -> closed.contains(view.id()) && !directory.isClosed(view.id()))
                 .toList();
         List<StoredView> gone = directory.declare(declare);

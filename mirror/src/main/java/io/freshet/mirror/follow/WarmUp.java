@@ -1,0 +1,129 @@
+package io.freshet.mirror.follow;
+
+import io.freshet.core.Moment;
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlState;
+import io.freshet.expr.SqlType;
+import io.freshet.mirror.contents.KeyColumns;
+import io.freshet.plan.Catalog;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.config.Role;
+import io.freshet.runtime.net.CallClient;
+import io.freshet.runtime.net.Calls;
+import io.freshet.runtime.net.Outcome;
+import io.freshet.runtime.net.Protocol;
+import io.freshet.store.ViewRef;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+
+/**
+ * Has a new gateway follow the views that the next one does, before that one's clients come. Fetching them all at their
+ * first use would keep every reader waiting for seconds.
+ */
+public final class WarmUp {
+    private static final Protocol<Ask, InUse> PROTOCOL = Protocol.of("mirror.in-use", 1, Ask.class, InUse.class);
+    private static final Duration ASK_TIMEOUT = Duration.ofMillis(500);
+
+    /** A view that is still being filled has nothing to fetch. */
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+    private static final Duration LIMIT = Duration.ofSeconds(20);
+
+    /** Few enough that a view which a client asks for meanwhile is not long behind them. */
+    private static final int AT_A_TIME = 8;
+
+    private record Ask() {}
+
+    private record InUse(List<Followed> views) {}
+
+    /** A view, and the columns that it was first looked up by. */
+    record Followed(ViewRef view, int[] columns, List<SqlType> types) {}
+
+    private final Env env;
+    private final ShardFeeds feeds;
+    private final Runnable onDone;
+    private final Queue<Followed> left = new ArrayDeque<>();
+    private int fetching;
+
+    private WarmUp(Env env, ShardFeeds feeds, Runnable onDone) {
+        this.env = env;
+        this.feeds = feeds;
+        this.onDone = onDone;
+    }
+
+    /** Starts to warm up, and to answer the other gateways when they do. */
+    public static void start(Env env, ShardFeeds feeds, Runnable onDone) {
+        Calls.serve(env.network(), PROTOCOL, (_, reply) -> reply.accept(new InUse(feeds.inUse())));
+        List<String> gateways = env.config().names(Role.GATEWAY);
+        String next = gateways.get((gateways.indexOf(env.self().name()) + 1) % gateways.size());
+        WarmUp warmUp = new WarmUp(env, feeds, onDone);
+        if (next.equals(env.self().name())) {
+            onDone.run();
+            return;
+        }
+        CallClient<Ask, InUse> peer = new CallClient<>(env, next, PROTOCOL);
+        peer.call(new Ask(), ASK_TIMEOUT, outcome -> {
+            peer.close();
+            if (outcome instanceof Outcome.Done<InUse>(InUse answer)) {
+                warmUp.left.addAll(answer.views());
+            }
+            env.schedule(LIMIT, warmUp.left::clear);
+            warmUp.proceed();
+        });
+    }
+
+    private void proceed() {
+        while (fetching < AT_A_TIME && !left.isEmpty()) {
+            Followed next = left.remove();
+            Fetch fetch = new Fetch();
+            fetching++;
+            env.schedule(PATIENCE, fetch::end);
+            feeds.of(next.view()).submit(next.view(), new KeyColumns(next.columns(), next.types()), fetch);
+        }
+        if (fetching == 0) {
+            onDone.run();
+        }
+    }
+
+    private final class Fetch implements Request {
+        private boolean ended;
+
+        void end() {
+            if (!ended) {
+                ended = true;
+                env.execute(() -> {
+                    fetching--;
+                    proceed();
+                });
+            }
+        }
+
+        @Override
+        public boolean attempt(FollowedView view, Moment moment) {
+            end();
+            return true;
+        }
+
+        @Override
+        public boolean leaves(Catalog catalog) {
+            return false;
+        }
+
+        @Override
+        public SqlState whenOutlived() {
+            return SqlState.UNDEFINED_TABLE;
+        }
+
+        @Override
+        public boolean isAbandoned() {
+            return ended;
+        }
+
+        @Override
+        public void fail(SqlError error) {
+            end();
+        }
+    }
+}
