@@ -1,5 +1,6 @@
 package io.freshet.cli.cluster;
 
+import java.io.File;
 import io.freshet.core.Heap;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.ClusterSetting;
@@ -22,6 +23,7 @@ final class JvmOptions {
     /** With more nodes than this, the controller has enough to do to repay the optimising compiler. */
     private static final int QUIET_CONTROLLER_NODES = 100;
 
+    private static final String ZGC = "-XX:+UseZGC";
     private static final List<String> SERIAL_COLLECTOR = List.of("-XX:+UseSerialGC", "-Xms48m", "-Xmn24m");
     private static final List<String> FIRST_COMPILER = List.of("-XX:TieredStopAtLevel=1", "-XX:CICompilerCount=1");
 
@@ -50,9 +52,7 @@ final class JvmOptions {
         if (crowded) {
             options.add("-XX:ActiveProcessorCount=1");
         }
-        if (crowded || !whole.hasSpareCores()) {
-            options.addAll(sharedClasses());
-        }
+        options.addAll(sharedClasses(options.contains(ZGC)));
         for (ClusterSetting<String> setting : List.of(
                 ClusterSetting.JAVA_OPTIONS,
                 ClusterSetting.javaOptionsOf(node.role().label()),
@@ -78,10 +78,10 @@ final class JvmOptions {
                         > machine.cores();
     }
 
-    /** The launcher's archive, if it made one. Moving it in memory would give each node a private copy. */
-    private static List<String> sharedClasses() {
-        String archive = System.getProperty("freshet.classes");
-        return archive == null
+    /** The launcher's archive, once it has made it. Moving it in memory would give each node a private copy. */
+    private static List<String> sharedClasses(boolean forZgc) {
+        String archive = System.getProperty("freshet.classes", "") + (forZgc ? ".zgc" : "");
+        return new File(archive).length() == 0
                 ? List.of()
                 : List.of(
                         "-XX:SharedArchiveFile=" + archive,
@@ -99,7 +99,7 @@ final class JvmOptions {
                 && heapMb >= MIN_HEAP_FOR_ZGC_MB
                 && (role == Role.GATEWAY || role == Role.STORE || role == Role.SOURCE)) {
             return List.of(
-                    "-XX:+UseZGC",
+                    ZGC,
                     "-Xms256m",
                     "-XX:ConcGCThreads=2",
                     "-XX:ZCollectionIntervalMinor=2",

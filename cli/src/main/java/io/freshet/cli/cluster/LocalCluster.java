@@ -1,5 +1,6 @@
 package io.freshet.cli.cluster;
 
+import io.freshet.bench.drive.Parallel;
 import static io.freshet.cli.CommandException.require;
 
 import io.freshet.cli.CommandException;
@@ -27,6 +28,8 @@ public final class LocalCluster {
     private static final Duration START_LIMIT = Duration.ofMinutes(10);
     /** How long a node that was killed an instant ago may take to let go of its pid and ports. */
     private static final Duration DYING_LIMIT = Duration.ofSeconds(3);
+
+    private static final int MOST_STARTED_AT_ONCE = 64;
 
     private final ClusterFolder folder;
     private final ClusterConfig config;
@@ -167,8 +170,10 @@ public final class LocalCluster {
         }
 
         Map<String, Process> started = new LinkedHashMap<>();
-        for (NodeSpec node : nodes) {
-            started.put(node.name(), processes.spawnKept(node, config, extraJvmOptions));
+        // One after another, the last would wait for seconds behind the JVMs of the first.
+        List<Process> keepers = Parallel.map(nodes, Math.clamp(nodes.size(), 1, MOST_STARTED_AT_ONCE), (_, node) -> processes.spawnKept(node, config, extraJvmOptions));
+        for (int i = 0; i < nodes.size(); i++) {
+            started.put(nodes.get(i).name(), keepers.get(i));
         }
         started.forEach(processes::awaitSpawned);
         return started;
