@@ -89,6 +89,11 @@ public final class MapImage implements RowMapView {
         return new MapPiece.OnDisk(index, size, byteSize, spilled == null ? null : spilled.ceiling());
     }
 
+    /** Whether the {@linkplain #newest newest layer} has every entry, and nothing else. */
+    boolean isOneLayer() {
+        return layers.size() == 1 && spilled == null && floor == 0;
+    }
+
     /** The newest layer's rows. */
     RowMapView newest() {
         return layers.getFirst().rows();

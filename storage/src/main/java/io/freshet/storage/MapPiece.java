@@ -27,10 +27,15 @@ public sealed interface MapPiece {
     @Tag(4)
     record Expected(long entries, long bytes) implements MapPiece {}
 
+    /** The next {@link io.freshet.core.storage.PackedPages} of a map that is all in memory. */
+    @Tag(5)
+    record Pages(byte[] packed) implements MapPiece {}
+
     default int packedBytes() {
         return switch (this) {
             case Entries(byte[] packed) -> packed.length;
             case Changes(byte[] packed) -> packed.length;
+            case Pages(byte[] packed) -> packed.length;
             case OnDisk _, Expected _ -> 0;
         };
     }

@@ -3,6 +3,7 @@ package io.freshet.storage;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowReader;
 import io.freshet.core.storage.DiskMap;
+import io.freshet.core.storage.PackedPages;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.Slice;
 import java.util.ArrayDeque;
@@ -19,6 +20,7 @@ public final class MapPieces {
 
     private final MapImage image;
     private final boolean onlyChanges;
+    private final boolean packsPages;
     private final Deque<MapPiece> ready = new ArrayDeque<>(1);
     private @Nullable RowBuilder packed;
     private long place;
@@ -26,8 +28,9 @@ public final class MapPieces {
     private MapPieces(MapImage image, boolean onlyChanges) {
         this.image = image;
         this.onlyChanges = onlyChanges;
+        this.packsPages = image.size() > 0 && image.isOneLayer() && PackedPages.suit(image.newest());
         RowMapView rows = onlyChanges ? image.newest() : image;
-        if (rows.byteSize() > PIECE_BYTES) {
+        if (rows.byteSize() > PIECE_BYTES && !packsPages) {
             ready.add(new MapPiece.Expected(rows.size(), rows.byteSize() + rows.size() * LENGTH_BYTES));
         }
     }
@@ -51,7 +54,11 @@ public final class MapPieces {
     /** The next piece, or null from the end onward. */
     public @Nullable MapPiece next() {
         while (ready.isEmpty() && place < RowMapView.END) {
-            if (onlyChanges) {
+            if (packsPages) {
+                PackedPages.Stretch pages = PackedPages.pack(image.newest(), place, PIECE_BYTES);
+                ready.add(new MapPiece.Pages(pages.packed()));
+                place = pages.end();
+            } else if (onlyChanges) {
                 place = image.scanChanges(place, this::add);
             } else {
                 long from = place;

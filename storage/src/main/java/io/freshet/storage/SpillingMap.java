@@ -2,6 +2,7 @@ package io.freshet.storage;
 
 import io.freshet.core.Check;
 import io.freshet.core.storage.DiskMap;
+import io.freshet.core.storage.PackedPages;
 import io.freshet.core.storage.RowMap;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.Slice;
@@ -174,6 +175,13 @@ public final class SpillingMap implements RowMap, Spillable {
                                 byteSize,
                                 Objects.requireNonNullElse(ceiling, Long.MAX_VALUE)));
             case MapPiece.Expected(long entries, long bytes) -> rows = RowMap.inMemory(entries, bytes);
+            case MapPiece.Pages(byte[] packed) -> {
+                if (lower == null) {
+                    PackedPages.unpack(packed, rows);
+                } else {
+                    PackedPages.forEach(packed, (key, value) -> replace(key, null, value));
+                }
+            }
             case MapPiece.Changes(byte[] packed) -> MapPieces.unpack(packed, this::overwrite);
         }
     }

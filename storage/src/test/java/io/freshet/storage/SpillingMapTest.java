@@ -106,6 +106,32 @@ class SpillingMapTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {20, 30_000})
+    void aMapInMemoryIsLoadedFromItsPagesThoughTheCopySpillsMidway(int longestValue) {
+        start(10);
+        Random random = new Random(10);
+        Copy original = new Copy(new SpillingMap(), new HashMap<>());
+        for (int key = 0; key < 1_000_000 / longestValue; key++) {
+            String value = "v".repeat(random.nextInt(longestValue));
+            original.map.put(slice("k" + key), slice(value));
+            original.model.put("k" + key, value);
+        }
+        Copy inMemory =
+                new Copy(loaded(MapPieces.whole(original.map.image()), List.of()), new HashMap<>(original.model));
+        change(inMemory, random);
+        assertHolds(inMemory.map, inMemory.model);
+
+        SpillingMap spilling = copies.getFirst().map;
+        MapPieces pieces = MapPieces.whole(original.map.image());
+        for (MapPiece piece = pieces.next(); piece != null; piece = pieces.next()) {
+            spilling.load(piece, List.of());
+            sim.runFor(Duration.ofSeconds(1));
+        }
+        assertThat(spilling.onDisk()).isNotNull();
+        assertHolds(spilling, original.model);
+    }
+
     @Test
     void writersWaitWhileTheDiskIsBehind() {
         start(8);

@@ -1,11 +1,11 @@
 package io.freshet.cli.cluster;
 
-import java.io.File;
 import io.freshet.core.Heap;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
+import java.io.File;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.freshet.cli.cluster;
 
-import io.freshet.bench.drive.Parallel;
 import static io.freshet.cli.CommandException.require;
 
+import io.freshet.bench.drive.Parallel;
 import io.freshet.cli.CommandException;
 import io.freshet.cli.node.NodeMain;
 import io.freshet.cli.status.Readiness;
@@ -171,7 +171,10 @@ public final class LocalCluster {
 
         Map<String, Process> started = new LinkedHashMap<>();
         // One after another, the last would wait for seconds behind the JVMs of the first.
-        List<Process> keepers = Parallel.map(nodes, Math.clamp(nodes.size(), 1, MOST_STARTED_AT_ONCE), (_, node) -> processes.spawnKept(node, config, extraJvmOptions));
+        List<Process> keepers = Parallel.map(
+                nodes,
+                Math.clamp(nodes.size(), 1, MOST_STARTED_AT_ONCE),
+                (_, node) -> processes.spawnKept(node, config, extraJvmOptions));
         for (int i = 0; i < nodes.size(); i++) {
             started.put(nodes.get(i).name(), keepers.get(i));
         }

@@ -33,29 +33,16 @@ record Recovery(
             Restore restore = machine.restore();
             restore.open(checkpoints.takeMaps());
             Runnable unwatch = storage.watch(restore);
-            restore(checkpoint, restore, 0, () -> {
+            checkpoints.readAll(storage, restore::accept, sound -> {
+                if (!sound) {
+                    throw new DiskException(
+                            "the disk spoiled a checkpoint that was sound a moment ago; replace it", null);
+                }
                 unwatch.run();
                 restore.finish();
                 rewind(checkpoint.position(), done);
             });
         }
-    }
-
-    private void restore(Manifest checkpoint, Restore restore, long firstPiece, Runnable done) {
-        if (firstPiece == checkpoint.pieces()) {
-            done.run();
-            return;
-        }
-        checkpoints.read(checkpoint, firstPiece, pieces -> {
-            if (pieces == null) {
-                throw new DiskException("the disk spoiled a checkpoint that was sound a moment ago; replace it", null);
-            }
-            for (byte[] piece : pieces) {
-                restore.accept(piece);
-                storage.noteWritten(piece.length);
-            }
-            storage.whenRoom(() -> restore(checkpoint, restore, firstPiece + pieces.size(), done));
-        });
     }
 
     private void rewind(LogPosition position, Runnable done) {
@@ -68,20 +55,24 @@ record Recovery(
         ledger.rewind(position, () -> replay(done));
     }
 
+    /** Each page is read while the one before it is applied. */
     private void replay(Runnable done) {
-        ledger.read(ledger.last().index(), PAGE_BYTES, page -> {
-            if (page == null) {
-                LOG.warn(
-                        "The log is damaged after entry {}. The rest will be fetched from another member. Check the disk.",
-                        ledger.last().index());
-                ledger.dropUnreadable();
-                done.run();
-            } else if (page.isEmpty()) {
-                done.run();
-            } else {
-                page.forEach(ledger::reload);
-                applier.whenIdle(() -> replay(done));
-            }
-        });
+        ledger.read(
+                ledger.last().index(),
+                PAGE_BYTES,
+                page -> applier.whenIdle(() -> {
+                    if (page == null) {
+                        LOG.warn(
+                                "The log is damaged after entry {}. The rest will be fetched from another member. Check the disk.",
+                                ledger.last().index());
+                        ledger.dropUnreadable();
+                        done.run();
+                    } else if (page.isEmpty()) {
+                        done.run();
+                    } else {
+                        page.forEach(ledger::reload);
+                        replay(done);
+                    }
+                }));
     }
 }

@@ -1,5 +1,6 @@
 package io.freshet.consensus.storage;
 
+import io.freshet.core.Check;
 import io.freshet.core.codec.Codec;
 import io.freshet.core.codec.Tag;
 import io.freshet.core.storage.DiskMap;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class CheckpointLog {
     private static final int PAGE_BYTES = 1 << 20;
     private static final int BYTES_PER_SYNC = 2 << 20;
-    private static final long SHORT_LOG_BYTES = 160 << 20;
+    private static final long SHORT_LOG_BYTES = 96 << 20;
     private static final int BYTES_PER_LOG_BYTE = 8;
     private static final Duration REST = Duration.ofMillis(50);
     private static final Codec<Part> PARTS = Codec.of(Part.class);
@@ -105,7 +106,7 @@ public final class CheckpointLog {
     }
 
     /**
-     * How much log makes the next checkpoint due. Replaying takes about twice as long for each byte as loading, so the log
+     * How much log makes the next checkpoint due. Replaying takes several times as long for each byte as loading, so the log
      * may be as long as a small checkpoint, but only a part of a big one.
      */
     public long logBytesDue(long least) {
@@ -121,6 +122,37 @@ public final class CheckpointLog {
         }
         long afterKey = latestKey - checkpoint.pieces() + firstPiece - 1;
         log.read(afterKey, PAGE_BYTES, page -> done.accept(piecesOf(page)));
+    }
+
+    /**
+     * Gives every piece of the latest checkpoint in turn, as fast as the storage has room, while the next are being read.
+     *
+     * @param done hears whether they were all sound
+     */
+    public void readAll(Storage storage, Consumer<byte[]> reader, Consumer<Boolean> done) {
+        readFrom(0, storage, reader, done);
+    }
+
+    private void readFrom(long first, Storage storage, Consumer<byte[]> reader, Consumer<Boolean> done) {
+        Manifest checkpoint = Check.notNull(latest, "the latest checkpoint");
+        if (first == checkpoint.pieces()) {
+            env.execute(() -> done.accept(true));
+            return;
+        }
+        read(
+                checkpoint,
+                first,
+                pieces -> storage.whenRoom(() -> {
+                    if (pieces == null) {
+                        done.accept(false);
+                        return;
+                    }
+                    env.execute(() -> pieces.forEach(piece -> {
+                        reader.accept(piece);
+                        storage.noteWritten(piece.length);
+                    }));
+                    readFrom(first + pieces.size(), storage, reader, done);
+                }));
     }
 
     /** Reads part of a file. The result is null if the checkpoint is damaged or has been replaced. */

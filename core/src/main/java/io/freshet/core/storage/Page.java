@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +69,55 @@ final class Page {
         }
         hasFork = true;
         return fork;
+    }
+
+    /** Reads what {@link #pack} wrote. */
+    static Page unpack(int depth, long epoch, ByteBuffer in) {
+        int[] places = new int[in.getInt()];
+        int bytes = in.getInt();
+        in.asIntBuffer().get(places);
+        Page page = new Page(depth, epoch, new long[slotsFor(places.length)], new byte[bytes + bytes / 8]);
+        in.position(in.position() + places.length * Integer.BYTES).get(page.records, 0, bytes);
+        for (int place : places) {
+            page.occupy(slotOf(Integer.toUnsignedLong(place), page.end));
+            page.end += page.recordLength(page.end);
+        }
+        page.count = places.length;
+        page.liveBytes = bytes;
+        return page;
+    }
+
+    /** Writes its count, its size and then {@link #packedBytes} more. */
+    void pack(ByteBuffer out) {
+        int at = out.putInt(count).putInt(liveBytes).position() + count * Integer.BYTES;
+        for (long slot : slots) {
+            if (slot != FREE) {
+                int length = recordLength(offsetOf(slot));
+                out.putInt((int) placeOf(slot));
+                System.arraycopy(records, offsetOf(slot), out.array(), at, length);
+                at += length;
+            }
+        }
+        out.position(at);
+    }
+
+    int packedBytes() {
+        return count * Integer.BYTES + liveBytes;
+    }
+
+    int count() {
+        return count;
+    }
+
+    /** The length of its keys and values together. */
+    long contentBytes() {
+        long bytes = 0;
+        for (long slot : slots) {
+            if (slot != FREE) {
+                bytes += lengthAt(offsetOf(slot)) + lengthAt(afterLength(offsetOf(slot)));
+            }
+        }
+        return bytes;
     }
 
     /** Sizes a page that has never held an entry. */

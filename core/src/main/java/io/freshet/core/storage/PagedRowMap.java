@@ -1,5 +1,6 @@
 package io.freshet.core.storage;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
@@ -114,17 +115,30 @@ final class PagedRowMap extends PagedView implements RowMap {
         return pageEnd(place);
     }
 
+    /** Takes a packed page for a stretch of places that has no entry, and after which none has. */
+    void adopt(int depth, long place, ByteBuffer packed) {
+        Page page = Page.unpack(depth, epoch, packed);
+        deepenTo(depth);
+        install(page, place);
+        size += page.count();
+        byteSize += page.contentBytes();
+    }
+
+    private void deepenTo(int depth) {
+        while (directory.length < 1 << depth) {
+            Page[] shallow = directory;
+            directory = new Page[shallow.length * 2];
+            Arrays.setAll(directory, index -> shallow[index / 2]);
+        }
+    }
+
     private Page ownPage(long place) {
         Page page = pageAt(place);
         return page.epoch == epoch ? page : install(page.fork(epoch), place);
     }
 
     private void split(Page page, long place) {
-        if (directory.length == 1 << page.depth) {
-            Page[] shallow = directory;
-            directory = new Page[shallow.length * 2];
-            Arrays.setAll(directory, index -> shallow[index / 2]);
-        }
+        deepenTo(page.depth + 1);
         long bit = END >>> (page.depth + 1);
         install(page.half(0, epoch), place & ~bit);
         install(page.half(1, epoch), place | bit);

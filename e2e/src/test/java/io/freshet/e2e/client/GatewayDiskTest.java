@@ -24,11 +24,13 @@ class GatewayDiskTest {
     /** A blank line after part of an event would give the client that event's id, and it would resume without the rest. */
     @Test
     void anEventThatTheDiskSpoilsMidwayIsNeverEndedAndTheGatewayStartsAgain() throws Exception {
-        try (TestCluster cluster = TestCluster.start(List.of("a"), "--set=memory_mb=4000", "--set=storage.memory_bytes=8MB");
+        try (TestCluster cluster =
+                        TestCluster.start(List.of("a"), "--set=memory_mb=4000", "--set=storage.memory_bytes=8MB");
                 Client client = new Client(cluster.connect(2))) {
             client.run("CREATE TABLE a.big (id integer PRIMARY KEY, note text)");
             for (int first = 0; first < ROWS; first += BATCH) {
-                client.run("INSERT INTO a.big SELECT n, md5(n::text) || md5((-n)::text) FROM generate_series(%d, %d) n".formatted(first, first + BATCH - 1));
+                client.run("INSERT INTO a.big SELECT n, md5(n::text) || md5((-n)::text) FROM generate_series(%d, %d) n"
+                        .formatted(first, first + BATCH - 1));
             }
             client.run("CREATE MATERIALIZED VIEW big AS TABLE a.big");
             assertThat(client.value("SELECT count(*) FROM big")).isEqualTo("" + ROWS);
@@ -38,16 +40,22 @@ class GatewayDiskTest {
             assertThat(lines).isNotEmpty().doesNotContain("");
 
             Path log = cluster.dir().resolve("logs/gateway-2.log");
-            TestCluster.await("the gateway's restart", () -> textOf(log).contains("starts again") && cluster.status("gateway-2").get("ready").asBoolean());
+            TestCluster.await(
+                    "the gateway's restart",
+                    () -> textOf(log).contains("starts again")
+                            && cluster.status("gateway-2").get("ready").asBoolean());
             assertThat(textOf(log)).contains("cannot read");
-            assertThat(firstEvent(cluster)).endsWith("").anySatisfy(line -> assertThat(line.split("diff")).hasSize(ROWS + 1));
+            assertThat(firstEvent(cluster))
+                    .endsWith("")
+                    .anySatisfy(line -> assertThat(line.split("diff")).hasSize(ROWS + 1));
         }
     }
 
     /** Damages the later rows of each file, so that the first are sent before it shows. */
     private static void spoilTables(Path node) throws IOException {
         try (Stream<Path> files = Files.walk(node)) {
-            for (Path table : files.filter(file -> file.toString().endsWith(".sst")).toList()) {
+            for (Path table :
+                    files.filter(file -> file.toString().endsWith(".sst")).toList()) {
                 try (RandomAccessFile file = new RandomAccessFile(table.toFile(), "rw")) {
                     file.seek(file.length() * 3 / 4);
                     file.writeLong(-1);
@@ -60,7 +68,9 @@ class GatewayDiskTest {
     private static List<String> firstEvent(TestCluster cluster) throws IOException, InterruptedException {
         List<String> lines = new ArrayList<>();
         try (HttpClient http = HttpClient.newHttpClient();
-                Stream<String> body = http.send(HttpTest.request(cluster, "/views/big/changes").build(), BodyHandlers.ofLines()).body()) {
+                Stream<String> body = http.send(
+                                HttpTest.request(cluster, "/views/big/changes").build(), BodyHandlers.ofLines())
+                        .body()) {
             var _ = body.dropWhile(line -> !line.startsWith("id:")).anyMatch(line -> lines.add(line) && line.isEmpty());
             return lines;
         } catch (UncheckedIOException broken) {

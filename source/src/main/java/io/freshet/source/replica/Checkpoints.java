@@ -2,6 +2,7 @@ package io.freshet.source.replica;
 
 import io.freshet.consensus.storage.CheckpointLog;
 import io.freshet.consensus.storage.LogPosition;
+import io.freshet.core.Check;
 import io.freshet.core.codec.Codec;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterSetting;
@@ -52,11 +53,10 @@ final class Checkpoints {
     /** Gives the latest checkpoint's database and the log's marks up to it, or an empty database if there is none. */
     void load(BiConsumer<Database, List<ReplicaLog.Mark>> done) {
         files.load(() -> {
-            CheckpointLog.Manifest latest = files.latest();
-            if (latest == null) {
+            if (files.latest() == null) {
                 startEmpty(done);
             } else {
-                new Reader(latest, done).readFrom(0);
+                new Reader().read(done);
             }
         });
     }
@@ -98,38 +98,31 @@ final class Checkpoints {
     }
 
     private final class Reader {
-        private final CheckpointLog.Manifest checkpoint;
-        private final BiConsumer<Database, List<ReplicaLog.Mark>> done;
         private final DatabaseLoader loader = new DatabaseLoader(Database.Use.REPLICA);
-        private List<ReplicaLog.Mark> marks = List.of();
+        private @Nullable Preface preface;
 
-        Reader(CheckpointLog.Manifest checkpoint, BiConsumer<Database, List<ReplicaLog.Mark>> done) {
-            this.checkpoint = checkpoint;
+        void read(BiConsumer<Database, List<ReplicaLog.Mark>> done) {
             Runnable unwatch = storage.watch(loader);
-            this.done = done.andThen((_, _) -> unwatch.run());
             loader.open(files.takeMaps());
-        }
-
-        void readFrom(long first) {
-            if (first == checkpoint.pieces()) {
-                Database database = loader.finish();
-                savedSequence = database.point().sequence();
-                done.accept(database, marks);
-                return;
-            }
-            files.read(checkpoint, first, pieces -> {
-                if (pieces == null) {
+            files.readAll(storage, this::accept, sound -> {
+                if (sound) {
+                    Database database = loader.finish();
+                    savedSequence = database.point().sequence();
+                    done.accept(database, Check.notNull(preface, "the preface").marks());
+                } else {
                     LOG.warn("The checkpoint is damaged, so its contents will be fetched again. Check the disk.");
                     startEmpty(done);
-                    return;
                 }
-                if (first == 0) {
-                    marks = PREFACES.decode(pieces.getFirst()).marks();
-                }
-                pieces.stream().skip(first == 0 ? 1 : 0).forEach(loader::accept);
-                pieces.forEach(piece -> storage.noteWritten(piece.length));
-                storage.whenRoom(() -> readFrom(first + pieces.size()));
+                unwatch.run();
             });
+        }
+
+        private void accept(byte[] piece) {
+            if (preface == null) {
+                preface = PREFACES.decode(piece);
+            } else {
+                loader.accept(piece);
+            }
         }
     }
 
