@@ -100,7 +100,10 @@ class PostgresSequencesTest {
                 during(outage, source, setup, () -> each(sequences, RandomSequence::change));
                 each(sequences, RandomSequence::compare);
             }
-            each(sequences, RandomSequence::close);
+            // Any other DDL in the source would have Freshet skip the same frontiers.
+during(Outage.REPLAY_PAUSED, source, setup, () -> each(sequences, RandomSequence::visit));
+each(sequences, RandomSequence::compare);
+each(sequences, RandomSequence::close);
             tally.merge("(sequences passed)", sequences.size(), Integer::sum);
         }
         servers.primary().execute("postgres", "DROP DATABASE round" + round + " WITH (FORCE)");
