@@ -19,15 +19,21 @@ import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.source.SourceProbe;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One voter of the controller. It keeps the replicated state, and runs a {@link Leadership} while it leads. */
 public final class ControllerNode implements Node {
+    private static final Duration REHEARSAL_PERIOD = Duration.ofSeconds(1);
+
     private final Env env;
     private final ControllerState state;
     private final FollowedProbes followed;
     private final VoterClocks clocks;
     private final ReplicatedGroup<Effect> group;
+    private final Set<Long> rehearsed = new HashSet<>();
     private @Nullable Leadership leadership;
 
     private ControllerNode(Env env, FollowedProbes followed) {
@@ -42,11 +48,15 @@ public final class ControllerNode implements Node {
         group.serve(Watch.PROTOCOL, link -> leader().watchers().accept(link));
         group.serve(Schedule.PROTOCOL, link -> leader().schedules().accept(link));
         group.serve(Work.PROTOCOL, link -> leader().dispatcher().accept(link));
+        env.every(REHEARSAL_PERIOD, this::rehearse);
     }
 
     /** Connects to the primaries of the sources that are not built in. */
     public interface FollowedProbes {
         SourceProbe connect(Env env, SourceDef source);
+
+        /** Every voter calls this once for each source, so that its first connection as the leader is quick. */
+        default void rehearse(Env env, SourceDef source) {}
     }
 
     /** A voter of a cluster whose sources are all built in. */
@@ -63,6 +73,14 @@ public final class ControllerNode implements Node {
     @Override
     public NodeStatus status() {
         return group.status(state.moments().lastSeq());
+    }
+
+    private void rehearse() {
+        for (SourceDef source : state.catalog().followed()) {
+            if (rehearsed.add(source.id())) {
+                followed.rehearse(env, source);
+            }
+        }
     }
 
     private Leadership leader() {

@@ -41,6 +41,9 @@ final class ModelLine implements Line {
     }
 
     @Override
+    public void arm(boolean armed) {}
+
+    @Override
     public void readFirst(boolean hold, Consumer<First> callback) {
         ask(
                 () -> {

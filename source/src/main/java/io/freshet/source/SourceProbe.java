@@ -59,6 +59,9 @@ public interface SourceProbe {
         return false;
     }
 
+    /** Says that such a hold will be asked for in a few milliseconds. */
+    default void expectHold() {}
+
     /** Disconnects for good. No callback runs after this. */
     void close();
 

@@ -3,7 +3,7 @@ package io.freshet.cli.node;
 import io.freshet.controller.ControllerNode;
 import io.freshet.gateway.GatewayNode;
 import io.freshet.postgres.CaptureNode;
-import io.freshet.postgres.probe.PostgresProbe;
+import io.freshet.postgres.probe.PostgresProbes;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.config.ClusterConfig;
@@ -59,7 +59,7 @@ public final class NodeMain {
 
     static Node start(Env env) {
         return switch (env.self().role()) {
-            case CONTROLLER -> ControllerNode.start(env, PostgresProbe::connect);
+            case CONTROLLER -> ControllerNode.start(env, new PostgresProbes());
             case STORE -> StoreNode.start(env);
             case WORKER -> WorkerNode.start(env);
             case SOURCE -> SourceVoterNode.start(env);

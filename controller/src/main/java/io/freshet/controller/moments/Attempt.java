@@ -36,12 +36,8 @@ final class Attempt {
         /** The attempt held nothing, and has probably failed. True gives it up for another, and nothing more is called. */
         boolean tryAgain();
 
-        /**
-         * The attempt no longer holds any source, and has waited for round two as long as is worth it.
-         *
-         * @param blockedWriters whether it held a source whose commits do no work while they wait
-         */
-        void onSettled(boolean blockedWriters);
+        /** The attempt no longer holds any source, and has waited for round two as long as is worth it. */
+        void onSettled();
     }
 
     /** A source may answer round two this late and still be logged. */
@@ -62,7 +58,6 @@ final class Attempt {
     private @Nullable Timer deadline;
     private int reported = -1;
     private boolean settled;
-    private boolean blockedWriters;
 
     /** @param resting whether sources whose commits a hold would stop are only to be read */
     Attempt(Env env, List<Wave> waves, Duration confirmPatience, boolean resting, Listener listener) {
@@ -130,10 +125,7 @@ final class Attempt {
             case Verdict.Stood _ -> confirmed.put(source.name(), positions.get(source));
             case Verdict.Moved _ -> {}
             case Verdict.MovedTo(long position) -> report(Map.of(source.name(), position));
-            case Verdict.Deferred later -> {
-                deferred.put(source, later);
-                blockedWriters |= later.held();
-            }
+            case Verdict.Deferred later -> deferred.put(source, later);
         }
         if (reported >= 0 || (unanswered.isEmpty() && deferred.isEmpty())) {
             report();
@@ -156,7 +148,7 @@ final class Attempt {
     /** Reading twice succeeds by luck, so it is worth repeating as long as that delays nobody's commits. */
     private boolean isCheapAndDoubtful() {
         return parts.size() > 1
-                && !resting
+                && resting
                 && deferred.size() == parts.size()
                 && deferred.values().stream().noneMatch(Verdict.Deferred::held)
                 && deferred.values().stream().anyMatch(Verdict.Deferred::doubtful);
@@ -181,7 +173,7 @@ final class Attempt {
     private void settle() {
         if (!settled) {
             settled = true;
-            listener.onSettled(blockedWriters);
+            listener.onSettled();
         }
     }
 

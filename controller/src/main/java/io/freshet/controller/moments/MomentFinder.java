@@ -40,14 +40,11 @@ public final class MomentFinder {
     private static final long STALLED_MICROS = 700_000;
     /** How often an attempt that delays no commit may be made, until one looks like succeeding. */
     private static final int TRIES = 12;
+    /** Luck has just failed, and the views over one source wait for the last try. */
+    private static final int TRIES_AFTER_A_HOLD = 3;
 
-    /**
-     * A hold on PostgreSQL stops its commits, so the next waits this many times as long as the last took. That is the
-     * share of its time that a primary loses. Attempts go on meanwhile without it, for the views over one source.
-     */
-    private static final int REST_FOR_A_HOLD = 40;
-
-    private static final long LONGEST_REST_MICROS = 400_000;
+    /** No commit is stopped while attempts without a hold find a moment of all the sources this often. */
+    private static final long HOLD_AFTER_MICROS = 100_000;
 
     private static final Duration CONFIRM_PATIENCE = Duration.ofMillis(30);
     /** In a patient attempt, how long the prompt sources may take. */
@@ -69,7 +66,7 @@ public final class MomentFinder {
     /** The kinds of attempt that are under way: a pace, or a silent source. There is one of each at a time. */
     private final Set<Object> running = new HashSet<>();
 
-    private final Map<Object, Long> restUntilMicros = new HashMap<>();
+    private final HoldTurns holds;
     private final List<Request> requests = new ArrayList<>();
     private final Map<String, Long> loggedAt = new HashMap<>();
     private final Pacing pacing;
@@ -94,6 +91,7 @@ public final class MomentFinder {
         this.tickMicros = tickMicros;
         this.proposer = proposer;
         this.timeMicros = log.timeMicros();
+        this.holds = new HoldTurns(env, this::attempt);
         this.delays = Stage.MOMENT.recorder(env);
         probes.forEach(this::add);
         loggedAt.put(Frontier.TIME, tickMicros.getAsLong());
@@ -219,41 +217,77 @@ public final class MomentFinder {
         if (closed) {
             return;
         }
+        requestHold();
         List<Source> prompt = at(Pace.PROMPT);
         List<Source> near = at(Pace.NEAR);
         List<Source> slow = at(Pace.SLOW);
         lastAttemptMicros = tickMicros.getAsLong();
         if (!prompt.isEmpty() || (near.isEmpty() && slow.isEmpty())) {
-            start(Pace.PROMPT, List.of(new Wave(prompt, Source.PROMPT)), CONFIRM_PATIENCE);
+            start(
+                    Pace.PROMPT,
+                    List.of(new Wave(prompt, Source.PROMPT)),
+                    CONFIRM_PATIENCE,
+                    near.isEmpty() && slow.isEmpty());
         }
         if (!near.isEmpty()) {
-            start(Pace.NEAR, List.of(new Wave(near, Source.NEAR), new Wave(prompt, LENIENT)), Source.NEAR);
+            start(
+                    Pace.NEAR,
+                    List.of(new Wave(near, Source.NEAR), new Wave(prompt, LENIENT)),
+                    Source.NEAR,
+                    slow.isEmpty());
         }
         if (!slow.isEmpty()) {
             List<Wave> waves = Stream.of(
                             new Wave(slow, Source.SLOW), new Wave(near, Source.NEAR), new Wave(prompt, LENIENT))
                     .filter(wave -> !wave.sources().isEmpty())
                     .toList();
-            start(Pace.SLOW, waves, Source.SLOW);
+            start(Pace.SLOW, waves, Source.SLOW, true);
         }
         for (Source source : at(Pace.SILENT)) {
             if (source.probe().isResponsive()) {
-                start(source, List.of(new Wave(List.of(source), Source.SLOW)), Source.SLOW);
+                start(source, List.of(new Wave(List.of(source), Source.SLOW)), Source.SLOW, false);
             }
         }
     }
 
-    private List<Source> at(Pace pace) {
-        return sources.stream().filter(source -> source.pace() == pace).toList();
-    }
-
-    private void start(Object kind, List<Wave> waves, Duration confirmPatience) {
-        if (running.add(kind)) {
-            start(kind, waves, confirmPatience, TRIES);
+    private void requestHold() {
+        List<Source> heard =
+                sources.stream().filter(source -> source.pace() != Pace.SILENT).toList();
+        List<Source> stoppable = heard.stream()
+                .filter(source -> source.probe().holdStopsCommits())
+                .toList();
+        if (!stoppable.isEmpty() && heard.size() > 1) {
+            Moment latest = log.latest(heard.stream().map(Source::name).toList());
+            if (latest == null || tickMicros.getAsLong() - latest.tickMicros() >= HOLD_AFTER_MICROS) {
+                holds.request(stoppable);
+            }
         }
     }
 
-    private void start(Object kind, List<Wave> waves, Duration confirmPatience, int tries) {
+    /** A hold that stops commits first waits for those in progress, so such a source is not prompt in its turn. */
+    private List<Source> at(Pace pace) {
+        return sources.stream()
+                .filter(source -> pace
+                        == (source.pace() == Pace.PROMPT
+                                        && holds.isDue()
+                                        && source.probe().holdStopsCommits()
+                                ? Pace.NEAR
+                                : source.pace()))
+                .toList();
+    }
+
+    private void start(Object kind, List<Wave> waves, Duration confirmPatience, boolean widest) {
+        if (running.add(kind)) {
+            start(
+                    kind,
+                    waves,
+                    confirmPatience,
+                    holds.wasRecent() ? TRIES_AFTER_A_HOLD : TRIES,
+                    widest && holds.isDue());
+        }
+    }
+
+    private void start(Object kind, List<Wave> waves, Duration confirmPatience, int tries, boolean stopsCommits) {
         long startedAt = tickMicros.getAsLong();
         Attempt.Listener listener = new Attempt.Listener() {
             private OptionalLong time = OptionalLong.empty();
@@ -273,23 +307,23 @@ public final class MomentFinder {
 
             @Override
             public boolean tryAgain() {
-                if (tries > 1) {
-                    env.execute(() -> start(kind, waves, confirmPatience, tries - 1));
+                // Its second reading would end a hold that had begun meanwhile.
+                boolean again = tries > 1 && !holds.isComing();
+                if (again) {
+                    env.execute(() -> start(kind, waves, confirmPatience, tries - 1, stopsCommits));
                 }
-                return tries > 1;
+                return again;
             }
 
             @Override
-            public void onSettled(boolean blockedWriters) {
-                long now = tickMicros.getAsLong();
-                if (blockedWriters) {
-                    restUntilMicros.put(kind, now + Math.min(REST_FOR_A_HOLD * (now - startedAt), LONGEST_REST_MICROS));
+            public void onSettled() {
+                if (stopsCommits) {
+                    holds.taken(Duration.ofNanos(1000 * (tickMicros.getAsLong() - startedAt)));
                 }
                 running.remove(kind);
             }
         };
-        restUntilMicros.values().removeIf(until -> until <= startedAt);
-        new Attempt(env, waves, confirmPatience, restUntilMicros.containsKey(kind), listener).start();
+        new Attempt(env, waves, confirmPatience, !stopsCommits, listener).start();
     }
 
     /** Time is read at the moment's instant and never goes back, so it orders moments as their positions do. */

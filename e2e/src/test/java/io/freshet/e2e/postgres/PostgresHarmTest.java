@@ -135,12 +135,21 @@ class PostgresHarmTest {
                             source.primary, "SELECT nspname FROM pg_namespace WHERE nspname LIKE 'freshet_hold%'")
                     .getFirst();
             Following.rows(app, "SET ROLE app", "SET lock_timeout = '1ms'");
-            for (String attempt :
-                    List.of("SELECT " + schema + ".take()", "DO $$ BEGIN LOCK " + schema + ".gate; END $$")) {
+            for (String attempt : List.of(
+                    "SELECT " + schema + ".take()",
+                    "SELECT setval('" + schema + ".armed', 1)",
+                    "DO $$ BEGIN LOCK " + schema + ".gate; END $$")) {
                 assertThatThrownBy(() -> Following.rows(app, attempt)).hasMessageContaining("permission denied");
             }
 
-            assertThat(Following.rows(holder, "SET ROLE freshet", "BEGIN", "SELECT " + schema + ".take()"))
+            // No trigger is set off until a hold is near, so none is pending here.
+            Following.rows(app, "BEGIN", "UPDATE t SET n = 1", "TRUNCATE t", "ROLLBACK");
+            assertThat(Following.rows(
+                            holder,
+                            "SET ROLE freshet",
+                            "SELECT setval('" + schema + ".armed', 1)",
+                            "BEGIN",
+                            "SELECT " + schema + ".take()"))
                     .containsExactly("t");
             try (Writer writer = new Writer(_ -> Following.rows(app, "UPDATE t SET n = n + 1"))) {
                 source.primary.await(

@@ -31,7 +31,8 @@ class PostgresMomentsTest {
                     name,
                     Following.shared(SOURCES.size()),
                     "CREATE TABLE steps (id int PRIMARY KEY, n bigint)",
-                    "INSERT INTO steps VALUES (1, 0)"));
+                    "INSERT INTO steps VALUES (1, 0)",
+                    "CREATE TABLE slow (id serial PRIMARY KEY)"));
         }
         run(
                 """
@@ -74,6 +75,7 @@ class PostgresMomentsTest {
             SOURCES.forEach(source -> run(
                     "ALTER SOURCE " + source.name + " INSTALL HOLD USING '" + source.primary.url(source.name) + "'"));
             chain.watch(60);
+            watchBesideSlowTransactions(chain);
 
             Following first = SOURCES.getFirst();
             first.servers.relay(first.primary).setDelay(Duration.ofMillis(20));
@@ -113,6 +115,26 @@ class PostgresMomentsTest {
             last.servers.standby().set("recovery_min_apply_delay", "0");
         }
         last.assertSame("of_c", "SELECT n FROM $.steps");
+    }
+
+    /** They write long before a hold is announced, and one of them commits every millisecond or so. */
+    private static void watchBesideSlowTransactions(Chain chain) throws SQLException {
+        List<Connection> connections = new ArrayList<>();
+        List<Writer> writers = new ArrayList<>();
+        try {
+            for (int i = 0; i < 40; i++) {
+                Connection connection = SOURCES.getFirst().connect(SOURCES.getFirst().primary);
+                connections.add(connection);
+                writers.add(new Writer(_ -> Following.rows(
+                        connection, "INSERT INTO slow DEFAULT VALUES; SELECT pg_sleep(0.03 + random() / 50)")));
+            }
+            chain.watch(10);
+        } finally {
+            writers.forEach(Writer::close);
+            for (Connection connection : connections) {
+                connection.close();
+            }
+        }
     }
 
     private static boolean isHeld(Following source) {

@@ -101,9 +101,9 @@ class PostgresSequencesTest {
                 each(sequences, RandomSequence::compare);
             }
             // Any other DDL in the source would have Freshet skip the same frontiers.
-during(Outage.REPLAY_PAUSED, source, setup, () -> each(sequences, RandomSequence::visit));
-each(sequences, RandomSequence::compare);
-each(sequences, RandomSequence::close);
+            during(Outage.REPLAY_PAUSED, source, setup, () -> each(sequences, RandomSequence::visit));
+            each(sequences, RandomSequence::compare);
+            each(sequences, RandomSequence::close);
             tally.merge("(sequences passed)", sequences.size(), Integer::sum);
         }
         servers.primary().execute("postgres", "DROP DATABASE round" + round + " WITH (FORCE)");

@@ -103,14 +103,14 @@ final class RandomSequence implements AutoCloseable {
     }
 
     /** Takes the one step that may leave no trace, if the table can have members. */
-void visit() throws SQLException {
-reconnect();
-if (visits != null && isPublished()) {
-steps.visit(table, other()).statements().forEach(this::run);
-}
-}
+    void visit() throws SQLException {
+        reconnect();
+        if (visits != null && isPublished()) {
+            steps.visit(table, other()).statements().forEach(this::run);
+        }
+    }
 
-/** Reads each view once, at a frontier that holds every step, and replaces those that have rightly failed. */
+    /** Reads each view once, at a frontier that holds every step, and replaces those that have rightly failed. */
     void compare() throws SQLException {
         reconnect();
         String frontier = source.positionAfterCommits();

@@ -102,7 +102,8 @@ final class RandomSteps {
         String name = table.name();
         return step(
                 "member visits",
-                "CREATE TABLE away.%s (LIKE %s INCLUDING ALL); %s".formatted(visitor, name, insert(table, visitor, -1, 1)),
+                "CREATE TABLE away.%s (LIKE %s INCLUDING ALL); %s"
+                        .formatted(visitor, name, insert(table, visitor, -1, 1)),
                 (shape == Shape.PARENT
                                 ? alter(visitor, "INHERIT " + name)
                                 : alter(name, "ATTACH PARTITION " + visitor + " FOR VALUES FROM (-1) TO (0)"))

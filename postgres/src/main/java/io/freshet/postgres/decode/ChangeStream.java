@@ -24,6 +24,12 @@ public final class ChangeStream implements AutoCloseable {
 
     private static final Duration SILENCE = Duration.ofSeconds(15);
     private static final Duration STATUS_PERIOD = Duration.ofMillis(250);
+    /** A read that takes longer has waited for the server. */
+    private static final Duration PROMPT_READ = Duration.ofNanos(30_000);
+    /** A reader that has caught up lets messages gather, or it and the server would pay for a wake-up with each. */
+    private static final Duration GATHERING = Duration.ofMillis(3);
+
+    private static final int MOST_SMALL_BYTES = 256;
     private static final int STATUS_BYTES = 34;
     private static final int DATA_HEADER_BYTES = 25;
     private static final int REPLY_WANTED_AT = 17;
@@ -109,10 +115,12 @@ public final class ChangeStream implements AutoCloseable {
     private void read(Decoder decoder) throws SQLException, InterruptedException {
         CopyFrames frames = new CopyFrames(session, copy);
         while (true) {
+            long askedAt = System.nanoTime();
             byte[] frame = frames.nextMessage(DATA_HEADER_BYTES + decoder.changeHeaderBytes());
             if (frame == null) {
                 throw new SQLException("the server ended the stream");
             }
+            boolean caughtUp = frame.length < MOST_SMALL_BYTES && System.nanoTime() - askedAt > PROMPT_READ.toNanos();
             ByteBuffer message = ByteBuffer.wrap(frame);
             if (frame[0] == 'w') {
                 decoder.onMessage(message.position(DATA_HEADER_BYTES));
@@ -120,6 +128,9 @@ public final class ChangeStream implements AutoCloseable {
                 decoder.onProgress(message.getLong(1));
             }
             sendStatus(frame[0] == 'k' && frame[REPLY_WANTED_AT] != 0);
+            if (caughtUp) {
+                outbox.linger(GATHERING);
+            }
         }
     }
 

@@ -103,7 +103,7 @@ public final class Outbox {
     public synchronized void want(long latestTicket, long position) {
         ticket = latestTicket;
         wanted.add(position);
-        wakeIfDue();
+        notifyAll();
     }
 
     /** Ends the wait for the next batch. */
@@ -143,6 +143,13 @@ public final class Outbox {
             TimeUnit.NANOSECONDS.timedWait(this, patience.toNanos());
         }
         return !awaitsLook && bytes < MOST_BYTES;
+    }
+
+    /** Waits this long, unless a verdict is or comes to be waiting for more to be decoded. */
+    synchronized void linger(Duration pause) throws InterruptedException {
+        if (wanted.stream().allMatch(position -> position <= decoded)) {
+            TimeUnit.NANOSECONDS.timedWait(this, pause.toNanos());
+        }
     }
 
     synchronized long decoded() {

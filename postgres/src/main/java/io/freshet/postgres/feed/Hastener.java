@@ -62,6 +62,13 @@ final class Hastener {
         }
     }
 
+    /** Does nothing without the grant. */
+    static void logRunningTransactions(Session primary) throws SQLException {
+        if (primary.one(MAY_ASK, row -> row.getBoolean(1))) {
+            primary.execute("SELECT pg_log_standby_snapshot()");
+        }
+    }
+
     private void ask(boolean forSlot) {
         Sighting primary = servers.within(TIMEOUT).primary();
         if (primary == null) {
@@ -69,8 +76,8 @@ final class Hastener {
         }
         try (Session session = sessions.open(primary.server(), TIMEOUT)) {
             // Without the grant, writing anything at all makes the primary log one within 15 s.
-            if (forSlot && session.one(MAY_ASK, row -> row.getBoolean(1))) {
-                session.execute("SELECT pg_log_standby_snapshot()");
+            if (forSlot) {
+                logRunningTransactions(session);
             }
             session.execute(Slot.FLUSH_LOG);
         } catch (SQLException e) {

@@ -106,6 +106,7 @@ public final class PostgresFeeder implements Feeder {
                 "spares",
                 () -> new SpareSlots(watching, slot, servers, hastener)
                         .keep(this::streamingFrom, () -> log.standing().head()));
+        start("restart", () -> new RestartPoint(watching, servers).keepNear(() -> streamingFrom() != null));
         start("feed", this::feed);
     }
 

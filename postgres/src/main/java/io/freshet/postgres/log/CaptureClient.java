@@ -20,6 +20,7 @@ public final class CaptureClient {
     private record Question(Consumer<Optional<SourceProbe.Summary>> callback, Timer deadline) {}
 
     private final Env env;
+    private final Runnable onStatus;
     private final LeaderLink<CaptureProtocol.Request, CaptureProtocol.Reply> link;
     private final Map<Long, Consumer<Verdict>> judging = new LinkedHashMap<>();
     private final Map<Long, Question> questions = new LinkedHashMap<>();
@@ -27,7 +28,12 @@ public final class CaptureClient {
     private long nextId;
 
     public CaptureClient(Env env, SourceDef source) {
+        this(env, source, () -> {});
+    }
+
+    public CaptureClient(Env env, SourceDef source, Runnable onStatus) {
         this.env = env;
+        this.onStatus = onStatus;
         this.link = CaptureProtocol.connect(env, source, new Session());
     }
 
@@ -76,7 +82,10 @@ public final class CaptureClient {
         @Override
         public void onMessage(CaptureProtocol.Reply reply) {
             switch (reply) {
-                case CaptureProtocol.Reported reported -> status = reported.status();
+                case CaptureProtocol.Reported reported -> {
+                    status = reported.status();
+                    onStatus.run();
+                }
                 case CaptureProtocol.Summarized summarized ->
                     answer(summarized.id(), Optional.of(summarized.summary()));
                 case CaptureProtocol.Judged judged ->

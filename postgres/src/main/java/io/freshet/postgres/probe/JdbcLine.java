@@ -61,6 +61,27 @@ final class JdbcLine implements Line {
                 });
     }
 
+    /** Takes one pair of readings, which holds nothing. */
+    void rehearseAndClose() {
+        readFirst(false, _ -> readSecond(_ -> close()));
+    }
+
+    @Override
+    public void arm(boolean armed) {
+        requests.add(session -> {
+            try {
+                // An error would end a hold's transaction.
+                if (!holding) {
+                    session.execute("SELECT " + Hold.of(source, env.config()).arm(armed));
+                }
+            } catch (SQLException e) {
+                if (!HOLD_REMOVED.contains(String.valueOf(e.getSQLState()))) {
+                    throw e;
+                }
+            }
+        });
+    }
+
     @Override
     public void readFirst(boolean hold, Consumer<First> callback) {
         requests.add(session -> {

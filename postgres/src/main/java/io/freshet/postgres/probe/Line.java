@@ -33,6 +33,9 @@ public interface Line {
     /** Its parts are read in this order. */
     record Second(Visibility visibility, long inserted, long flushed) {}
 
+    /** Says whether the transactions that write from now on are to wait, at their commit, for any hold. */
+    void arm(boolean armed);
+
     void readFirst(boolean hold, Consumer<First> callback);
 
     /** Reads, and then lets commits go on. */

@@ -41,6 +41,11 @@ public final class PostgresProbe implements SourceProbe {
 
     private static final int MOST_VERDICTS = 1024;
     private static final Duration LAGGING_INTERVAL = Duration.ofMillis(250);
+    /** Once a commit has slipped past a hold, its transactions are taken to be too long to be armed for each. */
+    private static final Duration STAY_ARMED = Duration.ofMinutes(1);
+
+    private static final Duration ARMED_FOR_A_HOLD = Duration.ofMillis(100);
+
     private static final Duration LATELY = Duration.ofSeconds(2);
 
     private final Env env;
@@ -57,22 +62,18 @@ public final class PostgresProbe implements SourceProbe {
     private long judgedAtNanos;
     private long movedAtNanos;
     private long restUntilNanos;
+    private long stayArmedUntilNanos;
     private int holdsMissed;
 
     public PostgresProbe(Env env, SourceDef source, Line.Factory lines) {
         this.env = env;
         this.source = source.name();
         this.lines = lines;
-        this.capture = new CaptureClient(env, source);
-        this.ticker = env.every(TICK, this::followPrimary);
+        this.capture = new CaptureClient(env, source, this::followPrimary);
+        this.ticker = env.every(TICK, this::tick);
         this.restUntilNanos = env.nanoTime();
+        this.stayArmedUntilNanos = env.nanoTime();
         this.movedAtNanos = env.nanoTime() - LATELY.toNanos();
-    }
-
-    /** A probe of the real servers. */
-    public static SourceProbe connect(Env env, SourceDef source) {
-        return new PostgresProbe(
-                env, source, (server, onOpen, onBroken) -> new JdbcLine(env, source, server, onOpen, onBroken));
     }
 
     @Override
@@ -135,6 +136,13 @@ public final class PostgresProbe implements SourceProbe {
     }
 
     @Override
+    public void expectHold() {
+        if (primary != null && primary.isAnswering()) {
+            primary.arm();
+        }
+    }
+
+    @Override
     public void close() {
         ticker.cancel();
         capture.close();
@@ -150,6 +158,13 @@ public final class PostgresProbe implements SourceProbe {
 
     private boolean isOlder(long nanos, Duration age) {
         return env.nanoTime() - nanos >= age.toNanos();
+    }
+
+    private void tick() {
+        followPrimary();
+        if (primary != null && primary.isAnswering() && isOlder(primary.armedAtNanos, ARMED_FOR_A_HOLD)) {
+            primary.disarm();
+        }
     }
 
     private void followPrimary() {
@@ -185,6 +200,10 @@ public final class PostgresProbe implements SourceProbe {
 
         long secondReadings;
         boolean holding;
+        /** An earlier leader may have left it so. */
+        boolean armed = hasHold();
+
+        long armedAtNanos = env.nanoTime();
 
         Primary(SourceDef.Server server) {
             this.server = server;
@@ -203,6 +222,19 @@ public final class PostgresProbe implements SourceProbe {
 
         boolean isAnswering() {
             return timeline != null && (askedAtNanos.isEmpty() || !isOlder(askedAtNanos.getFirst(), SILENCE));
+        }
+
+        void arm() {
+            armed = true;
+            armedAtNanos = env.nanoTime();
+            line.arm(true);
+        }
+
+        void disarm() {
+            if (armed && !holding && env.nanoTime() - stayArmedUntilNanos >= 0) {
+                armed = false;
+                line.arm(false);
+            }
         }
 
         <T> Consumer<T> timed(Consumer<T> callback) {
@@ -298,6 +330,7 @@ public final class PostgresProbe implements SourceProbe {
             if (read.holding) {
                 read.holding = false;
                 onHoldEnded(true);
+                read.disarm();
             }
             // Of two attempts that overlap, the earlier instant may have the later position. Only one may count.
             if (read.secondReadings++ != secondReadingsBefore) {
@@ -327,6 +360,9 @@ public final class PostgresProbe implements SourceProbe {
                 judging.remove(this);
                 if (judged instanceof Verdict.MovedTo) {
                     movedAtNanos = env.nanoTime();
+                    stayArmedUntilNanos = held && second.flushed() > position
+                            ? movedAtNanos + STAY_ARMED.toNanos()
+                            : stayArmedUntilNanos;
                 }
                 conclude(judged);
             });

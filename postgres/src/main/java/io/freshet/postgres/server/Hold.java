@@ -13,7 +13,8 @@ import java.util.stream.Collectors;
 /**
  * What makes a primary's commits wait between the two readings. A deferred trigger takes a weak lock on an empty table as
  * each transaction commits, and the probe takes a strong one. Unlike an advisory lock, that needs a privilege, and the weak
- * locks touch no memory that sessions share. It all lives in a schema of its own.
+ * locks touch no memory that sessions share. Setting a trigger off costs more than the lock, so only writes that come while a sequence is
+ * armed do. It all lives in a schema of its own.
  */
 @SuppressWarnings("InlineFormatString") // Long queries read better with names.
 public record Hold(SourceDef source, long owner) {
@@ -30,13 +31,23 @@ public record Hold(SourceDef source, long owner) {
             CREATE OR REPLACE FUNCTION %1$s.take() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
             BEGIN LOCK TABLE %1$s.gate IN EXCLUSIVE MODE; RETURN true;
             EXCEPTION WHEN lock_not_available THEN RETURN false; END $$;
-            REVOKE ALL ON FUNCTION %1$s.take() FROM PUBLIC""";
+            REVOKE ALL ON FUNCTION %1$s.take() FROM PUBLIC;
+            CREATE UNLOGGED SEQUENCE IF NOT EXISTS %1$s.armed;
+            CREATE OR REPLACE FUNCTION %1$s.is_first() RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN
+              RETURN CASE WHEN current_setting('%1$s.queued', true) = 'on' THEN false
+                          ELSE set_config('%1$s.queued', 'on', true) IS NOT NULL END; END $$""";
+
+    /** A trigger's condition has the writer's privileges. */
+    private static final String GRANTS = """
+            GRANT USAGE ON SCHEMA %1$s TO %2$s; GRANT EXECUTE ON FUNCTION %1$s.take() TO %2$s; GRANT UPDATE ON %1$s.armed TO %2$s;
+            GRANT SELECT ON %1$s.armed TO PUBLIC; GRANT EXECUTE ON FUNCTION %1$s.is_first() TO PUBLIC""";
 
     /** Default privileges may have given these away, and an earlier release did. */
     private static final String REVOCATIONS = """
             SELECT DISTINCT format('REVOKE ALL ON %%s FROM %%s', what, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END)
             FROM (SELECT 'SCHEMA %1$s', nspowner, nspacl FROM pg_namespace WHERE nspname = '%1$s'
                   UNION ALL SELECT 'TABLE %1$s.gate', relowner, relacl FROM pg_class WHERE oid = '%1$s.gate'::regclass
+              UNION ALL SELECT 'SEQUENCE %1$s.armed', relowner, relacl FROM pg_class WHERE oid = '%1$s.armed'::regclass
                   UNION ALL SELECT 'FUNCTION %1$s.take()', proowner, proacl FROM pg_proc WHERE oid = '%1$s.take'::regproc
                  ) objects(what, owner, acl), aclexplode(acl)
             WHERE grantee <> owner""";
@@ -51,9 +62,13 @@ public record Hold(SourceDef source, long owner) {
     private static final String TRIGGER = """
             CREATE CONSTRAINT TRIGGER %1$s AFTER INSERT OR UPDATE OR DELETE ON %3$s
             DEFERRABLE INITIALLY DEFERRED FOR EACH ROW
-            WHEN (CASE WHEN current_setting('%1$s.queued', true) = 'on' THEN false
-                       ELSE set_config('%1$s.queued', 'on', true) IS NOT NULL END)
+            WHEN (%4$s pg_sequence_last_value('%1$s.armed') IS NOT NULL AND %1$s.is_first())
             EXECUTE FUNCTION %1$s.%2$s()""";
+
+    /** Before version 18 it is an error to read a sequence without the privilege, which a dump may be restored without. */
+    private static final String GUARD = """
+            SELECT CASE WHEN current_setting('server_version_num')::int >= 180000 THEN ''
+                        ELSE 'has_sequence_privilege(''%s.armed''::regclass, ''SELECT'') AND' END""";
 
     private static final String TRIGGERS = """
             SELECT tgrelid, tgrelid::regclass, proname FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
@@ -64,6 +79,8 @@ public record Hold(SourceDef source, long owner) {
 
     /** The one function that an earlier release made for all the triggers. */
     private static final String SHARED_FUNCTION = "pass";
+
+    private static final String OWN_FUNCTION = "wait_";
 
     private static final int TRIES = 40;
     private static final Duration BETWEEN_TRIES = Duration.ofMillis(200);
@@ -84,6 +101,11 @@ public record Hold(SourceDef source, long owner) {
         return schema() + ".take()";
     }
 
+    /** An expression that arms the triggers, or disarms them. Those of an earlier release are always armed. */
+    public String arm(boolean armed) {
+        return "setval(to_regclass('" + schema() + ".armed'), 1, " + armed + ")";
+    }
+
     /** An expression that says whether the hold is installed. */
     public String isInstalled() {
         return "EXISTS (SELECT FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace"
@@ -100,19 +122,24 @@ public record Hold(SourceDef source, long owner) {
                 .map(server -> Session.identifier(server.user()))
                 .distinct()
                 .collect(Collectors.joining(", "));
-        primary.execute("GRANT USAGE ON SCHEMA %1$s TO %2$s; GRANT EXECUTE ON FUNCTION %3$s TO %2$s; COMMIT"
-                .formatted(schema(), roles, take()));
+        primary.execute(GRANTS.formatted(schema(), roles) + "; COMMIT");
+        for (Trigger trigger : triggers(primary)) {
+            if (!trigger.function().startsWith(OWN_FUNCTION)) {
+                drop(primary, trigger);
+            }
+        }
+        String guard = primary.one(GUARD.formatted(schema()), row -> row.getString(1));
         List<Trigger> triggers = triggers(primary);
         if (triggers.stream().anyMatch(trigger -> trigger.function().equals(SHARED_FUNCTION))) {
             primary.execute(PASS.formatted(schema(), SHARED_FUNCTION));
         }
         for (Layout.Table table : layout.tables()) {
             if (triggers.stream().noneMatch(trigger -> trigger.table() == table.oid())) {
-                String function = "pass_" + table.oid();
+                String function = OWN_FUNCTION + table.oid();
                 persist(
                         primary,
                         PASS.formatted(schema(), function) + "; "
-                                + TRIGGER.formatted(schema(), function, table.sqlName()));
+                                + TRIGGER.formatted(schema(), function, table.sqlName(), guard));
             }
         }
         // This lets the source's own role remove a hold that another has installed.
@@ -129,20 +156,24 @@ public record Hold(SourceDef source, long owner) {
     public void remove(Session primary) throws SQLException, InterruptedException {
         primary.execute(PATIENCE);
         for (Trigger trigger : triggers(primary)) {
-            if (trigger.function().equals(SHARED_FUNCTION)) {
-                ifAllowed(primary, "DROP TRIGGER IF EXISTS " + schema() + " ON " + trigger.tableName());
-            } else {
-                persist(
-                        primary,
-                        "DROP FUNCTION IF EXISTS " + schema() + "." + Session.identifier(trigger.function())
-                                + "() CASCADE");
-            }
+            drop(primary, trigger);
         }
         persist(primary, removal());
     }
 
     public String removal() {
         return "DROP SCHEMA IF EXISTS " + schema() + " CASCADE";
+    }
+
+    private void drop(Session primary, Trigger trigger) throws SQLException, InterruptedException {
+        if (trigger.function().equals(SHARED_FUNCTION)) {
+            ifAllowed(primary, "DROP TRIGGER IF EXISTS " + schema() + " ON " + trigger.tableName());
+        } else {
+            persist(
+                    primary,
+                    "DROP FUNCTION IF EXISTS " + schema() + "." + Session.identifier(trigger.function())
+                            + "() CASCADE");
+        }
     }
 
     private List<Trigger> triggers(Session primary) throws SQLException {

@@ -131,7 +131,7 @@ public final class Prerequisites {
         } else {
             advise(
                     facts.getBoolean("hurries"),
-                    "a snapshot may wait 30 s to start: to spare that, run GRANT EXECUTE ON FUNCTION pg_log_standby_snapshot() TO "
+                    "a snapshot may wait 30 s to start, and a takeover read 30 s of the log again: to spare that, run GRANT EXECUTE ON FUNCTION pg_log_standby_snapshot() TO "
                             + role);
             advise(
                     !facts.getString("synchronous").isBlank(),

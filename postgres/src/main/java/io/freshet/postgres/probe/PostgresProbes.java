@@ -1,0 +1,21 @@
+package io.freshet.postgres.probe;
+
+import io.freshet.controller.ControllerNode;
+import io.freshet.plan.SourceDef;
+import io.freshet.runtime.Env;
+import io.freshet.source.SourceProbe;
+
+/** The probes of real servers. */
+public final class PostgresProbes implements ControllerNode.FollowedProbes {
+    @Override
+    public SourceProbe connect(Env env, SourceDef source) {
+        return new PostgresProbe(
+                env, source, (server, onOpen, onBroken) -> new JdbcLine(env, source, server, onOpen, onBroken));
+    }
+
+    /** Loading the driver, and a first login, take a second on a busy machine. */
+    @Override
+    public void rehearse(Env env, SourceDef source) {
+        new JdbcLine(env, source, source.servers().getFirst(), _ -> {}, _ -> {}).rehearseAndClose();
+    }
+}
