@@ -3,6 +3,7 @@ package io.freshet.bench.drive;
 import io.freshet.bench.traffic.Commit;
 import io.freshet.bench.traffic.Commits;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
@@ -23,10 +24,14 @@ final class SharedTraffic {
         this.traffic = traffic;
     }
 
-    /** Like {@link Commits#next}, or null if another loop has the traffic. */
-    @Nullable
-    Commit tryNext() {
-        return ifFree(traffic::next);
+    /** Draws commits until a loop's stock has this many, unless another loop has the traffic. */
+    void tryRefill(Queue<Commit> stock, int size) {
+        var _ = ifFree(() -> {
+            while (stock.size() < size) {
+                stock.add(traffic.next());
+            }
+            return stock;
+        });
     }
 
     /** Like {@link Commits#acknowledge}, or null if another loop has the traffic. */

@@ -22,12 +22,14 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -49,6 +51,7 @@ public final class Writers implements AutoCloseable {
     private static final int MAX_UNFINISHED_SECONDS = 30;
     private static final long RETRY_NANOS = 10 * Clock.MILLISECOND;
     private static final long BUSY_NANOS = Clock.MILLISECOND / 10;
+    private static final double STOCK_SECONDS = 0.005;
     private static final int BULK_PIECE = 500;
     private static final String LAST_COMMIT = "freshet.last_commit";
     private static final String DUPLICATE_KEY = "23505";
@@ -191,6 +194,11 @@ public final class Writers implements AutoCloseable {
         private final StringBuilder text = new StringBuilder();
         private final double share = (double) rate / loops.all().size();
 
+        /** Commits drawn ahead, so that none is late because another loop had the traffic. */
+        private final Queue<Commit> stock = new ArrayDeque<>();
+
+        private final int stockSize = (int) Math.ceil(share * STOCK_SECONDS);
+
         Lane(EventLoop loop, SplittableRandom random) {
             this.loop = loop;
             this.pacer = new Pacer(loop, random, this, run.supervisor());
@@ -216,7 +224,10 @@ public final class Writers implements AutoCloseable {
 
         @Override
         public boolean send(long due) {
-            Commit commit = shared.tryNext();
+            if (stock.size() <= stockSize / 2) {
+                shared.tryRefill(stock, stockSize);
+            }
+            Commit commit = stock.poll();
             if (commit != null) {
                 submit(commit, due);
             }
