@@ -10,6 +10,9 @@ public interface ScratchFile {
     /** Fills the start of the array, or throws if the file is too short for that. */
     void read(long position, byte[] into, int length);
 
+    /** Hints that so many bytes are about to be read at each of the first {@code count} of these positions. */
+    default void prefetch(long[] positions, int count, int length) {}
+
     /** Frees its space. Any thread may, at any time and more than once. */
     void close();
 }

@@ -59,8 +59,7 @@ public final class IndexOperator extends Operator {
         }
         packed.pack(chunk);
         findUnmatchable(chunk);
-        rows.prefetch(packed.hashes(), chunk.size());
-        rows.prefetchRows(packed.data(), packed.starts(), chunk.size());
+        rows.prefetchRows(packed.hashes(), packed.data(), packed.starts(), chunk.size());
         for (int row = 0; row < chunk.size(); row++) {
             keyChanges[row] = unmatchable[row] ? KeyChange.NEITHER : store(row, chunk.diffs()[row]);
         }

@@ -39,6 +39,7 @@ public final class JoinOperator extends Operator {
 
     private final Chunk nullRow;
     private final int[] kept = new int[Chunk.CAPACITY];
+    private final long[] hashes = new long[Chunk.CAPACITY];
     private final RowBuilder key = new RowBuilder();
 
     public JoinOperator(
@@ -92,7 +93,7 @@ public final class JoinOperator extends Operator {
         }
         PackedRows keys = update.keys();
         int candidates = leftSieve.list(update.chunk());
-        right.prefetch(keys.hashes(), update.chunk().size());
+        prefetch(right, keys, leftSieve.rows(), candidates);
         int count = 0;
         for (int i = 0; i < candidates; i++) {
             int row = leftSieve.rows()[i];
@@ -120,8 +121,8 @@ public final class JoinOperator extends Operator {
         if (count == 0) {
             return;
         }
-        other.prefetch(keys.hashes(), chunk.size());
         int[] rows = sieve.rows();
+        prefetch(other, keys, rows, count);
         matches.begin(chunk);
         for (int i = 0; i < count; i++) {
             int row = rows[i];
@@ -139,7 +140,12 @@ public final class JoinOperator extends Operator {
 
     private void trackKeys(IndexOperator.Update update) {
         PackedRows keys = update.keys();
-        left.prefetch(keys.hashes(), update.chunk().size());
+        int count = 0;
+        for (int row = 0; row < update.chunk().size(); row++) {
+            hashes[count] = keys.hashes()[row];
+            count += update.keyChanges()[row] == KeyChange.APPEARED ? 1 : 0;
+        }
+        left.prefetch(hashes, count);
         fromRight.begin(nullRow);
         for (int row = 0; row < update.chunk().size(); row++) {
             KeyChange change = update.keyChanges()[row];
@@ -151,6 +157,13 @@ public final class JoinOperator extends Operator {
             }
         }
         fromRight.finish();
+    }
+
+    private void prefetch(RowIndex index, PackedRows keys, int[] rows, int count) {
+        for (int i = 0; i < count; i++) {
+            hashes[i] = keys.hashes()[rows[i]];
+        }
+        index.prefetch(hashes, count);
     }
 
     /** Gives the left rows of a key that entered P (1) or left it (-1). */

@@ -83,6 +83,7 @@ public final class TopKOperator extends Operator {
         Chunk chunk = sieve.apply(changes);
         partitionKeys.pack(chunk);
         partitions.makeRoom();
+        partitions.prefetch(partitionKeys.hashes(), chunk.size());
         for (int row = 0; row < chunk.size(); row++) {
             int partition = partitionOf(chunk, row);
             int id = partitions.id(partition);

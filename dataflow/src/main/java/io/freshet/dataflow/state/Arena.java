@@ -15,6 +15,7 @@ import java.util.Arrays;
  */
 final class Arena {
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
+    private static final VarHandle BIG_ENDIAN_INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
     private static final int UNIT = 8;
@@ -102,6 +103,10 @@ final class Arena {
 
     int getInt(int record, int at) {
         return (int) INTS.get(page(record), offset(record) + at);
+    }
+
+    int getBigEndianInt(int record, int at) {
+        return (int) BIG_ENDIAN_INTS.get(page(record), offset(record) + at);
     }
 
     void putInt(int record, int at, int value) {

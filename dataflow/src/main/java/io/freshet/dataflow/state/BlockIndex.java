@@ -82,6 +82,17 @@ final class BlockIndex {
         return from;
     }
 
+    /** The block in which a search for a key with this hash will probably start. */
+    int likelyBlock(int hash) {
+        return Math.max(0, firstAfter((long) hash << Integer.SIZE ^ Long.MIN_VALUE, Long.MIN_VALUE, true) - 1);
+    }
+
+    /** Loads the words that such a search reads first. The result means nothing. */
+    long touch(int hash) {
+        int block = firstOfPart[HashFilter.partOf(hash, firstOfPart.length - 1)];
+        return position(Math.max(0, block - 1)) + position(Math.min(block + 1, blocks)) + position(Math.min(block + 3, blocks));
+    }
+
     int compare(int block, long high, long low) {
         int order = Long.compare(words[block * width + HIGH], high);
         return order != 0 ? order : Long.compare(words[block * width + LOW], low);

@@ -74,6 +74,10 @@ final class CachedFile {
         return page != null || cachedBytes >= allowedBytes ? page : load(block / PAGE_BLOCKS);
     }
 
+    byte @Nullable [] cachedPageOf(int block) {
+        return pages[block / PAGE_BLOCKS];
+    }
+
     /** Gives back its memory. The file can still be read until it is closed. */
     void forget() {
         allow(0);

@@ -47,7 +47,8 @@ final class PagedIndex implements RowIndex, Tape.Part {
     }
 
     @Override
-    public void prefetchRows(byte[] rows, int[] starts, int count) {
+    public void prefetchRows(long[] keyHashes, byte[] rows, int[] starts, int count) {
+        heads.prefetch(keyHashes, count);
         if (followers.isCached()) {
             return;
         }

@@ -84,6 +84,10 @@ sealed class PagedTable implements KeyedTable, Tape.Part permits SpillingTable {
         arena.putInt(entry, idAt, id);
     }
 
+    final boolean hasHash(int hash) {
+        return slots.hasHash(hash);
+    }
+
     final boolean isEmpty() {
         return slots.isEmpty();
     }

@@ -17,8 +17,8 @@ public interface RowIndex {
     /** Hints that the first {@code count} of these hashes are about to be looked up. */
     void prefetch(long[] hashes, int count);
 
-    /** Hints that these rows are about to be added. Row i lies from {@code starts[i]} to {@code starts[i + 1]}. */
-    void prefetchRows(byte[] rows, int[] starts, int count);
+    /** Hints that rows with these keys' hashes are about to be added. Row i lies from {@code starts[i]} to {@code starts[i + 1]}. */
+    void prefetchRows(long[] keyHashes, byte[] rows, int[] starts, int count);
 
     /** Without this, an index on disk may say {@link KeyChange#NEITHER} of every change, which saves it a search. */
     default void reportKeyChanges() {}

@@ -66,6 +66,16 @@ final class Slots {
         touched = sum;
     }
 
+    /** Whether any record has this hash. */
+    boolean hasHash(int hash) {
+        int mask = slots.length - 1;
+        int at = hash & mask;
+        while (slots[at] != 0 && hashOf(slots[at]) != hash) {
+            at = (at + 1) & mask;
+        }
+        return slots[at] != 0;
+    }
+
     int find(byte[] key, int offset, int length, int hash) {
         int mask = slots.length - 1;
         for (int at = hash & mask; slots[at] != 0; at = (at + 1) & mask) {

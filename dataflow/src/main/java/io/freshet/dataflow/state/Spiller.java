@@ -55,6 +55,7 @@ final class Spiller {
     private final OwnedFiles owned = new OwnedFiles();
     private final List<SpillingBag> bags = new ArrayList<>();
     private final List<Hashed> hashed = new ArrayList<>();
+    private final FilePrefetch prefetch = new FilePrefetch();
     private int calls;
 
     // As of the last review.
@@ -71,6 +72,10 @@ final class Spiller {
 
     OwnedFiles owned() {
         return owned;
+    }
+
+    FilePrefetch prefetch() {
+        return prefetch;
     }
 
     void add(SpillingBag bag) {

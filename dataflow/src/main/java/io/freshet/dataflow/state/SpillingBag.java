@@ -8,8 +8,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A sorted bag that a {@link Spiller} may move to disk. A string's count is the sum of its counts in a tree, in the tree
- * before that one if it is still being written, and in each of some files. So a change never reads the disk.
+ * A sorted bag that a {@link Spiller} may move to disk. A string's count is the sum of its counts in the latest changes, in
+ * those before if they are still being written, and in each of some files. So a change never reads the disk. A bag that is
+ * {@link BagKind#HASHED} is read only by a {@link KeySearch}.
  */
 final class SpillingBag implements RankedBag, Tape.Part {
     private static final int CALLS_BETWEEN_LOOKS = 1024;
@@ -23,8 +24,8 @@ final class SpillingBag implements RankedBag, Tape.Part {
     private final FileSet files;
     private final Waste waste = new Waste();
     private final Reader counter;
-    private TreeLayer top;
-    private @Nullable TreeLayer frozen;
+    private Changes top;
+    private @Nullable Changes frozen;
 
     /** Rises whenever the layers are others. */
     private int shape;
@@ -39,7 +40,7 @@ final class SpillingBag implements RankedBag, Tape.Part {
         this.spiller = spiller;
         this.kind = kind;
         this.files = new FileSet(store, spiller.owned());
-        this.top = new TreeLayer(store, kind);
+        this.top = newChanges(0);
         this.counter = new Reader();
         spiller.add(this);
     }
@@ -57,9 +58,9 @@ final class SpillingBag implements RankedBag, Tape.Part {
 
     @Override
     public long count(ByteArrayList key) {
-        long count = top.tree().count(key);
+        long count = top.tree.count(key);
         if (isSpilled()) {
-            count = Counts.add(count, frozen == null ? 0 : frozen.tree().count(key));
+            count = Counts.add(count, frozen == null ? 0 : frozen.tree.count(key));
             for (FileCursor file : counter.inFiles()) {
                 count = Counts.add(count, file.countOf(key));
             }
@@ -72,7 +73,7 @@ final class SpillingBag implements RankedBag, Tape.Part {
         if (isSpilled()) {
             RankSearch.find(counter, this::countBefore, prefix, place, out);
         } else {
-            top.tree().copyKeyAt(prefix, place, out);
+            top.tree.copyKeyAt(prefix, place, out);
         }
     }
 
@@ -92,10 +93,18 @@ final class SpillingBag implements RankedBag, Tape.Part {
     void clear() {
         spiller.awaitWrites(this);
         top.free();
-        top = new TreeLayer(store, kind);
+        top = newChanges(0);
         files.clear();
         waste.forgive();
         shape++;
+    }
+
+    /** Hints that strings which start with these hashes are about to be added or, with {@code sought}, searched for. */
+    void prefetch(long[] hashes, int count, boolean sought) {
+        top.prefetch(hashes, count);
+        for (int i = 0; sought && count > 1 && i < files.all().size(); i++) {
+            spiller.prefetch().fetch(files.all().get(i), hashes, count);
+        }
     }
 
     FileSet files() {
@@ -109,7 +118,7 @@ final class SpillingBag implements RankedBag, Tape.Part {
 
     /** What {@link #freeze} would free, or 0 if it can't be called now. */
     long changedBytes() {
-        return frozen != null || top.tree().isEmpty() ? 0 : top.bytes();
+        return frozen != null || top.isEmpty() ? 0 : top.bytes();
     }
 
     /** Whether searches would gain by a merge of everything, for which the changes must be written first. */
@@ -119,20 +128,20 @@ final class SpillingBag implements RankedBag, Tape.Part {
 
     /** Starts a new tree, and gives the work of writing the old one, for any thread. */
     BackgroundWrites.Write freeze() {
-        TreeLayer written = top;
-        written.tree().settle();
+        Changes written = top;
+        long strings = written.seal();
         frozen = written;
-        top = new TreeLayer(store, kind);
+        top = newChanges(strings);
         writtenForMerge = isWasteful();
         shape++;
         Supplier<SortedFileWriter> writers =
-                spiller.writerFor(kind, written.tree().entries(), false);
+                spiller.writerFor(kind, strings, false);
         return new BackgroundWrites.Write(
                 this,
                 0,
                 () -> {
                     SortedFileWriter writer = writers.get();
-                    written.tree().forEach((key, count) -> writer.add(key.elements(), key.size(), count));
+                    written.forEach((key, count) -> writer.add(key.elements(), key.size(), count));
                     return writer.finish();
                 },
                 file -> {
@@ -173,6 +182,10 @@ final class SpillingBag implements RankedBag, Tape.Part {
         return writer.finish();
     }
 
+    private Changes newChanges(long expected) {
+        return kind == BagKind.HASHED ? new HashedChanges(store, expected) : new SortedChanges(store, kind == BagKind.RANKED);
+    }
+
     private boolean isSpilled() {
         return frozen != null || !files.all().isEmpty();
     }
@@ -182,8 +195,8 @@ final class SpillingBag implements RankedBag, Tape.Part {
     }
 
     private long countBefore(ByteArrayList key) {
-        long before = top.tree().countBefore(key)
-                + (frozen == null ? 0 : frozen.tree().countBefore(key));
+        long before = top.tree.countBefore(key)
+                + (frozen == null ? 0 : frozen.tree.countBefore(key));
         for (FileCursor file : counter.inFiles()) {
             before += file.countBefore(key);
         }
@@ -193,7 +206,7 @@ final class SpillingBag implements RankedBag, Tape.Part {
     /** Each search takes the layers as they are then, and a spill leaves those as they were until the next change. */
     final class Reader implements Cursor {
         private int seenShape = shape;
-        private Cursor ofTop = top.tree().cursor();
+        private Cursor ofTop = top.tree.cursor();
         private Cursor cursor = ofTop;
         private List<FileCursor> inFiles = List.of();
         private @Nullable SummingCursor sum;
@@ -262,7 +275,7 @@ final class SpillingBag implements RankedBag, Tape.Part {
         private void follow() {
             if (seenShape != shape) {
                 seenShape = shape;
-                ofTop = top.tree().cursor();
+                ofTop = top.tree.cursor();
                 inFiles = List.of();
                 sum = null;
             }

@@ -40,15 +40,19 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
     @Override
     public void prefetch(long[] hashes, int count) {
         hashed.prefetch(hashes, count);
+        if (moving) {
+            bag.prefetch(hashes, count, true);
+        }
     }
 
     @Override
-    public void prefetchRows(byte[] rows, int[] starts, int count) {
+    public void prefetchRows(long[] keyHashes, byte[] rows, int[] starts, int count) {
         // It comes before each batch of changes, when nobody holds an entry.
         if (moving) {
             moveSome();
+            bag.prefetch(keyHashes, count, reportsKeys);
         }
-        hashed.prefetchRows(rows, starts, count);
+        hashed.prefetchRows(keyHashes, rows, starts, count);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.freshet.dataflow.state;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import io.freshet.core.Hashing;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -28,6 +29,7 @@ final class SpillingTable extends PagedTable implements Spiller.Hashed {
     private final List<Runnable> beforeMoves = new ArrayList<>();
     private final List<IntConsumer> beforeEachMove = new ArrayList<>();
     private final IntArrayList freeIds = new IntArrayList(0);
+    private final LongArrayList absent = new LongArrayList(0);
     private final RowBuilder row = new RowBuilder();
     private final ByteArrayList string = new ByteArrayList(0);
     private int lastId;
@@ -43,6 +45,20 @@ final class SpillingTable extends PagedTable implements Spiller.Hashed {
         this.search = new KeySearch(bag);
         this.blobsOfSlot = new Blobs[words];
         spiller.add(this);
+    }
+
+    @Override
+    public void prefetch(long[] hashes, int count) {
+        super.prefetch(hashes, count);
+        if (inBag > 0) {
+            absent.clear();
+            for (int i = 0; i < count; i++) {
+                if (!hasHash((int) hashes[i])) {
+                    absent.add(hashes[i]);
+                }
+            }
+            bag.prefetch(absent.elements(), absent.size(), true);
+        }
     }
 
     @Override

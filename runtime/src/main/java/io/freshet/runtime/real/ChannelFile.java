@@ -4,6 +4,10 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Executor;
+import java.util.Arrays;
 import io.freshet.core.storage.ScratchFile;
 import io.freshet.runtime.disk.DiskException;
 import java.io.EOFException;
@@ -19,8 +23,27 @@ import org.slf4j.LoggerFactory;
 public final class ChannelFile implements ScratchFile {
     private static final Logger LOG = LoggerFactory.getLogger(ChannelFile.class);
 
+    /** A short read that takes this long has gone to the device. */
+    private static final long SLOW_NANOS = 40_000;
+
+    private static final int SHORT_READ_BYTES = 8 << 10;
+
+    /** Reading ahead pays while more than one read in about so many is slow. */
+    private static final int SLOW_WEIGHT = 64;
+
+    private static final int MOST_COLDNESS = 64 * SLOW_WEIGHT;
+
+    /** A device serves many reads at once in the time of one. These threads mostly wait for it. */
+    private static final int READERS = 32;
+
+    private static final Executor READ_AHEAD = Executors.newFixedThreadPool(
+            READERS, Thread.ofPlatform().daemon().name("read-ahead-", 1).factory());
+
     private final Path path;
     private final FileChannel channel;
+
+    /** Rises with each slow read, and falls with each other. A lost update does no harm. */
+    private int coldness;
 
     public ChannelFile(Path path) throws IOException {
         this.path = path;
@@ -44,6 +67,7 @@ public final class ChannelFile implements ScratchFile {
 
     @Override
     public void read(long position, byte[] into, int length) {
+        long start = System.nanoTime();
         try {
             for (int done = 0; done < length; ) {
                 int count = channel.read(part(into, done, length), position + done);
@@ -55,6 +79,22 @@ public final class ChannelFile implements ScratchFile {
         } catch (IOException e) {
             throw new DiskException("cannot read " + path + ": " + e, e);
         }
+        if (length <= SHORT_READ_BYTES) {
+            coldness = Math.clamp(coldness + (System.nanoTime() - start > SLOW_NANOS ? SLOW_WEIGHT : -1), 0, MOST_COLDNESS);
+        }
+    }
+
+    /** Has other threads bring the bytes into the machine's cache, if the file isn't there already. It doesn't wait for them. */
+    @Override
+    public void prefetch(long[] positions, int count, int length) {
+        if (coldness < 2 * SLOW_WEIGHT || count < 2) {
+            return;
+        }
+        long[] wanted = Arrays.copyOf(positions, count);
+        AtomicInteger next = new AtomicInteger(1);
+        for (int reader = 1; reader < Math.min(count, READERS); reader++) {
+            READ_AHEAD.execute(() -> readAhead(wanted, next, Math.min(length, SHORT_READ_BYTES)));
+        }
     }
 
     @Override
@@ -63,6 +103,17 @@ public final class ChannelFile implements ScratchFile {
             Files.deleteIfExists(path);
         } catch (IOException e) {
             LOG.warn("{} could not be deleted, and stays until the next start: {}", path, e.toString());
+        }
+    }
+
+    private void readAhead(long[] positions, AtomicInteger next, int length) {
+        byte[] ignored = new byte[length];
+        try {
+            for (int i = next.getAndIncrement(); i < positions.length; i = next.getAndIncrement()) {
+                read(positions[i], ignored, length);
+            }
+        } catch (DiskException _) {
+            // The file may have been closed. If it is failing, the read that needs these bytes will say so.
         }
     }
 

@@ -70,8 +70,7 @@ final class Points {
     /** Hints that these entries are about to be added. */
     void prefetch(PackedRows entries, int count) {
         sortedKeys.makeRoom();
-        unsorted.prefetch(entries.hashes(), count);
-        unsorted.prefetchRows(entries.data(), entries.starts(), count);
+        unsorted.prefetchRows(entries.hashes(), entries.data(), entries.starts(), count);
     }
 
     /** Adds an entry unless its key may have intervals, and says whether it did. */

@@ -1,0 +1,38 @@
+package io.freshet.dataflow.state;
+
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import java.util.function.ObjLongConsumer;
+
+/** The latest changes to a spilled bag, with memory that is counted for them alone. */
+abstract sealed class Changes implements Tape.Part permits SortedChanges, HashedChanges {
+    final HeapStore memory;
+    final BTree tree;
+
+    Changes(HeapStore store, boolean ranked) {
+        this.memory = store.part();
+        this.tree = new BTree(memory, ranked);
+    }
+
+    abstract void add(ByteArrayList string, long diff);
+
+    abstract boolean isEmpty();
+
+    /** Says that there will be no more changes, and gives a bound on the number of strings. */
+    abstract long seal();
+
+    /** Visits the strings in order, once it is sealed. Another thread may do this while the owner reads. */
+    abstract void forEach(ObjLongConsumer<ByteArrayList> visitor);
+
+    abstract LayerCursor cursor();
+
+    /** Hints that strings which start with these hashes are about to be added or sought. */
+    void prefetch(long[] hashes, int count) {}
+
+    final long bytes() {
+        return memory.bytes();
+    }
+
+    final void free() {
+        memory.account(-memory.bytes());
+    }
+}
