@@ -97,6 +97,15 @@ final class Circuit {
                 parts.stream().mapToLong(part -> part.operator.emitted()).toArray());
     }
 
+    /** Frees the state of the operators that have been stopped, while none is at work. */
+    void discardStopped() {
+        for (Part part : parts) {
+            if (part.operator.isStopped()) {
+                part.store.discard();
+            }
+        }
+    }
+
     /** Gives a source rows that are laid out like this. */
     void feed(Node source, Layout layout, RowBatch rows) {
         Operator operator = operatorOf(source);

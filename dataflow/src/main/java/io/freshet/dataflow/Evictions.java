@@ -10,7 +10,7 @@ import java.util.List;
 
 /**
  * Gives up on the views of a join that explodes, in the middle of the step, so that the group's other views finish it in
- * time. Every operator that works only for evicted views stops, and nothing more is said of those views.
+ * time, and on views that have been dropped. Every operator that works only for evicted views stops, and nothing more is said of those views.
  */
 final class Evictions {
     /** A big transaction or a long step may make this many times its own rows, whatever the limit. */
@@ -46,7 +46,11 @@ final class Evictions {
     }
 
     void transfer(Tape tape) {
-        Check.that(evicted.isEmpty(), "an operator that was stopped has no state to save");
+        BitSet saved = new BitSet();
+        for (int view = 0; view < views; view++) {
+            saved.set(view, tape.flag(evicted.get(view)));
+        }
+        evict(saved);
         step = tape.word(step);
     }
 

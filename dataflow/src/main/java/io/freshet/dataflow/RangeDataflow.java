@@ -77,10 +77,13 @@ public interface RangeDataflow {
 
     Usage usage();
 
-    /** The views that it has given up on, because of {@link Limits#joinRows}. Other ranges may still give some of their rows. */
+    /** Stops the operators that work only for these views and others that it has given up on, and soon frees their state. */
+    void evict(List<Long> views);
+
+    /** The views that it has given up on, when told to or because of {@link Limits#joinRows}. Other ranges may still give some of their rows. */
     List<Long> evicted();
 
-    /** Saves its state, once a step's output has been taken, unless it has evicted a view. Any thread may, while its own waits. */
+    /** Saves its state, once a step's output has been taken. Any thread may, while its own waits. */
     void save(Tape.Sink sink);
 
     /** Takes the place of a first fill: loads what the same range of the same dataflow saved, in the same build. */

@@ -36,6 +36,9 @@ final class RunningRange implements RangeDataflow {
     /** How many of the evicted views the other ranges have been told of. */
     private int announced;
 
+    /** The views to evict before the next pass. A checkpoint may be under way until then. */
+    private BitSet told = new BitSet();
+
     /** The stage that runs next, which is 0 between passes. */
     private int nextStage;
 
@@ -74,7 +77,7 @@ final class RunningRange implements RangeDataflow {
     @Override
     public List<byte[]> beginPass(boolean moreInput) {
         Check.that(nextStage == 0, "a pass began in the middle of another");
-        store.relieveBetweenPasses();
+        betweenPasses();
         unfinished = moreInput;
         return finishStage();
     }
@@ -118,6 +121,13 @@ final class RunningRange implements RangeDataflow {
     }
 
     @Override
+    public void evict(List<Long> views) {
+        BitSet places = new BitSet();
+        views.stream().mapToInt(viewIds::indexOf).filter(place -> place >= 0).forEach(places::set);
+        told = places;
+    }
+
+    @Override
     public List<Long> evicted() {
         return evictions.evicted().isEmpty()
                 ? List.of()
@@ -145,7 +155,7 @@ final class RunningRange implements RangeDataflow {
 
     @Override
     public void rest() {
-        store.relieveBetweenPasses();
+        betweenPasses();
         limits.checkpoint().accept(stateBytes());
     }
 
@@ -157,6 +167,7 @@ final class RunningRange implements RangeDataflow {
     @Override
     public void save(Tape.Sink sink) {
         Check.that(stepComplete(), "a range was saved in the middle of a step");
+        circuit.discardStopped();
         store.save(sink);
     }
 
@@ -168,6 +179,14 @@ final class RunningRange implements RangeDataflow {
     @Override
     public void close() {
         store.close();
+    }
+
+    private void betweenPasses() {
+        evictions.evict(told);
+        if (!evictions.evicted().isEmpty()) {
+            circuit.discardStopped();
+        }
+        store.relieveBetweenPasses();
     }
 
     private List<byte[]> finishStage() {

@@ -24,7 +24,7 @@ final class BenchmarkDisk implements ScratchFiles {
         if (room == null) {
             return Limits.NONE;
         }
-        long structureBytes = Long.getLong("structure", 16) << 20;
+        long structureBytes = Long.getLong("structure", 8) << 20;
         Overflow overflow = new Overflow(this, this::execute, () -> room << 20, structureBytes, Long.MAX_VALUE);
         return new Limits(Long.MAX_VALUE, _ -> {}, Long.MAX_VALUE, overflow);
     }

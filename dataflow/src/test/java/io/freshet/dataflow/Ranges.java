@@ -119,6 +119,11 @@ final class Ranges {
         }
     }
 
+    /** Tells one range, as if the others had yet to hear. */
+    void evict(int range, List<Long> views) {
+        ranges.get(range % ranges.size()).evict(views);
+    }
+
     void close() {
         ranges.forEach(RangeDataflow::close);
     }

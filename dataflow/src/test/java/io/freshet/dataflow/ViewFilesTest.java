@@ -72,6 +72,9 @@ class ViewFilesTest {
                 if (random.nextInt(10) == 0) {
                     cramped.forEach(build -> build.ranges.restart(disk));
                 }
+                if (step > steps / 2) {
+                    dropAView(cramped.getLast());
+                }
             }
             cramped.forEach(build -> build.ranges.close());
             assertThat(disk.filesMade()).isPositive();
@@ -105,11 +108,20 @@ class ViewFilesTest {
         return builds;
     }
 
+    private void dropAView(Build build) {
+        if (build.views.size() > 1) {
+            build.views.remove(random.nextInt(build.views.size()));
+            build.ranges.evict(
+                    random.nextInt(2),
+                    views.stream().filter(view -> !build.views.contains(view)).map(ViewDef::id).toList());
+        }
+    }
+
     /** In these every structure is met in memory, on its way to disk and there. */
     private List<Build> crampedBuilds() {
         return Stream.of(disk.overflow(0, 0), disk.overflow(0, 0, 1 << 30), disk.overflow(2000, 1 << 30))
                 .map(overflow -> new Limits(Long.MAX_VALUE, _ -> {}, Long.MAX_VALUE, overflow))
-                .map(limits -> build(views, 1 + random.nextInt(2), EnumSet.allOf(Technique.class), limits))
+                .map(limits -> build(new ArrayList<>(views), 1 + random.nextInt(2), EnumSet.allOf(Technique.class), limits))
                 .toList();
     }
 

@@ -7,24 +7,35 @@ import io.freshet.runtime.config.Role;
 import java.time.Duration;
 
 /**
- * Decides when a run takes a checkpoint. Going on from one costs about the processor time that the run has used since,
- * so one is due when that has grown to many times the pause of the last.
+ * Decides when a run takes a checkpoint. Going on from one costs the work that the run has done since, so one is due when
+ * that is more than the last one's pause, and pauses are still a small part of the time.
  */
 final class CheckpointPace {
     /** A standby's pause delays nobody, unless the holder fails just then. */
-    private static final int STANDBY_WORK_PER_PAUSE = 30;
+    private static final int STANDBY_TIME_PER_PAUSE = 40;
 
     /** A holder's is seen by every reader, so it must stay far rarer than one step in a hundred. */
-    private static final int HOLDER_WORK_PER_PAUSE = 200;
+    private static final int HOLDER_TIME_PER_PAUSE = 200;
 
-    private static final long LEAST_WORK_NANOS = Duration.ofSeconds(2).toNanos();
+    private static final long LEAST_NANOS = Duration.ofSeconds(3).toNanos();
+
+    /** About what a replica and a range take for one changed row, just after they have started. */
+    private static final long NANOS_PER_ROW = 10_000;
+
+    /** A few rows can cost this much too, in a join that multiplies them. */
+    private static final long MUCH_CPU_NANOS = Duration.ofSeconds(2).toNanos();
+
+    /** A replay that is shorter isn't worth avoiding. */
+    private static final long LEAST_REPLAY_NANOS = Duration.ofMillis(100).toNanos();
 
     private final Env env;
     private final long intervalNanos;
     private final boolean hasStandbys;
     private final boolean isWorthIt;
-    private long dueNanos;
+    private long latestNanos;
+    private long earliestNanos;
     private long dueCpuNanos;
+    private long rowsUntilDue;
     private long pausedNanos;
     private boolean due;
     private boolean underWay;
@@ -37,12 +48,20 @@ final class CheckpointPace {
                 && env.config().names(Role.WORKER).size() > 1;
         long rows = run.tableRows().values().stream().mapToLong(Long::longValue).sum();
         this.isWorthIt = intervalNanos > 0 && rows >= env.config().get(ClusterSetting.WORKER_CHECKPOINT_ROWS);
-        this.dueNanos = env.nanoTime();
+        this.latestNanos = env.nanoTime();
+    }
+
+    void fed(int rows) {
+        rowsUntilDue -= rows;
     }
 
     /** Looks at the clocks, which is too dear for every step. */
     void review() {
-        due = isWorthIt && !underWay && (env.nanoTime() - dueNanos >= 0 || env.cpuNanos() >= dueCpuNanos);
+        long now = env.nanoTime();
+        due = isWorthIt
+                && !underWay
+                && (now - latestNanos >= 0
+                        || (now - earliestNanos >= 0 && (rowsUntilDue <= 0 || env.cpuNanos() >= dueCpuNanos)));
     }
 
     /** Whether to save after the step that is being released. If so, {@link #paused} and {@link #wentOn} follow. */
@@ -62,8 +81,10 @@ final class CheckpointPace {
     void wentOn() {
         long pause = env.nanoTime() - pausedNanos;
         underWay = false;
-        dueNanos = env.nanoTime() + intervalNanos;
-        dueCpuNanos = env.cpuNanos()
-                + Math.max(LEAST_WORK_NANOS, pause * (hasStandbys ? STANDBY_WORK_PER_PAUSE : HOLDER_WORK_PER_PAUSE));
+        latestNanos = env.nanoTime() + intervalNanos;
+        earliestNanos = env.nanoTime()
+                + Math.max(LEAST_NANOS, pause * (hasStandbys ? STANDBY_TIME_PER_PAUSE : HOLDER_TIME_PER_PAUSE));
+        rowsUntilDue = Math.max(LEAST_REPLAY_NANOS, pause) / NANOS_PER_ROW;
+        dueCpuNanos = env.cpuNanos() + Math.max(MUCH_CPU_NANOS, pause);
     }
 }

@@ -147,7 +147,7 @@ final class Lead {
         for (long view : piece.evicted()) {
             if (dropped.add(view)) {
                 LOG.warn(
-                        "View {} leaves its group, because a join of its gave too many rows in one step (worker.join_rows)",
+                        "View {} leaves its group. Unless it was dropped, a join of its gave too many rows in one step (worker.join_rows)",
                         view);
                 publisher.drop(view);
             }

@@ -102,7 +102,7 @@ final class RangeCheckpoints {
                             long began = env.nanoTime();
                             Manifest.State state = checkpoints.write(saved.id(), dataflow);
                             checkpoints.finish(new Manifest(saved, definitions, state, digests));
-                            LOG.info(
+                            LOG.debug(
                                     "Run {} saved {} MB of state at {} in {} ms",
                                     run.id(),
                                     state.heapBytes() >> 20,
@@ -115,6 +115,11 @@ final class RangeCheckpoints {
                     }
                 },
                 goOn);
+    }
+
+    /** For when the run's files, which its checkpoints share, may be damaged or fill the disk. */
+    void discardAll() {
+        env.offload(() -> checkpoints.discardAll(run.id()), () -> {});
     }
 
     private static Set<List<Long>> plans(PackedViews views) {

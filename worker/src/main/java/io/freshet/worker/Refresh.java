@@ -38,7 +38,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Refresh implements Gate.Listener, Exchange.Listener {
     private static final int PIECE_BYTES = 1 << 20;
-    private static final long STRUCTURE_BYTES = 16 << 20;
 
     /** How many actions are taken before the loop's links get a turn. */
     private static final int ACTIONS_PER_TURN = 4;
@@ -145,7 +144,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
                 env.disk(),
                 work -> env.offload(work, () -> {}),
                 () -> Math.min(mostRoom, ending.roomBytes()),
-                STRUCTURE_BYTES,
+                env.config().get(ClusterSetting.WORKER_STRUCTURE_BYTES),
                 env.config().get(ClusterSetting.WORKER_RANGE_DISK_BYTES));
     }
 
@@ -197,6 +196,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
     }
 
     void setStanding(Work.Standing standing) {
+        dataflow.evict(standing.dropped());
         if (lead != null) {
             lead.setStanding(standing);
         }
@@ -269,6 +269,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
         } catch (RuntimeException | StackOverflowError e) {
             // The range's state is only a cache, and the worker's other runs have nothing to do with it.
             if (overflow.isDiskFull() || e instanceof DiskException || e instanceof DamagedState) {
+                checkpoints.discardAll();
                 ending.failed("its worker's disk is full or failing");
             } else {
                 ending.broken(e);
@@ -325,6 +326,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
         for (Gate.Chunk chunk : portion.chunks()) {
             meter.fed(chunk.input(), chunk.rows(), computed == 0);
 
+            pace.fed(chunk.rows().size());
             dataflow.feed(chunk.input(), chunk.rows());
         }
         moreInput = portion.more();
@@ -369,7 +371,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
             times.endStep(computed > 0 && !idle);
             leasedSteps.increment(leased && !idle ? 1 : 0);
             computed = step.seq();
-            state = saveAt.contains(computed) && dataflow.evicted().isEmpty() ? State.SAVING : State.READING;
+            state = saveAt.contains(computed) ? State.SAVING : State.READING;
         }
         return true;
     }

@@ -14,9 +14,6 @@ import java.util.stream.Collectors;
 
 /** The checkpoints that workers say they have, and which of them a group could go on from. */
 public final class SavedRuns {
-    /** The newest may turn out to be damaged, or ahead of what the stores have. */
-    private static final int KEPT = 2;
-
     private final MomentLog moments;
     private final Map<WorkerId, List<SavedRange>> byWorker = new LinkedHashMap<>();
 
@@ -67,15 +64,9 @@ public final class SavedRuns {
         return byWorker.getOrDefault(worker, List.of()).stream()
                 .filter(saved -> !groups.contains(saved.run().group())
                         || !moments.keepsAfter(saved.moment().seq())
-                        || isOutdone(saved))
+                        || saved.isOutdoneBy(whole.getOrDefault(saved.run().group(), List.of())))
                 .map(SavedRange::id)
                 .toList();
-    }
-
-    private boolean isOutdone(SavedRange saved) {
-        List<SavedRange> newestFirst = whole.getOrDefault(saved.run().group(), List.of());
-        return newestFirst.size() >= KEPT
-                && saved.moment().seq() < newestFirst.get(KEPT - 1).moment().seq();
     }
 
     private boolean isInLog(Moment moment) {

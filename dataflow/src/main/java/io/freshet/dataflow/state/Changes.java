@@ -9,7 +9,7 @@ abstract sealed class Changes implements Tape.Part permits SortedChanges, Hashed
     final BTree tree;
 
     Changes(HeapStore store, boolean ranked) {
-        this.memory = store.part();
+        this.memory = store.subtotal();
         this.tree = new BTree(memory, ranked);
     }
 

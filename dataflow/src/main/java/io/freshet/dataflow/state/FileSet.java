@@ -26,7 +26,7 @@ final class FileSet {
 
     FileSet(HeapStore store, OwnedFiles owned) {
         this.owned = owned;
-        this.memory = store.part();
+        this.memory = store.subtotal();
     }
 
     static long sum(List<CachedFile> files, ToLongFunction<CachedFile> amount) {

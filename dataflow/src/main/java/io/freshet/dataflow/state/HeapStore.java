@@ -5,29 +5,34 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The store whose structures are arrays on the Java heap, until a {@link Spiller} moves some. */
-final class HeapStore implements StateStore {
+final class HeapStore implements StateStore, Tape.Part {
     private final @Nullable HeapStore whole;
     private final @Nullable Spiller spiller;
 
-    /** All that the whole store has made, in an order that the program decides. */
-    private final List<Tape.Part> parts;
+    /** All that it has made, its parts included, in an order that the program decides. */
+    private final List<Tape.Part> parts = new ArrayList<>();
+
+    private boolean discarded;
 
     private long bytes;
 
     HeapStore(@Nullable HeapStore whole, @Nullable Spiller spiller) {
         this.whole = whole;
         this.spiller = spiller;
-        this.parts = whole == null ? new ArrayList<>() : whole.parts;
     }
 
     HeapStore(Overflow overflow) {
         this.whole = null;
         this.spiller = new Spiller(this, overflow);
-        this.parts = new ArrayList<>();
     }
 
     @Override
     public HeapStore part() {
+        return kept(subtotal());
+    }
+
+    /** A store that only counts the memory of a structure's own. */
+    HeapStore subtotal() {
         return new HeapStore(this, spiller);
     }
 
@@ -90,6 +95,23 @@ final class HeapStore implements StateStore {
     @Override
     public void keep(Tape.Part part) {
         parts.add(part);
+    }
+
+    @Override
+    public void discard() {
+        if (!discarded) {
+            discarded = true;
+            parts.forEach(Tape.Part::discard);
+        }
+    }
+
+    @Override
+    public void transfer(Tape tape) {
+        if (tape.flag(discarded)) {
+            discard();
+        } else {
+            parts.forEach(part -> part.transfer(tape));
+        }
     }
 
     @Override

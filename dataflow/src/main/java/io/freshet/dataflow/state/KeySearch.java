@@ -8,11 +8,9 @@ final class KeySearch {
 
     private final SpillingBag.Reader reader;
     private final ByteArrayList start = new ByteArrayList();
-    private SummingCursor cursor;
 
     KeySearch(SpillingBag bag) {
         this.reader = bag.cursor();
-        this.cursor = reader.sum();
     }
 
     /** Replaces the contents of {@code out} with a row's string. */
@@ -28,15 +26,14 @@ final class KeySearch {
 
     /** Moves to the key's first row, if it has any. */
     boolean begin(byte[] key, int offset, int length, int hash) {
-        cursor = reader.sum();
-        return cursor.seekStart(encode(start, hash, key, offset, length));
+        return reader.seekStart(encode(start, hash, key, offset, length));
     }
 
     boolean next() {
-        return cursor.next();
+        return reader.next();
     }
 
     LayerCursor found() {
-        return cursor;
+        return reader.found();
     }
 }

@@ -36,6 +36,11 @@ final class PagedBlobs implements Blobs, Tape.Part {
     }
 
     @Override
+    public void discard() {
+        arena.clear();
+    }
+
+    @Override
     public void transfer(Tape tape) {
         arena.transfer(tape);
         size = tape.word(size);

@@ -133,9 +133,7 @@ final class PagedIndex implements RowIndex, Tape.Part {
             }
         }
         if (heads.isEmpty()) {
-            heads.clear();
-            followers.clear();
-            arena.clear();
+            discard();
         }
     }
 
@@ -144,6 +142,13 @@ final class PagedIndex implements RowIndex, Tape.Part {
         link(entry, next(head));
         link(head, entry);
         return entry;
+    }
+
+    @Override
+    public void discard() {
+        heads.clear();
+        followers.clear();
+        arena.clear();
     }
 
     @Override

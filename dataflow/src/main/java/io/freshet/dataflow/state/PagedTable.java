@@ -125,6 +125,11 @@ sealed class PagedTable implements KeyedTable, Tape.Part permits SpillingTable {
     }
 
     @Override
+    public void discard() {
+        clear();
+    }
+
+    @Override
     public void transfer(Tape tape) {
         arena.transfer(tape);
         slots.transfer(tape);

@@ -39,6 +39,11 @@ final class PagedWordLists implements WordLists, Tape.Part {
     }
 
     @Override
+    public void discard() {
+        arena.clear();
+    }
+
+    @Override
     public void transfer(Tape tape) {
         arena.transfer(tape);
         size = tape.word(size);

@@ -9,6 +9,7 @@ public interface SortedBag {
 
     long count(ByteArrayList key);
 
+    /** A cursor to keep, since the bag may remember each that it has given. */
     Cursor cursor();
 
     /** A place in the bag. Each move says whether it ended on an entry; after one that didn't, seek again. */

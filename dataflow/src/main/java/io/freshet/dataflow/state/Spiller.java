@@ -123,7 +123,7 @@ final class Spiller {
             }
         }
         for (SpillingBag bag : bags) {
-            bag.files().closeRetired();
+            bag.releaseOldLayers();
         }
     }
 

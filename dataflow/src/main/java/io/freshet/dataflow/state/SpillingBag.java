@@ -23,6 +23,7 @@ final class SpillingBag implements RankedBag, Tape.Part {
     private final BagKind kind;
     private final FileSet files;
     private final Waste waste = new Waste();
+    private final List<Reader> readers = new ArrayList<>();
     private final Reader counter;
     private Changes top;
     private @Nullable Changes frozen;
@@ -30,6 +31,7 @@ final class SpillingBag implements RankedBag, Tape.Part {
     /** Rises whenever the layers are others. */
     private int shape;
 
+    private int releasedShape;
     private int calls;
 
     /** Whether the tree has been written out for a merge of everything, which would otherwise leave what it cancels. */
@@ -41,7 +43,7 @@ final class SpillingBag implements RankedBag, Tape.Part {
         this.kind = kind;
         this.files = new FileSet(store, spiller.owned());
         this.top = newChanges(0);
-        this.counter = new Reader();
+        this.counter = cursor();
         spiller.add(this);
     }
 
@@ -52,7 +54,7 @@ final class SpillingBag implements RankedBag, Tape.Part {
         if (++calls >= CALLS_BETWEEN_LOOKS) {
             calls = 0;
             spiller.relieve();
-            files.closeRetired();
+            releaseOldLayers();
         }
     }
 
@@ -79,7 +81,8 @@ final class SpillingBag implements RankedBag, Tape.Part {
 
     @Override
     public Reader cursor() {
-        return new Reader();
+        readers.add(new Reader());
+        return readers.getLast();
     }
 
     @Override
@@ -90,13 +93,16 @@ final class SpillingBag implements RankedBag, Tape.Part {
         shape++;
     }
 
-    void clear() {
+    /** Empties it. */
+    @Override
+    public void discard() {
         spiller.awaitWrites(this);
         top.free();
         top = newChanges(0);
         files.clear();
         waste.forgive();
         shape++;
+        releaseOldLayers();
     }
 
     /** Hints that strings which start with these hashes are about to be added or, with {@code sought}, searched for. */
@@ -104,6 +110,15 @@ final class SpillingBag implements RankedBag, Tape.Part {
         top.prefetch(hashes, count);
         for (int i = 0; sought && count > 1 && i < files.all().size(); i++) {
             spiller.prefetch().fetch(files.all().get(i), hashes, count);
+        }
+    }
+
+    /** Lets go of the layers that have been replaced, which an idle cursor would keep in memory. None may be in use. */
+    void releaseOldLayers() {
+        if (releasedShape != shape) {
+            releasedShape = shape;
+            files.closeRetired();
+            readers.forEach(Reader::follow);
         }
     }
 
@@ -246,8 +261,19 @@ final class SpillingBag implements RankedBag, Tape.Part {
             cursor.copyKey(out);
         }
 
-        /** The sum of the layers as they are now. */
-        SummingCursor sum() {
+        /** As {@link SummingCursor#seekStart}. */
+        boolean seekStart(ByteArrayList start) {
+            SummingCursor layers = sum();
+            cursor = layers;
+            return layers.seekStart(start);
+        }
+
+        /** The entry that such a search is at. */
+        LayerCursor found() {
+            return (LayerCursor) cursor;
+        }
+
+        private SummingCursor sum() {
             follow();
             if (sum == null) {
                 inFiles = files.all().stream().map(FileCursor::new).toList();
@@ -276,6 +302,7 @@ final class SpillingBag implements RankedBag, Tape.Part {
             if (seenShape != shape) {
                 seenShape = shape;
                 ofTop = top.tree.cursor();
+                cursor = ofTop;
                 inFiles = List.of();
                 sum = null;
             }

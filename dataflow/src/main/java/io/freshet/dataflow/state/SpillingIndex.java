@@ -25,7 +25,7 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
     private boolean reportsKeys;
 
     SpillingIndex(HeapStore store, Spiller spiller) {
-        this.memory = store.part();
+        this.memory = store.subtotal();
         this.spiller = spiller;
         this.hashed = new PagedIndex(memory);
         this.bag = new SpillingBag(store, spiller, BagKind.HASHED);
@@ -132,6 +132,12 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
                             bag.add(KeySearch.encode(entry, hash, row, offset, length), count));
             more = !hashed.isEmpty() && spiller.isUrgent();
         }
+    }
+
+    @Override
+    public void discard() {
+        hashed.discard();
+        bag.discard();
     }
 
     @Override

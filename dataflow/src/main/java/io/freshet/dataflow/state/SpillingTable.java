@@ -141,6 +141,13 @@ final class SpillingTable extends PagedTable implements Spiller.Hashed {
     }
 
     @Override
+    public void discard() {
+        super.discard();
+        bag.discard();
+        moving = false;
+    }
+
+    @Override
     public void transfer(Tape tape) {
         super.transfer(tape);
         bag.transfer(tape);

@@ -47,6 +47,9 @@ public interface StateStore {
     /** Has an operator's own fields saved and loaded with the structures. Any that outlasts a step needs this. */
     void keep(Tape.Part part);
 
+    /** Frees what the structures of a {@link #part} hold, whatever their condition. They can't be used again, and aren't saved. */
+    void discard();
+
     /** Saves the whole store, between steps. */
     void save(Tape.Sink sink);
 

@@ -27,10 +27,11 @@ public final class Tally implements Spiller.Hashed, Tape.Part {
     /** Whether this step's rows are in the bag instead. */
     private boolean moved;
 
-    private SortedBag.@Nullable Cursor taking;
+    private SortedBag.@Nullable Cursor cursor;
+    private boolean taking;
 
     Tally(HeapStore store, @Nullable Spiller spiller) {
-        this.memory = store.part();
+        this.memory = store.subtotal();
         this.rows = new PagedTable(memory, 2, false);
         this.bag = spiller == null ? null : new SpillingBag(store, spiller, BagKind.SORTED);
         if (spiller != null) {
@@ -118,17 +119,29 @@ public final class Tally implements Spiller.Hashed, Tape.Part {
     }
 
     private long takeFromBag(RowBuilder row) {
-        SortedBag.Cursor cursor = taking == null ? bag().cursor() : taking;
-        if (taking == null ? cursor.seek(new ByteArrayList()) : cursor.next()) {
-            taking = cursor;
+        if (cursor == null) {
+            cursor = bag().cursor();
+        }
+        if (taking ? cursor.next() : cursor.seek(new ByteArrayList())) {
+            taking = true;
             cursor.copyKey(key);
             row.clear().addEncoded(key.elements(), 0, key.size());
             return cursor.count();
         }
-        bag().clear();
-        taking = null;
+        bag().discard();
+        taking = false;
         moved = false;
         return 0;
+    }
+
+    @Override
+    public void discard() {
+        rows.clear();
+        order.clear();
+        order.trim();
+        if (bag != null) {
+            bag.discard();
+        }
     }
 
     @Override

@@ -33,6 +33,9 @@ public final class Tape {
     @FunctionalInterface
     public interface Part {
         void transfer(Tape tape);
+
+        /** Frees what it holds, when it will never be used again. */
+        default void discard() {}
     }
 
     private final @Nullable Sink sink;

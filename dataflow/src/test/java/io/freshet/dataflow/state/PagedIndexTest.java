@@ -14,12 +14,28 @@ import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 
 class PagedIndexTest {
-    private final RowIndex index = StateStore.inMemory().index();
+    private final TestOverflow disk = new TestOverflow(1);
+    private RowIndex index = StateStore.inMemory().index();
     private final Map<Integer, Map<String, Long>> model = new HashMap<>();
+    private Runnable afterChange = () -> {};
 
     @RepeatedTest(3)
     void behavesAsAMapOfBagsWhileItGrowsAndEmpties(RepetitionInfo repetition) {
         Random random = new Random(Long.getLong("freshet.seed", 1) * 31 + repetition.getCurrentRepetition());
+        changeAndEmpty(random);
+    }
+
+    @Test
+    void behavesTheSameWhileItSpills() {
+        StateStore store = StateStore.spillingTo(disk.overflow(50_000, 1 << 30, 200_000));
+        index = store.index();
+        index.reportKeyChanges();
+        afterChange = store::relieveBetweenPasses;
+        changeAndEmpty(new Random(Long.getLong("freshet.seed", 1)));
+        assertThat(disk.filesMade()).isGreaterThan(50);
+    }
+
+    private void changeAndEmpty(Random random) {
         for (int i = 0; i < 60_000; i++) {
             int key = random.nextBoolean() ? random.nextInt(3) : random.nextInt(20_000);
             int length = random.nextInt(5000) == 0 ? 300_000 : random.nextInt(key < 3 ? 700 : 2);
@@ -53,6 +69,7 @@ class PagedIndexTest {
         byte[] row = new RowBuilder().addWord(key).addText(value).toBytes();
         assertThat(index.add(row, 0, keyBytes.length, row.length, (int) Hashing.hash(keyBytes), diff))
                 .isEqualTo(wasEmpty ? KeyChange.APPEARED : rows.isEmpty() ? KeyChange.VANISHED : KeyChange.NEITHER);
+        afterChange.run();
     }
 
     private Map<String, Long> rowsOf(int key) {

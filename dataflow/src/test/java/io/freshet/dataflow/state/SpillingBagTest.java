@@ -24,6 +24,7 @@ class SpillingBagTest {
     private final ByteArrayList found = new ByteArrayList();
     private StateStore store = StateStore.spillingTo(overflow);
     private RankedBag bag = store.rankedBag();
+    private SortedBag.Cursor cursor = bag.cursor();
 
     @Test
     void behavesAsASortedMapThroughWritesMergesAndCheckpoints() {
@@ -53,7 +54,6 @@ class SpillingBagTest {
         for (int i = 0; i < 300_000; i++) {
             bag.add(RankSearch.startOf(i), 1);
         }
-        SortedBag.Cursor cursor = bag.cursor();
         int taken = 0;
         // Passing those taken before would be 45 billion moves.
         for (; cursor.seek(new ByteArrayList()); taken++) {
@@ -115,6 +115,7 @@ class SpillingBagTest {
         StateStore old = store;
         store = StateStore.spillingTo(overflow);
         bag = store.rankedBag();
+        cursor = bag.cursor();
         disk.restore(old::save, store::load);
         old.close();
     }
@@ -138,22 +139,20 @@ class SpillingBagTest {
     private void checkWalk() {
         byte[] key = key();
         assertThat(bag.count(new ByteArrayList(key))).isEqualTo(model.getOrDefault(key, 0L));
-        SortedBag.Cursor cursor = bag.cursor();
         boolean forward = random.nextBoolean();
         Map.Entry<byte[], Long> expected = forward ? model.ceilingEntry(key) : model.lowerEntry(key);
         check(
-                cursor,
                 forward ? cursor.seek(new ByteArrayList(key)) : cursor.seekBefore(new ByteArrayList(key)),
                 expected);
         while (expected != null && random.nextInt(20) > 0) {
             store.relieve();
             forward ^= random.nextInt(10) == 0;
             expected = forward ? model.higherEntry(expected.getKey()) : model.lowerEntry(expected.getKey());
-            check(cursor, forward ? cursor.next() : cursor.previous(), expected);
+            check(forward ? cursor.next() : cursor.previous(), expected);
         }
     }
 
-    private void check(SortedBag.Cursor cursor, boolean atEntry, Map.@Nullable Entry<byte[], Long> expected) {
+    private void check(boolean atEntry, Map.@Nullable Entry<byte[], Long> expected) {
         assertThat(atEntry).isEqualTo(expected != null);
         if (expected != null) {
             cursor.copyKey(found);

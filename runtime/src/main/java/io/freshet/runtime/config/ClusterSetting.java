@@ -96,11 +96,12 @@ public final class ClusterSetting<T> {
     public static final ClusterSetting<Long> WORKER_RANGE_MEMORY_BYTES =
             megabytes("worker.range_memory_mb", HEAP / 5 * 2);
     public static final ClusterSetting<Long> WORKER_RANGE_DISK_BYTES = bytes("worker.range_disk_bytes", 32_768 * MB);
+    public static final ClusterSetting<Long> WORKER_STRUCTURE_BYTES = megabytes("worker.structure_mb", 8 * MB);
     public static final ClusterSetting<Long> WORKER_JOIN_ROWS = count("worker.join_rows", 1_000_000, 0, ANY);
     public static final ClusterSetting<Duration> WORKER_CHECKPOINT_INTERVAL =
             time("worker.checkpoint_seconds", "s", 300, 0);
     public static final ClusterSetting<Long> WORKER_CHECKPOINT_ROWS =
-            count("worker.checkpoint_rows", 20_000_000, 0, ANY);
+            count("worker.checkpoint_rows", 1_000_000, 0, ANY);
     public static final ClusterSetting<Long> WORKER_FAN_OUT = count("worker.fan_out", 8, 2, 1024);
 
     public static final ClusterSetting<Long> MIRROR_BACKLOG_BYTES = bytes("mirror.backlog_bytes", HEAP / 8);

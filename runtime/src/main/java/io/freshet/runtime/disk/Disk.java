@@ -29,6 +29,11 @@ public interface Disk extends Scratch, ScratchFiles {
     /** Deletes a file if it exists. Whoever has it open can still read it. */
     void delete(String path);
 
+    /** Deletes files in this order. It need not be durable. */
+    default void deleteAll(List<String> paths) {
+        paths.forEach(this::delete);
+    }
+
     /** Durably saves one of this disk's maps as new files, whose paths are {@code prefix} and their names. */
     List<DiskMap.SavedFile> saveMap(DiskMap map, String prefix);
 

@@ -117,6 +117,11 @@ final class FolderDisk implements Disk {
     }
 
     @Override
+    public void deleteAll(List<String> paths) {
+        paths.stream().map(root::resolve).forEach(file -> query("delete", file, () -> Files.deleteIfExists(file)));
+    }
+
+    @Override
     public long freeBytes() {
         return root.toFile().getUsableSpace();
     }

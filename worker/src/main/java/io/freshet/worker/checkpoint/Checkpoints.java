@@ -27,9 +27,6 @@ public final class Checkpoints {
     private static final String PAGES = "pages";
     private static final Codec<Manifest> MANIFESTS = Codec.of(Manifest.class);
 
-    /** Of one run. The controller discards sooner, but it may be away. */
-    private static final int MOST_KEPT = 2;
-
     private final Disk disk;
     private final Map<SavedRange.Id, Manifest> finished = new LinkedHashMap<>();
     private long version;
@@ -40,9 +37,9 @@ public final class Checkpoints {
         List<String> files =
                 disk.list(FOLDER).stream().map(name -> FOLDER + "/" + name).toList();
         files.stream().filter(path -> path.endsWith(MANIFEST)).forEach(this::readManifest);
-        files.stream()
+        disk.deleteAll(files.stream()
                 .filter(path -> finished.keySet().stream().noneMatch(id -> path.startsWith(prefix(id))))
-                .forEach(disk::delete);
+                .toList());
     }
 
     /** Rises whenever {@link #all} changes. */
@@ -118,25 +115,37 @@ public final class Checkpoints {
     public void discard(SavedRange.Id id) {
         forget(id);
         try {
-            disk.delete(prefix(id) + MANIFEST);
-            disk.list(FOLDER).stream()
+            disk.deleteAll(disk.list(FOLDER).stream()
                     .map(name -> FOLDER + "/" + name)
                     .filter(path -> path.startsWith(prefix(id)))
-                    .forEach(disk::delete);
+                    .sorted(Comparator.comparing(path -> !path.endsWith(MANIFEST)))
+                    .toList());
         } catch (DiskException e) {
             LOG.warn("A checkpoint could not be deleted: {}", e.getMessage());
         }
     }
 
-    /** Returns those of the same run that there is no more room for. */
+    /** Deletes all of a run's, which share its files. */
+    public void discardAll(long run) {
+        ofRun(run).forEach(saved -> discard(saved.id()));
+    }
+
+    /** Returns those of the same run that it outdoes. The controller discards them too, but it may be away. */
     private synchronized List<SavedRange.Id> add(Manifest manifest) {
         SavedRange.Id added = manifest.saved().id();
         finished.put(added, manifest);
         version++;
-        return finished.keySet().stream()
-                .filter(id -> id.run() == added.run())
-                .sorted(Comparator.comparingLong(id -> -id.seq()))
-                .skip(MOST_KEPT)
+        List<SavedRange> ofRun = ofRun(added.run());
+        return ofRun.stream()
+                .filter(saved -> saved.isOutdoneBy(ofRun))
+                .map(SavedRange::id)
+                .toList();
+    }
+
+    private List<SavedRange> ofRun(long run) {
+        return all().stream()
+                .filter(saved -> saved.run().id() == run)
+                .sorted(Comparator.comparingLong(saved -> -saved.moment().seq()))
                 .toList();
     }
 
