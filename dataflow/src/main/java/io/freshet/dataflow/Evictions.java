@@ -1,6 +1,5 @@
 package io.freshet.dataflow;
 
-import io.freshet.core.Check;
 import io.freshet.dataflow.graph.Op;
 import io.freshet.dataflow.operator.Operator;
 import io.freshet.dataflow.state.Tape;

@@ -2,11 +2,11 @@ package io.freshet.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.freshet.plan.ViewDef;
-import io.freshet.plan.TableDef;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.dataflow.state.TestOverflow;
+import io.freshet.plan.TableDef;
+import io.freshet.plan.ViewDef;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
@@ -19,7 +19,8 @@ class SpillTest {
     private static final int ROWS = 40_000;
     private static final long LIMIT_BYTES = 1 << 20;
 
-    private final Schema schema = new Schema("s").define("CREATE TABLE s.t (id integer PRIMARY KEY, k integer, v integer)");
+    private final Schema schema =
+            new Schema("s").define("CREATE TABLE s.t (id integer PRIMARY KEY, k integer, v integer)");
     private final TableDef table = schema.table("t");
     private final TestOverflow disk = new TestOverflow(1);
     private final Limits cramped =
@@ -85,7 +86,12 @@ class SpillTest {
         RowBatch.Builder rows = RowBatch.builder();
         for (int id = 0; id < ROWS; id++) {
             if (wanted.test(id)) {
-                rows.add(diff, new RowBuilder().addWord(id).addWord(id * 7919L % (ROWS / 2)).addWord(id * 104_729L % 1_000_003));
+                rows.add(
+                        diff,
+                        new RowBuilder()
+                                .addWord(id)
+                                .addWord(id * 7919L % (ROWS / 2))
+                                .addWord(id * 104_729L % 1_000_003));
             }
         }
         return rows.build();

@@ -113,7 +113,10 @@ class ViewFilesTest {
             build.views.remove(random.nextInt(build.views.size()));
             build.ranges.evict(
                     random.nextInt(2),
-                    views.stream().filter(view -> !build.views.contains(view)).map(ViewDef::id).toList());
+                    views.stream()
+                            .filter(view -> !build.views.contains(view))
+                            .map(ViewDef::id)
+                            .toList());
         }
     }
 
@@ -121,7 +124,8 @@ class ViewFilesTest {
     private List<Build> crampedBuilds() {
         return Stream.of(disk.overflow(0, 0), disk.overflow(0, 0, 1 << 30), disk.overflow(2000, 1 << 30))
                 .map(overflow -> new Limits(Long.MAX_VALUE, _ -> {}, Long.MAX_VALUE, overflow))
-                .map(limits -> build(new ArrayList<>(views), 1 + random.nextInt(2), EnumSet.allOf(Technique.class), limits))
+                .map(limits ->
+                        build(new ArrayList<>(views), 1 + random.nextInt(2), EnumSet.allOf(Technique.class), limits))
                 .toList();
     }
 

@@ -1,9 +1,9 @@
 package io.freshet.controller.placement;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.List;
 import io.freshet.core.Moment;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 
 /** A checkpoint on a worker's disk: the state of its key range of a run, after the step to a moment. */
 public record SavedRange(Run run, Moment moment) {
@@ -21,7 +21,8 @@ public record SavedRange(Run run, Moment moment) {
      * newest, so that one survives a loss of power.
      */
     public boolean isOutdoneBy(List<SavedRange> newestFirst) {
-        if (newestFirst.size() < NEWEST_KEPT || moment.seq() >= newestFirst.get(NEWEST_KEPT - 1).moment.seq()) {
+        if (newestFirst.size() < NEWEST_KEPT
+                || moment.seq() >= newestFirst.get(NEWEST_KEPT - 1).moment.seq()) {
             return false;
         }
         Map<Long, Id> firstOfPeriod = new LinkedHashMap<>();

@@ -90,7 +90,9 @@ final class BlockIndex {
     /** Loads the words that such a search reads first. The result means nothing. */
     long touch(int hash) {
         int block = firstOfPart[HashFilter.partOf(hash, firstOfPart.length - 1)];
-        return position(Math.max(0, block - 1)) + position(Math.min(block + 1, blocks)) + position(Math.min(block + 3, blocks));
+        return position(Math.max(0, block - 1))
+                + position(Math.min(block + 1, blocks))
+                + position(Math.min(block + 3, blocks));
     }
 
     int compare(int block, long high, long low) {

@@ -154,11 +154,11 @@ final class HashedChanges extends Changes {
                 record = next;
             }
         }
-        // Only the neighbours that have strings in the tree stay there, or one early hot key would keep many from their chains.
+        // Only the neighbours that have strings in the tree stay there, or one early hot key would keep many from their
+        // chains.
         tree.settle();
         tree.forEach((string, _) -> buckets[
-                        HashFilter.partOf(LayerCursor.prefixOf(string.elements(), string.size()), buckets.length)] =
-                IN_TREE);
+                HashFilter.partOf(LayerCursor.prefixOf(string.elements(), string.size()), buckets.length)] = IN_TREE);
     }
 
     private void setBuckets(int count) {
@@ -251,7 +251,9 @@ final class HashedChanges extends Changes {
         void visit(long bucket, ObjLongConsumer<ByteArrayList> visitor) {
             size = 0;
             taken = 0;
-            for (int record = bucket == IN_TREE ? NONE : (int) bucket; record != NONE; record = arena.getInt(record, NEXT)) {
+            for (int record = bucket == IN_TREE ? NONE : (int) bucket;
+                    record != NONE;
+                    record = arena.getInt(record, NEXT)) {
                 insert(record);
             }
             while (next()) {

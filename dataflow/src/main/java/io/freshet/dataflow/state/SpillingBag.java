@@ -149,8 +149,7 @@ final class SpillingBag implements RankedBag, Tape.Part {
         top = newChanges(strings);
         writtenForMerge = isWasteful();
         shape++;
-        Supplier<SortedFileWriter> writers =
-                spiller.writerFor(kind, strings, false);
+        Supplier<SortedFileWriter> writers = spiller.writerFor(kind, strings, false);
         return new BackgroundWrites.Write(
                 this,
                 0,
@@ -198,7 +197,9 @@ final class SpillingBag implements RankedBag, Tape.Part {
     }
 
     private Changes newChanges(long expected) {
-        return kind == BagKind.HASHED ? new HashedChanges(store, expected) : new SortedChanges(store, kind == BagKind.RANKED);
+        return kind == BagKind.HASHED
+                ? new HashedChanges(store, expected)
+                : new SortedChanges(store, kind == BagKind.RANKED);
     }
 
     private boolean isSpilled() {
@@ -210,8 +211,7 @@ final class SpillingBag implements RankedBag, Tape.Part {
     }
 
     private long countBefore(ByteArrayList key) {
-        long before = top.tree.countBefore(key)
-                + (frozen == null ? 0 : frozen.tree.countBefore(key));
+        long before = top.tree.countBefore(key) + (frozen == null ? 0 : frozen.tree.countBefore(key));
         for (FileCursor file : counter.inFiles()) {
             before += file.countBefore(key);
         }

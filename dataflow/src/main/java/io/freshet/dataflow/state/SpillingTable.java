@@ -1,6 +1,5 @@
 package io.freshet.dataflow.state;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import io.freshet.core.Hashing;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -8,6 +7,7 @@ import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowFormat;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * back, and retracts that row, so the entries that are in use gather in memory again.
  */
 final class SpillingTable extends PagedTable implements Spiller.Hashed {
+    private static final int CALLS_BETWEEN_LOOKS = 256;
+
     private final HeapStore memory;
     private final Spiller spiller;
     private final SpillingBag bag;
@@ -32,6 +34,7 @@ final class SpillingTable extends PagedTable implements Spiller.Hashed {
     private final LongArrayList absent = new LongArrayList(0);
     private final RowBuilder row = new RowBuilder();
     private final ByteArrayList string = new ByteArrayList(0);
+    private int calls;
     private int lastId;
     private long inBag;
     private boolean moving;
@@ -106,6 +109,10 @@ final class SpillingTable extends PagedTable implements Spiller.Hashed {
 
     @Override
     public void makeRoom() {
+        // An operator may add entries for a long time without giving a row, and so without passing a checkpoint.
+        if (++calls % CALLS_BETWEEN_LOOKS == 0) {
+            spiller.relieve();
+        }
         if (moving) {
             moveSome();
         }

@@ -141,9 +141,7 @@ class SpillingBagTest {
         assertThat(bag.count(new ByteArrayList(key))).isEqualTo(model.getOrDefault(key, 0L));
         boolean forward = random.nextBoolean();
         Map.Entry<byte[], Long> expected = forward ? model.ceilingEntry(key) : model.lowerEntry(key);
-        check(
-                forward ? cursor.seek(new ByteArrayList(key)) : cursor.seekBefore(new ByteArrayList(key)),
-                expected);
+        check(forward ? cursor.seek(new ByteArrayList(key)) : cursor.seekBefore(new ByteArrayList(key)), expected);
         while (expected != null && random.nextInt(20) > 0) {
             store.relieve();
             forward ^= random.nextInt(10) == 0;

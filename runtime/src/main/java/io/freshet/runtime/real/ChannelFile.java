@@ -4,10 +4,6 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Executor;
-import java.util.Arrays;
 import io.freshet.core.storage.ScratchFile;
 import io.freshet.runtime.disk.DiskException;
 import java.io.EOFException;
@@ -16,6 +12,10 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -80,7 +80,8 @@ public final class ChannelFile implements ScratchFile {
             throw new DiskException("cannot read " + path + ": " + e, e);
         }
         if (length <= SHORT_READ_BYTES) {
-            coldness = Math.clamp(coldness + (System.nanoTime() - start > SLOW_NANOS ? SLOW_WEIGHT : -1), 0, MOST_COLDNESS);
+            coldness = Math.clamp(
+                    coldness + (System.nanoTime() - start > SLOW_NANOS ? SLOW_WEIGHT : -1), 0, MOST_COLDNESS);
         }
     }
 
