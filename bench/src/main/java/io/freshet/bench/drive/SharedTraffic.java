@@ -5,6 +5,7 @@ import io.freshet.bench.traffic.Commits;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class SharedTraffic {
     /** Some microseconds, which outlasts most holders. */
     private static final int SPINS = 200;
+
+    private static final long GAP_NANOS = 200_000;
 
     private final Commits traffic;
     private final Lock turn = new ReentrantLock();
@@ -38,6 +41,17 @@ final class SharedTraffic {
     @Nullable
     List<Commit> tryAcknowledge(Commit commit) {
         return ifFree(() -> traffic.acknowledge(commit));
+    }
+
+    /** Runs a short piece of a long job on the traffic, and then leaves the loops time to find it free. */
+    <T> T inTurn(Supplier<T> piece) {
+        turn.lock();
+        try {
+            return piece.get();
+        } finally {
+            turn.unlock();
+            LockSupport.parkNanos(GAP_NANOS);
+        }
     }
 
     private <T> @Nullable T ifFree(Supplier<T> work) {

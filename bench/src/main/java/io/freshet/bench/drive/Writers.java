@@ -52,7 +52,7 @@ public final class Writers implements AutoCloseable {
     private static final long RETRY_NANOS = 10 * Clock.MILLISECOND;
     private static final long BUSY_NANOS = Clock.MILLISECOND / 10;
     private static final double STOCK_SECONDS = 0.005;
-    private static final int BULK_PIECE = 500;
+    private static final int BULK_PIECE = 250;
     private static final String LAST_COMMIT = "freshet.last_commit";
     private static final String DUPLICATE_KEY = "23505";
 
@@ -107,7 +107,8 @@ public final class Writers implements AutoCloseable {
         List<Commit> pieces = new ArrayList<>();
         StringBuilder lines = new StringBuilder();
         for (int left = shipments; left > 0; left -= BULK_PIECE) {
-            pieces.add(lumen.bookShipments(Math.min(left, BULK_PIECE)));
+            int count = Math.min(left, BULK_PIECE);
+            pieces.add(shared.inTurn(() -> lumen.bookShipments(count)));
             pieces.getLast().changes().forEach(change -> Table.SHIPMENTS.appendLine(change.row(), lines));
         }
         try (Connection connection = gateways.pick(0).connect()) {
@@ -116,7 +117,7 @@ public final class Writers implements AutoCloseable {
             notePosition(Source.SHIPMENTS, position, Clock.now());
             for (Commit piece : pieces) {
                 record(piece, position);
-                traffic.acknowledge(piece);
+                var _ = shared.inTurn(() -> traffic.acknowledge(piece));
             }
         }
     }
