@@ -20,6 +20,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 
@@ -92,7 +94,8 @@ public final class Setup {
             }
             connection.setAutoCommit(true);
             long deadline = Clock.now() + FILL_LIMIT.toNanos();
-            for (List<String> waiting = unfilled(sql, loaded); !waiting.isEmpty(); waiting = unfilled(sql, loaded)) {
+            Set<String> names = views.stream().map(Workload.View::name).collect(Collectors.toSet());
+            for (List<String> waiting; !(waiting = unfilled(sql, names, loaded)).isEmpty(); ) {
                 if (Clock.now() > deadline) {
                     throw new BenchException(waiting.size() + " views never filled, such as " + waiting.getFirst());
                 }
@@ -112,13 +115,14 @@ public final class Setup {
         return Frontier.parse(Objects.requireNonNullElse(postgres.getParameterStatus("freshet.last_commit"), ""));
     }
 
-    /** The views that are still being built, each with what it waits for. */
-    private static List<String> unfilled(Statement sql, Frontier loaded) throws SQLException {
+    /** Those of these views that are still being built, each with what it waits for. */
+    private static List<String> unfilled(Statement sql, Set<String> names, Frontier loaded) throws SQLException {
         List<String> waiting = new ArrayList<>();
         try (ResultSet view = sql.executeQuery("SELECT name, frontier, settled, waiting_for FROM freshet.views")) {
             while (view.next()) {
                 Frontier frontier = Frontier.parse(Objects.requireNonNullElse(view.getString(2), ""));
-                if (frontier.sources().isEmpty() || !frontier.covers(loaded) || !view.getBoolean(3)) {
+                boolean isFilled = !frontier.sources().isEmpty() && frontier.covers(loaded) && view.getBoolean(3);
+                if (!isFilled && names.contains(view.getString(1))) {
                     waiting.add(view.getString(1) + " (" + view.getString(4) + ")");
                 }
             }
