@@ -313,8 +313,10 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
 
         @Override
         public void onReading(long leaderNanos) {
+            // The clock is read first. Otherwise a pause just after the check would end no silence.
+            Reading latest = new Reading(leaderNanos, env.nanoTime());
             boolean endsSilence = reading == null || isStale(reading);
-            reading = new Reading(leaderNanos, env.nanoTime());
+            reading = latest;
             readingEchoed = false;
             if (endsSilence) {
                 wakings++;

@@ -23,15 +23,15 @@ import org.junit.jupiter.api.Test;
  */
 class PausedGatewayTest {
     private static final int PAUSES = Integer.getInteger("pauses", 4);
-    private static final int WRITERS = 160;
-    private static final int CHATTERERS = 40;
-    private static final int COMMITS_BEFORE_PAUSE = 1000;
+    private static final int WRITERS = 200;
+    private static final int CHATTERERS_AMONG_THEM = 40;
+    private static final int COMMITS_BEFORE_PAUSE = 3000;
     private static final int HANG_UP_MILLIS = 1000;
 
     /** How long after its connection broke a commit may still land. */
     private static final Duration ALLOWANCE = Duration.ofSeconds(2);
 
-    /** Keeps a loop among its sockets for most of each turn, where the pause must fall. */
+    /** Keeps the writers' loop among its sockets for most of each turn, where the pause must fall. */
     private static final String CHATTER = "SELECT 1;".repeat(100);
 
     private static final String TOTAL = "SELECT sum(v) FROM a.t";
@@ -59,14 +59,13 @@ class PausedGatewayTest {
 
     /** Returns once every client has hung up. */
     private static void pauseUnderLoad(TestCluster cluster) throws InterruptedException, ExecutionException {
-        CountDownLatch connected = new CountDownLatch(WRITERS + CHATTERERS);
+        CountDownLatch connected = new CountDownLatch(WRITERS);
         CountDownLatch commits = new CountDownLatch(COMMITS_BEFORE_PAUSE);
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             List<Future<SQLException>> ends = new ArrayList<>();
-            for (int id = 1; id <= WRITERS + CHATTERERS; id++) {
-                String sql = id <= WRITERS ? "UPDATE a.t SET v = v + 1 WHERE id = " + id : CHATTER;
-                Runnable onAnswer = id <= WRITERS ? commits::countDown : () -> {};
-                ends.add(threads.submit(() -> repeat(cluster, sql, connected, onAnswer)));
+            for (int id = 1; id <= WRITERS; id++) {
+                String sql = (id <= CHATTERERS_AMONG_THEM ? CHATTER : "") + "UPDATE a.t SET v = v + 1 WHERE id = " + id;
+                ends.add(threads.submit(() -> repeat(cluster, sql, connected, commits)));
             }
             boolean isLoaded = commits.await(1, TimeUnit.MINUTES);
             cluster.pause("gateway-1");
@@ -77,7 +76,8 @@ class PausedGatewayTest {
         }
     }
 
-    private static SQLException repeat(TestCluster cluster, String sql, CountDownLatch connected, Runnable onAnswer)
+    private static SQLException repeat(
+            TestCluster cluster, String sql, CountDownLatch connected, CountDownLatch commits)
             throws InterruptedException {
         try (Connection connection = cluster.connect(1);
                 PreparedStatement statement = connection.prepareStatement(sql)) {
@@ -87,7 +87,7 @@ class PausedGatewayTest {
             connection.setNetworkTimeout(Runnable::run, HANG_UP_MILLIS);
             while (true) {
                 statement.execute();
-                onAnswer.run();
+                commits.countDown();
             }
         } catch (SQLException e) {
             connected.countDown();
