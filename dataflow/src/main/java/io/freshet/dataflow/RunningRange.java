@@ -198,6 +198,7 @@ final class RunningRange implements RangeDataflow {
         if (nextStage == 0) {
             if (!unfinished) {
                 evictions.stepEnded();
+                store.stepEnded();
             }
             return List.of();
         }

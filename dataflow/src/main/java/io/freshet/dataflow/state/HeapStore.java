@@ -93,6 +93,13 @@ final class HeapStore implements StateStore, Tape.Part {
     }
 
     @Override
+    public void stepEnded() {
+        if (spiller != null) {
+            spiller.stepEnded();
+        }
+    }
+
+    @Override
     public void keep(Tape.Part part) {
         parts.add(part);
     }

@@ -1,7 +1,7 @@
 package io.freshet.dataflow.state;
 
 import io.freshet.core.row.RowBuilder;
-import java.util.function.IntConsumer;
+import java.util.function.IntUnaryOperator;
 
 /**
  * A map from keys to a fixed number of words. An entry is known by a positive number, until it is removed or moves out of
@@ -28,8 +28,8 @@ public interface KeyedTable {
     /** Has the listener run whenever entries are about to move out of memory. */
     default void beforeMoves(Runnable listener) {}
 
-    /** Has the listener see each entry as it is about to move out of memory. */
-    default void beforeEachMove(IntConsumer listener) {}
+    /** Has the listener see each entry as it is about to move out of memory, and say how many rows it moved on its account. */
+    default void beforeEachMove(IntUnaryOperator listener) {}
 
     /** Blobs whose numbers are kept in the low halves of these slots. They move with their entries, and get new numbers. */
     Blobs blobs(int... slots);

@@ -17,6 +17,10 @@ final class Spiller {
     private static final int LEAST_SPILLED_SHARE = 256;
     private static final int CALLS_BETWEEN_REVIEWS = 256;
     private static final int MOST_TREES_WRITTEN = 2;
+    private static final int MOST_MOVING = 2;
+
+    /** Hashing is faster, so while there is room a fill's structures may be so many times bigger. They move once it has ended. */
+    private static final int FILL_ALLOWANCE = 16;
 
     /** A merge starts beside another only if it is so many times smaller. Small ones then never wait for a big one. */
     private static final int MERGE_RATIO = 4;
@@ -56,6 +60,7 @@ final class Spiller {
     private final List<SpillingBag> bags = new ArrayList<>();
     private final List<Hashed> hashed = new ArrayList<>();
     private final FilePrefetch prefetch = new FilePrefetch();
+    private long structureBytes;
     private int calls;
 
     // As of the last review.
@@ -67,6 +72,7 @@ final class Spiller {
     Spiller(StateStore whole, Overflow overflow) {
         this.whole = whole;
         this.overflow = overflow;
+        this.structureBytes = Math.min(overflow.structureBytes(), Long.MAX_VALUE / FILL_ALLOWANCE) * FILL_ALLOWANCE;
         this.writes = new BackgroundWrites(overflow.background());
     }
 
@@ -96,6 +102,10 @@ final class Spiller {
         return FileSet.sum(files, CachedFile::cachedBytes);
     }
 
+    void stepEnded() {
+        structureBytes = overflow.structureBytes();
+    }
+
     /** Whether memory is so short that work must wait for rows to move. */
     boolean isUrgent() {
         long room = overflow.roomBytes().getAsLong();
@@ -105,7 +115,7 @@ final class Spiller {
     /** It may be called at any time, even while a structure is being read. */
     void relieve() {
         long room = overflow.roomBytes().getAsLong();
-        long grain = Math.min(room, overflow.structureBytes()) / (2 * MARGIN_SHARE);
+        long grain = Math.min(room, structureBytes) / (2 * MARGIN_SHARE);
         if (++calls >= CALLS_BETWEEN_REVIEWS
                 || whole.bytes() - reviewedBytes >= grain
                 || writes.anyDone()
@@ -189,7 +199,7 @@ final class Spiller {
     }
 
     private void moveBiggest(boolean isShort, long room) {
-        long most = isShort ? room / LEAST_SPILLED_SHARE : overflow.structureBytes();
+        long most = isShort ? room / LEAST_SPILLED_SHARE : structureBytes;
         SpillingBag biggestBag = null;
         for (SpillingBag bag : bags) {
             if (bag.changedBytes() > most) {
@@ -197,9 +207,15 @@ final class Spiller {
                 biggestBag = bag;
             }
         }
+        // Moving takes the range's own time, so unless memory is short only a little is added to each step.
+        boolean mayMove = isShort
+                || hashed.stream()
+                                .filter(each -> each.isMoving() && each.hashedBytes() > 0)
+                                .count()
+                        < MOST_MOVING;
         Hashed biggest = null;
         for (Hashed each : hashed) {
-            if (!each.isMoving() && (isShort || each.outlastsSteps()) && each.hashedBytes() > most) {
+            if (mayMove && !each.isMoving() && (isShort || each.outlastsSteps()) && each.hashedBytes() > most) {
                 most = each.hashedBytes();
                 biggest = each;
             }

@@ -10,7 +10,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntConsumer;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +29,7 @@ final class SpillingTable extends PagedTable implements Spiller.Hashed {
     private final @Nullable Blobs[] blobsOfSlot;
 
     private final List<Runnable> beforeMoves = new ArrayList<>();
-    private final List<IntConsumer> beforeEachMove = new ArrayList<>();
+    private final List<IntUnaryOperator> beforeEachMove = new ArrayList<>();
     private final IntArrayList freeIds = new IntArrayList(0);
     private final LongArrayList absent = new LongArrayList(0);
     private final RowBuilder row = new RowBuilder();
@@ -103,7 +103,7 @@ final class SpillingTable extends PagedTable implements Spiller.Hashed {
     }
 
     @Override
-    public void beforeEachMove(IntConsumer listener) {
+    public void beforeEachMove(IntUnaryOperator listener) {
         beforeEachMove.add(listener);
     }
 
@@ -138,7 +138,11 @@ final class SpillingTable extends PagedTable implements Spiller.Hashed {
         beforeMoves.forEach(Runnable::run);
         do {
             for (int left = ROWS_MOVED_AT_ONCE; left > 0 && !isEmpty(); left--) {
-                move(any());
+                int entry = any();
+                for (int i = 0; i < beforeEachMove.size(); i++) {
+                    left -= beforeEachMove.get(i).applyAsInt(entry);
+                }
+                move(entry);
             }
         } while (!isEmpty() && spiller.isUrgent());
         if (isEmpty()) {
@@ -173,9 +177,6 @@ final class SpillingTable extends PagedTable implements Spiller.Hashed {
     }
 
     private void move(int entry) {
-        for (int i = 0; i < beforeEachMove.size(); i++) {
-            beforeEachMove.get(i).accept(entry);
-        }
         appendKey(entry, row.clear());
         int hash = (int) Hashing.hash(row.data(), 0, row.length());
         row.addWord(storedId(entry));

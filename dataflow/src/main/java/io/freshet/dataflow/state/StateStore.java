@@ -44,6 +44,9 @@ public interface StateStore {
     /** Like {@link #relieve}, while no operator is at work, which lets it do more. */
     void relieveBetweenPasses();
 
+    /** The first step is the fill, which may take more memory than later ones. */
+    void stepEnded();
+
     /** Has an operator's own fields saved and loaded with the structures. Any that outlasts a step needs this. */
     void keep(Tape.Part part);
 

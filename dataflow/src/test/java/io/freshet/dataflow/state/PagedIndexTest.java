@@ -28,6 +28,7 @@ class PagedIndexTest {
     @Test
     void behavesTheSameWhileItSpills() {
         StateStore store = StateStore.spillingTo(disk.overflow(50_000, 1 << 30, 200_000));
+        store.stepEnded();
         index = store.index();
         index.reportKeyChanges();
         afterChange = store::relieveBetweenPasses;

@@ -78,13 +78,16 @@ final class WordExtremes implements Accumulator {
         table.setWord(group, knownSlot, KNOWS_MIN | KNOWS_MAX);
     }
 
-    private void sort(int group, long list) {
-        if (list != SORTED) {
-            for (int rest = (int) list; rest != StateStore.NONE; rest = unsorted.pop(rest)) {
-                addToTree(group, unsorted.first(rest), 1);
-            }
-            table.setWord(group, unsortedSlot, SORTED);
+    /** Returns how many values it moved to the tree. */
+    private int sort(int group, long list) {
+        if (list == SORTED) {
+            return 0;
         }
+        for (int rest = (int) list; rest != StateStore.NONE; rest = unsorted.pop(rest)) {
+            addToTree(group, unsorted.first(rest), 1);
+        }
+        table.setWord(group, unsortedSlot, SORTED);
+        return (int) (list >> Integer.SIZE);
     }
 
     private void addSorted(int group, long value, long diff) {
