@@ -19,11 +19,15 @@ final class RowIndex {
     private static final int BYTES_PER_BUCKET = 8 << 10;
     private static final int MAX_LAZY_BUCKET_BYTES = 256 << 10;
     private static final int SLACK_BYTES = 512;
+    private static final int ROWS_AHEAD = 64;
 
     private final KeyColumns columns;
     private final RowBuilder scratch = new RowBuilder();
     private final List<Bucket> buckets = new ArrayList<>();
     private long byteSize;
+
+    @SuppressWarnings("unused") // It keeps the compiler from dropping the reads of prefetch.
+    private int touched;
 
     private static final class Bucket {
         final List<RowBatch> sealed = new ArrayList<>(1);
@@ -68,13 +72,32 @@ final class RowIndex {
      * @param distinct whether these are mostly rows that it doesn't have, so that adding up would gain nothing
      */
     void add(RowBatch changes, boolean distinct) {
-        for (RowBatch.Cursor row = changes.cursor(); row.next(); ) {
-            add(row, distinct);
+        RowBatch.Cursor ahead = changes.cursor();
+        RowBatch.Cursor row = changes.cursor();
+        long[] hashes = new long[Math.min(changes.size(), ROWS_AHEAD)];
+        for (int left = changes.size(); left > 0; left -= hashes.length) {
+            int count = 0;
+            while (count < hashes.length && ahead.next()) {
+                hashes[count++] = hashOf(ahead);
+            }
+            prefetch(hashes, count);
+            for (int i = 0; i < count && row.next(); i++) {
+                add(row, hashes[i], distinct);
+            }
         }
     }
 
-    private void add(RowBatch.Cursor row, boolean distinct) {
-        Bucket bucket = buckets.get(bucketOf(hashOf(row)));
+    /** Finding a bucket's end takes four misses of the cache in a row. In a loop this short, those of many rows overlap. */
+    private void prefetch(long[] hashes, int count) {
+        int sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += buckets.get(bucketOf(hashes[i])).open.touchEnd();
+        }
+        touched = sum;
+    }
+
+    private void add(RowBatch.Cursor row, long hash, boolean distinct) {
+        Bucket bucket = buckets.get(bucketOf(hash));
         int before = bucket.open.byteSize();
         int added = bucket.open.add(row).byteSize() - before;
         bucket.bytes += added;
