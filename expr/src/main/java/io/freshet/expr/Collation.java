@@ -128,7 +128,11 @@ public record Collation(String name, Order order, Letters letters, boolean deter
         }
     }
 
-    private static SqlException refusal(SqlState state, String message) {
-        return new SqlException(state, message + "; add COLLATE \"C\" to use the order and letters of ASCII");
+    private SqlException refusal(SqlState state, String message) {
+        // In a database of another encoding, "C" is the order of that one's bytes.
+        String wayOut = name.startsWith("C in ")
+                ? "ucs_basic to use the order of Unicode"
+                : "\"C\" to use the order and letters of ASCII";
+        return new SqlException(state, message + "; add COLLATE " + wayOut);
     }
 }

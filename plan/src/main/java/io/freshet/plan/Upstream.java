@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param copiedAt the position from which the copy is whole, or {@link #COPYING}; 0 if it was in the first snapshot
  * @param replaces whether there was a whole copy before, from which no logged change leads to this one
  * @param collation its database's default, or null for C
+ * @param encoding its database's, or null for UTF-8
  */
 public record Upstream(
         long relation,
@@ -22,7 +23,8 @@ public record Upstream(
         long copiedAt,
         boolean replaces,
         Heirs heirs,
-        @Nullable Collation collation) {
+        @Nullable Collation collation,
+        @Nullable String encoding) {
     public static final long COPYING = Long.MAX_VALUE;
 
     /**
@@ -47,10 +49,10 @@ public record Upstream(
     }
 
     public Upstream copied(long position) {
-        return new Upstream(relation, columnIds, retypes, position, replaces, heirs, collation);
+        return new Upstream(relation, columnIds, retypes, position, replaces, heirs, collation, encoding);
     }
 
     public Upstream with(Heirs others) {
-        return new Upstream(relation, columnIds, retypes, copiedAt, replaces, others, collation);
+        return new Upstream(relation, columnIds, retypes, copiedAt, replaces, others, collation, encoding);
     }
 }

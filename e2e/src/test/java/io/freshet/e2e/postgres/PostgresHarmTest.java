@@ -96,6 +96,12 @@ class PostgresHarmTest {
                     .hasMessageContainingAll("22021", "is not valid UTF-8", "Update or delete");
             source.write("UPDATE t SET \"é\" = 'café' WHERE id <> 'good'");
             assertThat(source.read("TABLE bytes_text")).containsExactly("café", "café", "thé");
+            for (String call : List.of("length(\"é\")", "\"é\" LIKE 'th_'", "\"é\"::varchar(3)")) {
+                assertThatThrownBy(() -> source.read("SELECT " + call + " FROM bytes.t"))
+                        .hasMessageContainingAll("0A000", "SQL_ASCII");
+            }
+            assertThat(source.read("SELECT count(*) FROM bytes.t WHERE \"é\" LIKE 'caf%' AND length(n::text) = 1"))
+                    .containsExactly("2");
         }
     }
 
@@ -115,6 +121,17 @@ class PostgresHarmTest {
                     .hasMessageContainingAll("22021", "Update or delete");
             source.write("UPDATE t SET \"é\" = 'œuf' WHERE id LIKE '€%'");
             source.assertSame("windows_all", ALL);
+            for (String call : List.of(
+                    "md5(id)", "octet_length(id)", "ascii(id)", "id::bytea", "chr(n + 127)", "max(id COLLATE \"C\")")) {
+                assertThatThrownBy(() -> source.read("SELECT " + call + " FROM windows.t"))
+                        .hasMessageContainingAll("0A000", "WIN1252");
+            }
+            String exact =
+                    "SELECT md5(n::text), length(id), md5(convert_to(id, 'UTF8')) AS bytes, upper(id COLLATE \"C\") FROM $.t";
+            source.createView("windows_exact", exact);
+            source.assertSame("windows_exact", exact);
+            assertThat(source.read("SELECT max(id COLLATE ucs_basic) FROM windows.t"))
+                    .containsExactly("€2");
             assertThat(source.copies()).isEmpty();
         }
     }

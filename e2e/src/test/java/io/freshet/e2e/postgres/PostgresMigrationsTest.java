@@ -117,6 +117,44 @@ class PostgresMigrationsTest {
     }
 
     @Test
+    void noFrontierPassesDdlThatHasCommittedOnADecodedPrimaryAndIsNotYetVisible() throws SQLException {
+        try (PostgresCluster servers = new PostgresCluster();
+                Following source = Following.prepare(
+                        "unseen",
+                        servers,
+                        "CREATE TABLE t (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE other (id int PRIMARY KEY)",
+                        "CREATE TABLE a PARTITION OF t FOR VALUES IN (1); CREATE TABLE b PARTITION OF t FOR VALUES IN (2); INSERT INTO t VALUES (1), (2)");
+                Connection altering = source.connect(source.primary)) {
+            run(servers.createSourceOnPrimary("unseen"));
+            source.createView("unseen_v", ALL);
+            source.assertSame("unseen_v", ALL);
+
+            // DDL that has yet to commit holds nothing up.
+            Following.rows(altering, "BEGIN", "DROP TABLE b");
+            source.write("INSERT INTO other VALUES (1)");
+            assertThat(source.read("TABLE unseen.other")).containsExactly("1");
+            assertThat(source.read("TABLE unseen_v")).containsExactly("1", "2");
+
+            source.primary.set("synchronous_standby_names", "absent");
+            source.primary.await(
+                    "current_setting('synchronous_standby_names') = 'absent' AND pg_sleep(0.2) IS NOT NULL");
+            try (Writer _ = new Writer(_ -> Following.rows(altering, "COMMIT", "SELECT pg_sleep(0.1)"))) {
+                try {
+                    source.primary.await("EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep')");
+                    assertThatThrownBy(() -> run(
+                                    "SET statement_timeout = '2s'",
+                                    "SET freshet.min_frontier = '" + source.position() + "'",
+                                    "TABLE unseen_v"))
+                            .hasMessageStartingWith("57014");
+                } finally {
+                    source.primary.set("synchronous_standby_names", "");
+                }
+            }
+            assertThat(source.read("TABLE unseen_v")).containsExactly("1");
+        }
+    }
+
+    @Test
     void aPartitionWhoseDetachingIsLeftUnfinishedIsNoLongerRead() throws SQLException {
         try (Following source = start(
                         "pending",

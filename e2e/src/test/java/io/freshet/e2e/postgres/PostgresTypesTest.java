@@ -3,6 +3,7 @@ package io.freshet.e2e.postgres;
 import static io.freshet.e2e.postgres.Following.run;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -123,6 +124,21 @@ class PostgresTypesTest {
             source.assertSame("textless_v", least);
             assertThat(Following.run("SELECT 'a' < 'B'")).containsExactly("f");
             source.awaitStatus("left_out", "has no column");
+        }
+    }
+
+    @Test
+    void theNameOfAnObjectThatCanBeRenamedIsRefused() {
+        try (Following source = Following.start(
+                "named",
+                Following.shared(0),
+                "CREATE TABLE t (id int PRIMARY KEY, language regconfig, target regclass, targets regclass[], owner regrole)",
+                "INSERT INTO t VALUES (1, 'english', 't', '{t}', 'freshet')")) {
+            assertThat(source.read("SELECT language FROM named.t")).containsExactly("english");
+            for (String column : List.of("target", "targets", "owner")) {
+                assertThatThrownBy(() -> source.read("SELECT " + column + " FROM named.t"))
+                        .hasMessageContainingAll("0A000", "can be renamed");
+            }
         }
     }
 

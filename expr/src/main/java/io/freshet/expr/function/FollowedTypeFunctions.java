@@ -17,6 +17,9 @@ public final class FollowedTypeFunctions {
     /** Whether each field of a composite is NULL, read from its text. */
     public static final String NULL_FIELDS = "$null_fields";
 
+    /** A string as it is, or else the refusal whose message comes with it. */
+    public static final String ASCII_ONLY = "$ascii_only";
+
     private FollowedTypeFunctions() {}
 
     static void define(Library library) {
@@ -30,6 +33,12 @@ public final class FollowedTypeFunctions {
             return ArrayValues.of(labels.subList(start, Math.max(start, end)));
         });
         library.strict(Exprs.ORDERED + "(anyelement) anyelement", FollowedTypeFunctions::undisputed);
+        library.strict(ASCII_ONLY + "(anyelement, text) anyelement", a -> {
+            if (a.text(0).chars().anyMatch(c -> c > Byte.MAX_VALUE)) {
+                throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, a.text(1));
+            }
+            return a.get(0);
+        });
         library.strict(NULL_FIELDS + "(any) bool[]", a -> nullFields(a.text(0)));
     }
 

@@ -65,7 +65,11 @@ final class Coercion {
                     "cannot cast type " + typed.type().withoutModifier() + " to " + type.withoutModifier());
         }
         return Evaluator.foldNode(Zoning.apply(
-                conventions.zone(), new Expr.Cast(typed, type, context == CastContext.EXPLICIT && type.hasModifier())));
+                conventions.zone(),
+                new Expr.Cast(
+                        Encodings.guardCast(conventions.encoding(), typed, type),
+                        type,
+                        context == CastContext.EXPLICIT && type.hasModifier())));
     }
 
     static boolean isOtherCurrency(SqlType from, SqlType to) {

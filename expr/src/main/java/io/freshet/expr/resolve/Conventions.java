@@ -22,16 +22,18 @@ import org.jspecify.annotations.Nullable;
  * @param collation the default collation; null for C
  * @param currency that of {@code money}; null for the C locale's
  * @param writtenFor the enums as they were when the statement was written, if that was before now
+ * @param encoding that of a database which it reads, if that is not UTF-8
  */
 public record Conventions(
         @Nullable String zone,
         @Nullable Collation collation,
         TypeDetail.@Nullable Currency currency,
-        List<TypeDetail.Enumeration> writtenFor) {
+        List<TypeDetail.Enumeration> writtenFor,
+        @Nullable String encoding) {
     public static final Conventions PLAIN = inZone(null);
 
     public Conventions(@Nullable String zone, @Nullable Collation collation, TypeDetail.@Nullable Currency currency) {
-        this(zone, collation, currency, List.of());
+        this(zone, collation, currency, List.of(), null);
     }
 
     public static Conventions inZone(@Nullable String zone) {

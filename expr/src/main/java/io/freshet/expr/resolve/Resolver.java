@@ -151,7 +151,7 @@ public final class Resolver {
             throw new SqlException(SqlState.DATATYPE_MISMATCH, "collations are not supported by type " + string.type());
         }
         Collation chosen = collation != null
-                ? collation
+                ? Encodings.collation(conventions.encoding(), collation)
                 : conventions.complete(SqlType.TEXT).collation();
         SqlType type = string.type().with(new Collated(chosen, Collated.Strength.EXPLICIT));
         return string instanceof Expr.Column ? new Expr.Cast(string, type, false) : Conventions.relabel(string, type);
@@ -334,8 +334,12 @@ public final class Resolver {
         List<Expr> operands = Exactness.checked(name, coercion.arguments(arguments, choice.parameters()));
         return Zoning.apply(
                 conventions.zone(),
-                new Expr.Call(
-                        name, operands, conventions.complete(choice.result().with(null), arguments)));
+                Encodings.guard(
+                        conventions.encoding(),
+                        new Expr.Call(
+                                name,
+                                operands,
+                                conventions.complete(choice.result().with(null), arguments))));
     }
 
     private @Nullable Expr clock(String name) {

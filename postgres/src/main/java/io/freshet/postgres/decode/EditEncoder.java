@@ -1,5 +1,7 @@
 package io.freshet.postgres.decode;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -12,7 +14,9 @@ import io.freshet.plan.TableDef;
 import io.freshet.postgres.log.Edits;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the edits of one table from rows whose fields have given names. */
@@ -32,6 +36,9 @@ public final class EditEncoder {
     /** For the columns that hold enums, whose labels are stored as text. */
     private final @Nullable ValueType[] labelChecks;
 
+    /** For the columns that name objects of the catalog, whether a value names one that can be renamed. */
+    private final List<@Nullable Predicate<String>> renamable = new ArrayList<>();
+
     private final MessageDigest sha = sha256();
     private final RowBuilder row = new RowBuilder();
     private final RowBuilder key = new RowBuilder();
@@ -50,6 +57,7 @@ public final class EditEncoder {
         this.types = table.types().stream()
                 .map(type -> ValueType.of(type.storedAs().withoutModifier()))
                 .toArray(ValueType[]::new);
+        table.types().forEach(type -> renamable.add(ObjectNames.renamableIn(type)));
         this.labelChecks = table.types().stream()
                 .map(type -> type.scalar().kind() == TypeKind.ENUM ? ValueType.of(type) : null)
                 .toArray(ValueType[]::new);
@@ -157,7 +165,14 @@ public final class EditEncoder {
         try {
             Datum value = types[place].parse(fields.data(), fields.offset(field), fields.length(field));
             checkLabels(fields, field, place);
-            if (value instanceof Datum.Bytes && row.length() + value.bytes().length > MOST_ROW_BYTES) {
+            Predicate<String> names = renamable.get(place);
+            if (names != null
+                    && names.test(new String(fields.data(), fields.offset(field), fields.length(field), UTF_8))) {
+                refuse(
+                        place,
+                        SqlState.FEATURE_NOT_SUPPORTED,
+                        "names an object which can be renamed with no change to the row, unlike an oid or text");
+            } else if (value instanceof Datum.Bytes && row.length() + value.bytes().length > MOST_ROW_BYTES) {
                 refuseLength(place);
             } else {
                 value.addTo(row);

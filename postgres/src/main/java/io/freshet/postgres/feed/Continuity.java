@@ -3,10 +3,10 @@ package io.freshet.postgres.feed;
 import io.freshet.postgres.log.Mark;
 import io.freshet.postgres.log.Origin;
 import io.freshet.postgres.log.Standing;
-import io.freshet.postgres.server.CommitRecord;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Slot;
+import io.freshet.postgres.server.WalFiles;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -109,13 +109,13 @@ final class Continuity {
                 }
                 throw Survey.erased(bench.source(), log);
             }
-            CommitRecord.Finding finding = mark == null
-                    ? CommitRecord.Finding.UNKNOWN
-                    : CommitRecord.find(session, mark, timelineAt(seen, mark.start()));
-            if (finding == CommitRecord.Finding.ABSENT) {
+            WalFiles.Finding finding = mark == null
+                    ? WalFiles.Finding.UNKNOWN
+                    : new WalFiles(session, timelineAt(seen, mark.start())).find(mark);
+            if (finding == WalFiles.Finding.ABSENT) {
                 throw Survey.erased(bench.source(), log);
             }
-            return finding == CommitRecord.Finding.PRESENT;
+            return finding == WalFiles.Finding.PRESENT;
         } finally {
             session.abort();
         }

@@ -63,7 +63,10 @@ final class Follower {
                 return "its log has stopped";
             }
             keeper.resume();
-            return stream(control, keeper, new Pump(bench, server, control, watch, keeper, copies, beforeVerdicts));
+            return stream(
+                    control,
+                    keeper,
+                    new Pump(bench, new PendingDdl(sessions, server, control), watch, keeper, copies, beforeVerdicts));
         }
     }
 

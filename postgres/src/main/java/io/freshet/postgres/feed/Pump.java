@@ -47,6 +47,7 @@ final class Pump {
     private final Workbench bench;
     private final SourceDef.Server server;
     private final Session control;
+    private final PendingDdl pending;
     private final CatalogWatch watch;
     private final TableKeeper keeper;
     private final Copies copies;
@@ -61,15 +62,15 @@ final class Pump {
 
     Pump(
             Workbench bench,
-            SourceDef.Server server,
-            Session control,
+            PendingDdl pending,
             CatalogWatch watch,
             TableKeeper keeper,
             Copies copies,
             Runnable beforeVerdicts) {
         this.bench = bench;
-        this.server = server;
-        this.control = control;
+        this.server = pending.server();
+        this.control = pending.control();
+        this.pending = pending;
         this.watch = watch;
         this.keeper = keeper;
         this.copies = copies;
@@ -120,7 +121,7 @@ final class Pump {
     }
 
     private Outcome pass(Outbox.Batch batch) throws SQLException, Stall, InterruptedException {
-        Outcome outcome = followTables(batch.items());
+        Outcome outcome = followTables(batch.items(), batch.upto());
         if (outcome != Outcome.GO_ON) {
             return outcome;
         }
@@ -142,7 +143,7 @@ final class Pump {
         return inPieces || keeper.advance(appended) ? Outcome.GO_ON : Outcome.LOG_STOPPED;
     }
 
-    private Outcome followTables(List<Outbox.Item> items) throws SQLException, Stall, InterruptedException {
+    private Outcome followTables(List<Outbox.Item> items, long upto) throws SQLException, Stall, InterruptedException {
         Map<Long, String> doubts = new HashMap<>();
         Set<Integer> describing = new HashSet<>();
         boolean strangers = false;
@@ -156,7 +157,7 @@ final class Pump {
         }
         awaitVisible(describing);
         List<CopyJob> locked = copies.locked();
-        Layout layout = watch.refresh(strangers);
+        Layout layout = look(strangers, upto);
         bench.leftOut()
                 .accept(
                         copies.isEmpty()
@@ -179,6 +180,15 @@ final class Pump {
         }
         copies.verify(locked);
         return Outcome.GO_ON;
+    }
+
+    private Layout look(boolean thorough, long upto) throws SQLException, InterruptedException {
+        Layout onStandby = watch.isOnPrimary() ? null : watch.refresh(thorough);
+        if (onStandby != null && !watch.isOnPrimary()) {
+            return onStandby;
+        }
+        pending.await(watch.publication().relations(), appended, upto);
+        return watch.refresh(thorough);
     }
 
     /** A primary sends a commit before its catalog shows it, and for as long as a synchronous standby keeps it waiting. */

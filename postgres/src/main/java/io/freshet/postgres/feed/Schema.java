@@ -165,7 +165,8 @@ public final class Schema {
                 before.copiedAt(),
                 before.upstream() != null && before.upstream().replaces(),
                 before.heirs(),
-                table.collation());
+                table.collation(),
+                table.encoding());
         TableDef altered = new TableDef(
                 before.id(), before.source(), name, columns, before.primaryKey(), backfill, next.dropped(), upstream);
         boolean inOrder = altered.visibleColumns()
@@ -192,7 +193,8 @@ public final class Schema {
                         Upstream.COPYING,
                         before != null && wasEverWhole(before),
                         Upstream.Heirs.NONE,
-                        table.collation()));
+                        table.collation(),
+                        table.encoding()));
     }
 
     private static boolean wasEverWhole(TableDef table) {

@@ -61,9 +61,13 @@ final class JdbcLine implements Line {
                 });
     }
 
-    /** Takes one pair of readings, which holds nothing. */
-    void rehearseAndClose() {
-        readFirst(false, _ -> readSecond(_ -> close()));
+    /** Takes pairs of readings, which hold nothing. */
+    void rehearseAndClose(int pairs) {
+        if (pairs == 0) {
+            close();
+        } else {
+            readFirst(false, _ -> readSecond(_ -> rehearseAndClose(pairs - 1)));
+        }
     }
 
     @Override

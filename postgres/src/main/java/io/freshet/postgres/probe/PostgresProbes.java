@@ -7,6 +7,9 @@ import io.freshet.source.SourceProbe;
 
 /** The probes of real servers. */
 public final class PostgresProbes implements ControllerNode.FollowedProbes {
+    /** Enough to have the code compiled. Until it is, two readings are too far apart to agree. */
+    private static final int REHEARSED_PAIRS = 400;
+
     @Override
     public SourceProbe connect(Env env, SourceDef source) {
         return new PostgresProbe(
@@ -16,6 +19,6 @@ public final class PostgresProbes implements ControllerNode.FollowedProbes {
     /** Loading the driver, and a first login, take a second on a busy machine. */
     @Override
     public void rehearse(Env env, SourceDef source) {
-        new JdbcLine(env, source, source.servers().getFirst(), _ -> {}, _ -> {}).rehearseAndClose();
+        new JdbcLine(env, source, source.servers().getFirst(), _ -> {}, _ -> {}).rehearseAndClose(REHEARSED_PAIRS);
     }
 }

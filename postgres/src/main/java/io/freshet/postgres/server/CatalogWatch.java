@@ -13,7 +13,7 @@ import java.util.TreeSet;
 public final class CatalogWatch {
     /** Any change to a catalog row gives it a new {@code xmin}. Vacuum's updates in place don't. */
     private static final String FINGERPRINT = """
-            PREPARE fingerprint AS SELECT count(*) || ' ' || sum(hashtextextended(x::text, 0)) FROM (
+            PREPARE fingerprint AS SELECT pg_is_in_recovery() || ' ' || count(*) || ' ' || sum(hashtextextended(x::text, 0)) FROM (
               SELECT xmin FROM pg_publication UNION ALL SELECT xmin FROM pg_publication_rel UNION ALL SELECT xmin FROM pg_publication_namespace
               UNION ALL SELECT xmin FROM pg_class WHERE oid = ANY (%1$s)
               UNION ALL SELECT xmin FROM pg_attribute WHERE attrelid = ANY (%2$s) AND attnum > 0
@@ -62,6 +62,11 @@ public final class CatalogWatch {
             publication = describe();
         }
         return publication.layout();
+    }
+
+    /** Whether the server was a primary at the last look. */
+    public boolean isOnPrimary() {
+        return fingerprint.startsWith("false");
     }
 
     /** Whether a table may have had a partition or child since the last call that no description has shown. */

@@ -120,7 +120,8 @@ final class Description {
                         families.heirsOf(table).stream()
                                 .map(heir -> new Layout.Heir(heir.oid(), heir.name()))
                                 .toList(),
-                        types.defaultCollation()));
+                        types.defaultCollation(),
+                        types.encoding()));
     }
 
     private Layout.Leaf leafOf(Node leaf) {

@@ -24,6 +24,7 @@ public record Layout(String stamp, List<Table> tables) {
      * @param leaves its partitions, or else itself
      * @param senders the relations under whose names its changes come
      * @param collation its database's default, or null for C
+     * @param encoding its database's, or null for UTF-8
      */
     public record Table(
             long oid,
@@ -38,7 +39,8 @@ public record Layout(String stamp, List<Table> tables) {
             List<Leaf> leaves,
             List<Sender> senders,
             List<Heir> heirs,
-            @Nullable Collation collation) {
+            @Nullable Collation collation,
+            @Nullable String encoding) {
         public String sqlName() {
             return Session.identifier(schema) + "." + Session.identifier(name);
         }

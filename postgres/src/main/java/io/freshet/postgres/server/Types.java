@@ -65,6 +65,12 @@ final class Types {
         return collations.ofDatabase().equals(Collation.C) ? null : collations.ofDatabase();
     }
 
+    /** The database's, or null for UTF-8. */
+    @Nullable
+    String encoding() throws SQLException {
+        return session.encoding().equals("UTF8") ? null : session.encoding();
+    }
+
     private SqlType typeOf(long oid, int modifier, int dimensions) throws SQLException {
         // The OIDs that Freshet gives to an extension's type may be any other type's here.
         SqlType same = SqlType.ofOid((int) oid)

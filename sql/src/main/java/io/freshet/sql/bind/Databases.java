@@ -9,6 +9,7 @@ import io.freshet.expr.TypeDetail;
 import io.freshet.expr.locale.Collations;
 import io.freshet.expr.resolve.Conventions;
 import io.freshet.plan.Catalog;
+import io.freshet.plan.Upstream;
 import io.freshet.sql.ast.TypeName;
 import java.util.List;
 import java.util.Optional;
@@ -44,14 +45,23 @@ final class Databases {
     Conventions conventions(@Nullable String zone) {
         return new Conventions(
                 zone,
-                shared(source -> catalog.tablesOf(source).stream()
-                        .flatMap(table -> Stream.ofNullable(table.upstream()))
-                        .flatMap(upstream -> Stream.ofNullable(upstream.collation()))),
+                shared(source -> upstreamsOf(source).flatMap(upstream -> Stream.ofNullable(upstream.collation()))),
                 shared(source -> typesOf(source)
                         .map(SqlType::detail)
                         .filter(TypeDetail.Currency.class::isInstance)
                         .map(TypeDetail.Currency.class::cast)),
-                writtenFor);
+                writtenFor,
+                read.stream()
+                        .flatMap(this::upstreamsOf)
+                        .flatMap(upstream -> Stream.ofNullable(upstream.encoding()))
+                        .findFirst()
+                        .orElse(null));
+    }
+
+    private Stream<Upstream> upstreamsOf(String source) {
+        return catalog.followed(source).stream()
+                .flatMap(_ -> catalog.tablesOf(source).stream())
+                .flatMap(table -> Stream.ofNullable(table.upstream()));
     }
 
     private <T> @Nullable T shared(Function<String, Stream<T>> trait) {

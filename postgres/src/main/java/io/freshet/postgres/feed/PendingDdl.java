@@ -1,0 +1,55 @@
+package io.freshet.postgres.feed;
+
+import io.freshet.plan.SourceDef;
+import io.freshet.postgres.server.Session;
+import io.freshet.postgres.server.Sessions;
+import io.freshet.postgres.server.WalFiles;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * A primary decodes past a commit before its catalog shows it, for as long as a synchronous standby keeps that waiting. DDL
+ * that changes no row is not in the stream at all. Its locks show that it is under way, and the log whether it has committed.
+ */
+record PendingDdl(Sessions sessions, SourceDef.Server server, Session control) {
+    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration POLL = Duration.ofMillis(2);
+
+    /** A prepared transaction is given as 0. */
+    @SuppressWarnings("InlineFormatString") // Long queries read better with names.
+    private static final String ALTERING = """
+            WITH held AS MATERIALIZED (SELECT * FROM pg_locks WHERE granted)
+            SELECT CASE WHEN pid IS NULL THEN '0' ELSE transactionid::text END FROM held
+            WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock' AND virtualtransaction IN (
+              SELECT virtualtransaction FROM held
+              WHERE database = (SELECT oid FROM pg_database WHERE datname = current_database())
+                AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock')
+                AND (locktype = 'object' OR (locktype = 'relation' AND relation = ANY (%s))))""";
+
+    /** Returns once the catalog shows all the DDL on these relations that committed between the two positions. */
+    void await(Set<Long> relations, long after, long upto) throws SQLException, InterruptedException {
+        Set<Integer> altering = upto > after ? altering(relations) : Set.of();
+        if (altering.isEmpty()) {
+            return;
+        }
+        Set<Integer> committed;
+        Session reading = sessions.openForReplication(server, TIMEOUT);
+        try {
+            committed = new WalFiles(reading, reading.timeline().number()).committed(altering, after, upto);
+        } catch (SQLException e) {
+            // Without the log there is no telling, so they are all waited for.
+            committed = altering;
+        } finally {
+            reading.abort();
+        }
+        while (!committed.isEmpty() && altering(relations).stream().anyMatch(committed::contains)) {
+            Thread.sleep(POLL);
+        }
+    }
+
+    private Set<Integer> altering(Set<Long> relations) throws SQLException {
+        return new HashSet<>(control.all(ALTERING.formatted(Session.oids(relations)), row -> (int) row.getLong(1)));
+    }
+}
