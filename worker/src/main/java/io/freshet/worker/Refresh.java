@@ -1,5 +1,6 @@
 package io.freshet.worker;
 
+import java.time.temporal.ChronoUnit;
 import io.freshet.controller.load.RangeLoad;
 import io.freshet.controller.load.ViewShares;
 import io.freshet.controller.placement.RangeReport;
@@ -175,11 +176,15 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
     /** What the range has cost since the last call. */
     RangeLoad measure() {
         operators.read();
-        return meter.read(
+        RangeLoad load = meter.read(
                 dataflow.neededBytes(),
                 times,
                 phase() == Phase.READY,
                 reportsShares ? operators.shares(run.views()) : ViewShares.NONE);
+if (lead != null) {
+lead.observeSteps(Duration.of(load.stepMicros(), ChronoUnit.MICROS));
+}
+return load;
     }
 
     OperatorMeter operators() {
