@@ -29,4 +29,8 @@ sealed interface PeerMessage {
     /** The term and the last entry that the member had on disk at some time after the survey arrived. */
     @Tag(5)
     record Report(long id, int term, LogPosition last) implements PeerMessage {}
+
+/** The sender has stopped leading this term. If it can't hear, the others would otherwise wait out its silence too. */
+@Tag(6)
+record SteppedDown(int term) implements PeerMessage {}
 }
