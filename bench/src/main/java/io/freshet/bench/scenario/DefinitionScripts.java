@@ -1,5 +1,7 @@
 package io.freshet.bench.scenario;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import io.freshet.bench.drive.BenchException;
 import io.freshet.bench.measure.Clock;
 import java.sql.Connection;
@@ -15,7 +17,8 @@ import java.util.Objects;
 final class DefinitionScripts {
     private static final int CALM = 5;
     private static final int PATIENCE_SECONDS = 120;
-    private static final int FUSE_SECONDS = 20;
+    private static final int MERGED_VIEWS = 60;
+private static final int FUSE_SECONDS = 20;
     private static final int EXPLOSION_SECONDS = 15;
 
     private final Stage stage;
@@ -95,7 +98,17 @@ final class DefinitionScripts {
         timed("ALTER TABLE shipments.shipments DROP COLUMN insured", "the column is dropped");
     }
 
-    private void timed(String statement, String event) throws SQLException {
+    /** A group is merged with another of at most four times its views, once both are settled. */
+void merge() throws SQLException {
+timed(IntStream.range(0, MERGED_VIEWS).mapToObj(i -> "CREATE MATERIALIZED VIEW weights_%d AS SELECT status, sum(weight_kg) FROM shipments.shipments WHERE carrier_id = %<d GROUP BY status".formatted(i)).collect(Collectors.joining(";")), MERGED_VIEWS + " views of shipments are created");
+await("weights_0", "lag_ms < 1000");
+stage.note("they are filled");
+stage.waitSeconds(CALM);
+await("weights_0", "settled");
+stage.note("the merged group has taken over");
+}
+
+private void timed(String statement, String event) throws SQLException {
         long start = Clock.now();
         sql.execute(statement);
         stage.note(event + ", in " + Clock.secondsSince(start) + " s");

@@ -37,7 +37,9 @@ public enum Scenario {
 
     /** A column comes and goes, and views that have subscribers are replaced. */
     LIVE_CHANGES,
-    /** Needs a cluster on several machines. */
+    /** So many views are created that their group is merged with the busiest. */
+MERGE,
+/** Needs a cluster on several machines. */
     MACHINE_LOSS,
     ROLLING_RESTART,
     /** Nodes of every kind join, and others drain. */
@@ -76,7 +78,7 @@ public enum Scenario {
     }
 
     private boolean changesTheCatalog() {
-        return this == NEW_JOIN || this == EXPLODING_JOIN || this == LIVE_CHANGES;
+        return this == NEW_JOIN || this == EXPLODING_JOIN || this == LIVE_CHANGES || this == MERGE;
     }
 
     /** The named gateways take the commits, and the subscribers and reads. Where none is named, all the others do. */
@@ -126,7 +128,8 @@ public enum Scenario {
             case NEW_JOIN -> DefinitionScripts.play(stage, DefinitionScripts::newJoin);
             case EXPLODING_JOIN -> DefinitionScripts.play(stage, DefinitionScripts::explodingJoin);
             case LIVE_CHANGES -> DefinitionScripts.play(stage, DefinitionScripts::liveChanges);
-            case NODE_LOSS -> Scripts.nodeLoss(stage);
+            case MERGE -> DefinitionScripts.play(stage, DefinitionScripts::merge);
+case NODE_LOSS -> Scripts.nodeLoss(stage);
             case KILL_ALL -> Scripts.killAll(stage);
             case MACHINE_LOSS -> Scripts.machineLoss(stage);
             case ROLLING_RESTART -> Scripts.rollingRestart(stage);
