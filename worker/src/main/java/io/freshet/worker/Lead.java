@@ -34,7 +34,7 @@ final class Lead {
     /** How many steps may be read and computed ahead of the slowest range. */
     private static final int WINDOW = 8;
     /** A run that is behind takes up to this many moments in one step, which then costs one round of exchange. */
-    private static final int LEAP = Integer.getInteger("calm.leap", 16);
+    private static final int LEAP = 16;
 
 /** The same for a holder whose steps are slow. Any more would only queue. */
 private static final int SLOW_WINDOW = 2;
@@ -97,7 +97,7 @@ this.pace = new RunPace(env);
         List<Moment> released = new ArrayList<>();
         boolean standsBy =
                 rank == 0 && phase == Phase.READY && publisher.status().leased() == 0;
-        boolean paced = !Boolean.getBoolean("calm.global") && phase == Phase.READY && pace.isSlow() && publisher.leapLimit() == Long.MAX_VALUE;
+        boolean paced =  phase == Phase.READY && pace.isSlow() && publisher.leapLimit() == Long.MAX_VALUE;
 for (int room = (paced ? SLOW_WINDOW : WINDOW) - mostOwed(); room > 0 && !backlog.isEmpty(); room--) {
             if (standsBy && !publisher.hasDesertedViews() && rests()) { break; }
 if (paced && backlog.stream().noneMatch(Pending::awaited) && waits(pace.left())) {

@@ -180,7 +180,7 @@ public final class MomentFinder {
         return tickMicros.getAsLong() - loggedAt.getOrDefault(source, 0L);
     }
 
-    /** Tells the finder, every now and then, how long the slowest run takes for a step. */
+    /** Tells the finder, every now and then, how long the quickest run takes for a step. */
     public void observeLoad(long stepMicros) {
         pacing.observe(stepMicros, tickMicros.getAsLong());
     }

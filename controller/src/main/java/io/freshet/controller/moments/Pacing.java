@@ -1,9 +1,10 @@
 package io.freshet.controller.moments;
 
 /**
- * Skips some of the ticks at which moments are taken, so that the slowest run spends at most a given share of its time in
+ * Skips some of the ticks at which moments are taken, so that even the quickest run spends at most a given share of its time in
  * steps. Each step costs a run its rounds of exchange however little changed. So where runs are wide, or their machines
- * crowded or far apart, fewer and bigger steps are both cheaper and fresher than a queue of small ones.
+ * crowded or far apart, fewer and bigger steps are both cheaper and fresher than a queue of small ones. Slower
+ * runs skip moments by themselves.
  */
 final class Pacing {
     private static final int MOST_TICKS_A_MOMENT = 8;
@@ -23,7 +24,7 @@ final class Pacing {
         this.tickMicros = tickMicros;
     }
 
-    /** Takes the time that the slowest run needs for a step. */
+    /** Takes the time that the quickest run needs for a step. */
     void observe(long stepMicros, long nowMicros) {
         if (nowMicros - changedAtMicros < SETTLE_MICROS) {
             return;
