@@ -85,7 +85,11 @@ final class FakeWorker implements Node {
         stepTime = time;
     }
 
-    void drop(ViewDef view) {
+    void prefer(long newRank) {
+env.execute(() -> publisher.prefer(newRank));
+}
+
+void drop(ViewDef view) {
         views.remove(view);
         publisher.drop(view.id());
     }

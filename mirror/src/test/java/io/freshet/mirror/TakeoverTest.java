@@ -75,9 +75,18 @@ class TakeoverTest {
         assertThat(dispatcher.takeWorstLag()).isLessThan(Duration.ofMillis(550));
     }
 
-    @ParameterizedTest
-    @EnumSource
-    void losingTheStoresLeaderCostsUnderASecond(Failure failure) {
+    @Test
+void aStandbyDoesNotWaitOutAHolderWhoseLinkHasClosed() {
+FakeWorker standby = cluster.startWorker(2, views, 0);
+cluster.runSeconds(1);
+cluster.sim.node("worker-1").kill();
+cluster.runSeconds(1);
+
+assertThat(standby.published().holdsAllLeases()).isTrue();
+assertThat(dispatcher.takeWorstLag()).isLessThan(Duration.ofMillis(150));
+}
+
+@ParameterizedTest @EnumSource void losingTheStoresLeaderCostsUnderASecond(Failure failure) {
         failure.strike(cluster.leader(1));
         cluster.runSeconds(3);
 
@@ -132,8 +141,23 @@ class TakeoverTest {
         cluster.sim.runUntil(dispatcher::isCurrent, Duration.ofMillis(1100));
     }
 
-    @Test
-    void ofTwoPreferredRunsTheHigherRankWinsForGood() {
+    /** A long turn of its loop, as at the end of a fill, leaves it with old news of the store, by which it has caught up. */
+@Test
+void aSuccessorThatWasHeldUpTakesOverOnlyOnceItIsLevel() {
+FakeWorker successor = cluster.startWorker(2, views, 0);
+successor.setStepTime(Duration.ofMillis(5));
+cluster.runSeconds(1);
+cluster.sim.node("worker-2").pause();
+successor.prefer(2);
+cluster.runSeconds(3);
+cluster.sim.node("worker-2").resume();
+cluster.runSeconds(6);
+
+assertThat(successor.published().holdsAllLeases()).isTrue();
+assertThat(dispatcher.takeWorstLag()).isLessThan(Duration.ofMillis(500));
+}
+
+@Test void ofTwoPreferredRunsTheHigherRankWinsForGood() {
         FakeWorker successor = cluster.startWorker(2, views, 2);
         cluster.runSeconds(1);
         cluster.sim.afterEachEvent(

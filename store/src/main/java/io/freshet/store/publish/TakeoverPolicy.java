@@ -21,7 +21,10 @@ final class TakeoverPolicy {
     /** After losing a lease, how long a run leaves a holder alone as long as it moves at all. */
     private static final int TRUCE = 60;
 
-    private static final int MAX_DOUBLINGS = 7;
+    /** By how many moments a healthy holder may have got ahead. After a long turn of the run's loop, its reports are seconds old. */
+private static final int LEVEL = 16;
+
+private static final int MAX_DOUBLINGS = 7;
     private static final int FORGIVEN_AFTER = 1200;
 
     private final long run;
@@ -96,7 +99,7 @@ final class TakeoverPolicy {
             } else if (Math.min(ahead, now - cohort.stillSince()) > patienceFor(cohort, patience)) {
                 rescues.add(new Command.Claim(cohort.views(), holder.token(), holder.progress()));
             } else if (mayDisplace(cohort, holder, ahead)) {
-                handovers.add(new Command.Claim(cohort.views(), holder.token(), null));
+                handovers.add(new Command.Claim(cohort.views(), holder.token(), null, backlog.head() + LEVEL));
             }
         }
         // A lease starts from its oldest view, so views that are being served stay where they are until it is current.

@@ -59,7 +59,8 @@ public final class LeaseTable {
             for (long id : claim.views()) {
                 StoredView view = directory.find(id);
                 if (view != null) {
-                    if (!holds(claim, view.lease())) {
+                    Long newest = claim.newest();
+if (!holds(claim, view.lease()) || (newest != null && view.version() > newest)) {
                         return new Result.Contested();
                     }
                     views.add(view);
