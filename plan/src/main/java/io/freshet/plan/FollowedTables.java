@@ -1,5 +1,9 @@
 package io.freshet.plan;
 
+import io.freshet.core.Check;
+import java.util.function.BiFunction;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import io.freshet.core.Frontier;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -19,7 +23,11 @@ public final class FollowedTables {
         this.catalog = catalog;
     }
 
-    /** Whether a plan must be bound again, because a table that it reads itself is no longer as it was. */
+    public Catalog catalog() {
+return catalog;
+}
+
+/** Whether a plan must be bound again, because a table that it reads itself is no longer as it was. */
     public boolean isStale(Plan plan) {
         return plan.find(Plan.TableScan.class).stream().anyMatch(scan -> isChanged(scan.table()))
                 && ColumnUse.ofScans(plan).entrySet().stream()
@@ -60,15 +68,24 @@ public final class FollowedTables {
         if (catalog.followed().isEmpty() || view.failure() != null) {
             return Optional.ofNullable(view.failure());
         }
-        Optional<String> known = failures.get(view.id());
-        if (known == null) {
-            known = inputsOf(view).flatMap(input -> failureOf(input).stream()).findFirst();
-            failures.put(view.id(), known);
-        }
-        return known;
-    }
+        return bottomUp(view, failures, (each, ofInputs) -> Optional.ofNullable(each.failure()).or(() -> ofInputs.stream().flatMap(Optional::stream).findFirst()));
+}
 
-    private Stream<ViewDef> inputsOf(ViewDef view) {
+/** Works something out for a view from what it is for the views that it reads. A chain may be too deep for recursion. */
+private <T> T bottomUp(ViewDef view, Map<Long, T> known, BiFunction<ViewDef, List<T>, T> rule) {
+Deque<ViewDef> open = new ArrayDeque<>(List.of(view));
+while (!known.containsKey(view.id())) {
+ViewDef next = open.element();
+List<ViewDef> inputs = inputsOf(next).toList();
+inputs.stream().filter(input -> !known.containsKey(input.id())).forEach(open::push);
+if (open.element().id() == next.id()) {
+known.put(open.pop().id(), rule.apply(next, inputs.stream().map(input -> Check.notNull(known.get(input.id()), "an input")).toList()));
+}
+}
+return Check.notNull(known.get(view.id()), "what was worked out");
+}
+
+private Stream<ViewDef> inputsOf(ViewDef view) {
         return view.plan().find(Plan.ViewScan.class).stream().flatMap(scan -> catalog.view(scan.viewId()).stream());
     }
 
@@ -78,16 +95,11 @@ public final class FollowedTables {
     }
 
     private List<TableDef> tablesOf(ViewDef view) {
-        List<TableDef> known = tablesOfView.get(view.id());
-        if (known == null) {
-            Map<Long, TableDef> tables = new LinkedHashMap<>();
-            view.plan()
-                    .find(Plan.TableScan.class)
-                    .forEach(scan -> tables.put(scan.table().id(), scan.table()));
-            inputsOf(view).forEach(input -> tablesOf(input).forEach(table -> tables.put(table.id(), table)));
-            known = List.copyOf(tables.values());
-            tablesOfView.put(view.id(), known);
-        }
-        return known;
+        return bottomUp(view, tablesOfView, (each, ofInputs) -> {
+Map<Long, TableDef> tables = new LinkedHashMap<>();
+each.plan().find(Plan.TableScan.class).forEach(scan -> tables.put(scan.table().id(), scan.table()));
+ofInputs.forEach(inherited -> inherited.forEach(table -> tables.put(table.id(), table)));
+return List.copyOf(tables.values());
+});
     }
 }

@@ -55,6 +55,9 @@ public final class Cluster {
     private final Map<Long, CaptureClient> captures = new HashMap<>();
     private @Nullable CatalogWriter catalogWriter;
 
+/** It remembers what it has found out, so a question about every view of a chain doesn't walk it each time. */
+private FollowedTables followed;
+
     public Cluster(
             Env env,
             ControllerClient controller,
@@ -66,6 +69,7 @@ public final class Cluster {
         this.env = env;
         this.controller = controller;
         this.mirror = mirror;
+this.followed = new FollowedTables(controller.catalog());
         this.meters = meters;
         this.throttle = throttle;
         this.historyBase = env.config().get(ClusterSetting.HISTORY_BASE);
@@ -200,7 +204,9 @@ public final class Cluster {
      * @param published the view's latest moment, or null if it has none yet
      */
     public @Nullable String waitingFor(ViewDef view, @Nullable Moment published) {
-        FollowedTables followed = new FollowedTables(catalog());
+        if (followed.catalog().version() != catalog().version()) {
+followed = new FollowedTables(catalog());
+}
         Optional<String> failure = followed.failureOf(view);
         if (failure.isPresent()) {
             return "CREATE OR REPLACE, because " + failure.get();
