@@ -13,14 +13,14 @@ import org.jspecify.annotations.Nullable;
 public final class RecentWrites {
     private static final int SIZE = 1 << 15;
     private static final int PRIMARY_KEY = -1;
-    private static final int WHOLE_TABLE = -2;
+    
 
     private final long[] positions = new long[SIZE];
     private long floor;
 
     /** Notes one change. */
     public void record(Table table, Slice key, @Nullable Slice oldRow, @Nullable Slice newRow, long position) {
-        positions[slot(table, WHOLE_TABLE, Slice.EMPTY)] = position;
+        positions[slotOfWhole(table)] = position;
         positions[slot(table, PRIMARY_KEY, key)] = position;
         for (ColumnIndex index : table.indexes()) {
             if (oldRow != null) {
@@ -42,14 +42,18 @@ public final class RecentWrites {
     }
 
     long ofTable(Table table) {
-        return ofValue(table, WHOLE_TABLE, Slice.EMPTY);
+        return Math.max(floor, positions[slotOfWhole(table)]);
     }
 
     long ofValue(Table table, int column, Slice value) {
         return Math.max(floor, positions[slot(table, column, value)]);
     }
 
-    private static int slot(Table table, int column, Slice value) {
+    private static int slotOfWhole(Table table) {
+return (int) table.id() & (SIZE - 1);
+}
+
+private static int slot(Table table, int column, Slice value) {
         return (int) Hashing.combine(table.id() + column, value.hash()) & (SIZE - 1);
     }
 }

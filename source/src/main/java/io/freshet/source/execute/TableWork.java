@@ -22,6 +22,7 @@ final class TableWork {
     private TableShape shape;
     private int narrowestInsert = Integer.MAX_VALUE;
     private long observed;
+private long inserts;
     private long loggedRows;
     private long loggedBytes;
 
@@ -128,8 +129,13 @@ final class TableWork {
     /** Adds a row that has been checked, or fails with 23505. A written key counts as read. */
     void insert(Slice row) {
         Slice key = shape.keyOf(row);
-        observe(context.recentWrites().ofKey(table, key));
-        if ((undoable ? read(key) : peek(key)) != null) {
+        // Hashing each key again is a tenth of a big load's time, and its answer can wait for the table's last commit.
+if (++inserts <= Turn.ROWS) {
+observe(context.recentWrites().ofKey(table, key));
+} else {
+observe(context.recentWrites().ofTable(table));
+}
+if ((undoable ? read(key) : peek(key)) != null) {
             throw shape.duplicateKey(row).toException();
         }
         add(key, row);

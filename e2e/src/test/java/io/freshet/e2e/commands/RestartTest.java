@@ -1,0 +1,74 @@
+package io.freshet.e2e.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.e2e.TestCluster;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RestartTest {
+    private static final int CLIENTS = 40;
+
+    private final AtomicInteger acknowledged = new AtomicInteger();
+    private final AtomicInteger dismissed = new AtomicInteger();
+    private final AtomicInteger inDoubt = new AtomicInteger();
+    private volatile boolean restarting = true;
+
+    @Test
+    void writersThatGoToTheNextGatewayAreToldWhatWasRunAndEndUpSpread() throws InterruptedException, ExecutionException {
+        try (TestCluster cluster = TestCluster.start(List.of("a"));
+                ExecutorService threads = Executors.newCachedThreadPool()) {
+            cluster.psql("CREATE TABLE a.t (id int PRIMARY KEY, n int)", "INSERT INTO a.t VALUES (1, 0)", "CREATE MATERIALIZED VIEW v AS SELECT n FROM a.t")
+                    .succeeded();
+            List<Future<Integer>> clients = IntStream.range(0, CLIENTS)
+                    .mapToObj(_ -> threads.submit(() -> write(cluster)))
+                    .toList();
+            try {
+                cluster.freshet("restart").succeeded();
+            } finally {
+                restarting = false;
+            }
+
+            int onFirst = 0;
+            for (Future<Integer> client : clients) {
+                onFirst += client.get() == 1 ? 1 : 0;
+            }
+            assertThat(onFirst).isBetween(CLIENTS / 4, CLIENTS * 3 / 4);
+            assertThat(dismissed.get()).isGreaterThan(inDoubt.get());
+            assertThat(Integer.parseInt(cluster.psql("SELECT n FROM a.t").succeeded()))
+                    .isBetween(acknowledged.get(), acknowledged.get() + inDoubt.get());
+        }
+    }
+
+    /** Returns the gateway that it ends up on. */
+    private int write(TestCluster cluster) throws InterruptedException {
+        for (int gateway = 1; ; gateway = 3 - gateway) {
+            boolean connected = false;
+            try (Connection connection = cluster.connect(gateway);
+                    Statement sql = connection.createStatement()) {
+                connected = true;
+                do {
+                    sql.execute("UPDATE a.t SET n = n + 1 WHERE id = 1");
+                    acknowledged.incrementAndGet();
+                    Thread.sleep(Duration.ofMillis(50));
+                } while (restarting);
+                return gateway;
+            } catch (SQLException e) {
+                if (connected) {
+                    ("57P01".equals(e.getSQLState()) ? dismissed : inDoubt).incrementAndGet();
+                }
+                Thread.sleep(Duration.ofMillis(50));
+            }
+        }
+    }
+}
