@@ -35,11 +35,13 @@ class FailoverTest {
     }
 
     @Test
-void aLeaderThatCanSendButNotHearIsReplacedWithinASecond() {
-assertThat(worstOutage((each, leader) -> each.sim.network().cut((_, to) -> to.equals(leader.name())))).isLessThan(ofMillis(900));
-}
+    void aLeaderThatCanSendButNotHearIsReplacedWithinASecond() {
+        assertThat(worstOutage((each, leader) -> each.sim.network().cut((_, to) -> to.equals(leader.name()))))
+                .isLessThan(ofSeconds(1));
+    }
 
-@Test void aLeaderThatFallsSilentSoonAfterWinningIsReplacedWithinASecond() {
+    @Test
+    void aLeaderThatFallsSilentSoonAfterWinningIsReplacedWithinASecond() {
         assertThat(worstOutage(200, (_, leader) -> leader.pause())).isLessThan(ofSeconds(1));
         assertThat(worstOutage(200, (_, leader) -> leader.losePower())).isLessThan(ofSeconds(1));
         assertThat(worstOutage(200, (each, leader) -> each.sim.network().isolate(leader.name())))

@@ -306,7 +306,11 @@ final class Leadership {
         watchers.describe(groups);
         switchovers.advance(groups);
         admissions.remap(moves.next(state.moments().lastSeq(), state.catalog(), groups));
-        finder.observeLoad( groups.stream().mapToLong(Group::stepMicros).filter(step -> step > 0).min().orElse(0));
+        finder.observeLoad(groups.stream()
+                .mapToLong(Group::stepMicros)
+                .filter(step -> step > 0)
+                .min()
+                .orElse(0));
         if (placing) {
             return;
         }

@@ -86,10 +86,10 @@ final class FakeWorker implements Node {
     }
 
     void prefer(long newRank) {
-env.execute(() -> publisher.prefer(newRank));
-}
+        env.execute(() -> publisher.prefer(newRank));
+    }
 
-void drop(ViewDef view) {
+    void drop(ViewDef view) {
         views.remove(view);
         publisher.drop(view.id());
     }

@@ -76,17 +76,19 @@ class TakeoverTest {
     }
 
     @Test
-void aStandbyDoesNotWaitOutAHolderWhoseLinkHasClosed() {
-FakeWorker standby = cluster.startWorker(2, views, 0);
-cluster.runSeconds(1);
-cluster.sim.node("worker-1").kill();
-cluster.runSeconds(1);
+    void aStandbyDoesNotWaitOutAHolderWhoseLinkHasClosed() {
+        FakeWorker standby = cluster.startWorker(2, views, 0);
+        cluster.runSeconds(1);
+        cluster.sim.node("worker-1").kill();
+        cluster.runSeconds(1);
 
-assertThat(standby.published().holdsAllLeases()).isTrue();
-assertThat(dispatcher.takeWorstLag()).isLessThan(Duration.ofMillis(150));
-}
+        assertThat(standby.published().holdsAllLeases()).isTrue();
+        assertThat(dispatcher.takeWorstLag()).isLessThan(Duration.ofMillis(150));
+    }
 
-@ParameterizedTest @EnumSource void losingTheStoresLeaderCostsUnderASecond(Failure failure) {
+    @ParameterizedTest
+    @EnumSource
+    void losingTheStoresLeaderCostsUnderASecond(Failure failure) {
         failure.strike(cluster.leader(1));
         cluster.runSeconds(3);
 
@@ -142,22 +144,23 @@ assertThat(dispatcher.takeWorstLag()).isLessThan(Duration.ofMillis(150));
     }
 
     /** A long turn of its loop, as at the end of a fill, leaves it with old news of the store, by which it has caught up. */
-@Test
-void aSuccessorThatWasHeldUpTakesOverOnlyOnceItIsLevel() {
-FakeWorker successor = cluster.startWorker(2, views, 0);
-successor.setStepTime(Duration.ofMillis(5));
-cluster.runSeconds(1);
-cluster.sim.node("worker-2").pause();
-successor.prefer(2);
-cluster.runSeconds(3);
-cluster.sim.node("worker-2").resume();
-cluster.runSeconds(6);
+    @Test
+    void aSuccessorThatWasHeldUpTakesOverOnlyOnceItIsLevel() {
+        FakeWorker successor = cluster.startWorker(2, views, 0);
+        successor.setStepTime(Duration.ofMillis(5));
+        cluster.runSeconds(1);
+        cluster.sim.node("worker-2").pause();
+        successor.prefer(2);
+        cluster.runSeconds(3);
+        cluster.sim.node("worker-2").resume();
+        cluster.runSeconds(6);
 
-assertThat(successor.published().holdsAllLeases()).isTrue();
-assertThat(dispatcher.takeWorstLag()).isLessThan(Duration.ofMillis(500));
-}
+        assertThat(successor.published().holdsAllLeases()).isTrue();
+        assertThat(dispatcher.takeWorstLag()).isLessThan(Duration.ofMillis(500));
+    }
 
-@Test void ofTwoPreferredRunsTheHigherRankWinsForGood() {
+    @Test
+    void ofTwoPreferredRunsTheHigherRankWinsForGood() {
         FakeWorker successor = cluster.startWorker(2, views, 2);
         cluster.runSeconds(1);
         cluster.sim.afterEachEvent(

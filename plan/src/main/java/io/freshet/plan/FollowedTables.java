@@ -1,15 +1,15 @@
 package io.freshet.plan;
 
 import io.freshet.core.Check;
-import java.util.function.BiFunction;
+import io.freshet.core.Frontier;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import io.freshet.core.Frontier;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -24,10 +24,10 @@ public final class FollowedTables {
     }
 
     public Catalog catalog() {
-return catalog;
-}
+        return catalog;
+    }
 
-/** Whether a plan must be bound again, because a table that it reads itself is no longer as it was. */
+    /** Whether a plan must be bound again, because a table that it reads itself is no longer as it was. */
     public boolean isStale(Plan plan) {
         return plan.find(Plan.TableScan.class).stream().anyMatch(scan -> isChanged(scan.table()))
                 && ColumnUse.ofScans(plan).entrySet().stream()
@@ -68,24 +68,34 @@ return catalog;
         if (catalog.followed().isEmpty() || view.failure() != null) {
             return Optional.ofNullable(view.failure());
         }
-        return bottomUp(view, failures, (each, ofInputs) -> Optional.ofNullable(each.failure()).or(() -> ofInputs.stream().flatMap(Optional::stream).findFirst()));
-}
+        return bottomUp(
+                view,
+                failures,
+                (each, ofInputs) -> Optional.ofNullable(each.failure())
+                        .or(() -> ofInputs.stream().flatMap(Optional::stream).findFirst()));
+    }
 
-/** Works something out for a view from what it is for the views that it reads. A chain may be too deep for recursion. */
-private <T> T bottomUp(ViewDef view, Map<Long, T> known, BiFunction<ViewDef, List<T>, T> rule) {
-Deque<ViewDef> open = new ArrayDeque<>(List.of(view));
-while (!known.containsKey(view.id())) {
-ViewDef next = open.element();
-List<ViewDef> inputs = inputsOf(next).toList();
-inputs.stream().filter(input -> !known.containsKey(input.id())).forEach(open::push);
-if (open.element().id() == next.id()) {
-known.put(open.pop().id(), rule.apply(next, inputs.stream().map(input -> Check.notNull(known.get(input.id()), "an input")).toList()));
-}
-}
-return Check.notNull(known.get(view.id()), "what was worked out");
-}
+    /** Works something out for a view from what it is for the views that it reads. A chain may be too deep for recursion. */
+    private <T> T bottomUp(ViewDef view, Map<Long, T> known, BiFunction<ViewDef, List<T>, T> rule) {
+        Deque<ViewDef> open = new ArrayDeque<>(List.of(view));
+        while (!known.containsKey(view.id())) {
+            ViewDef next = open.element();
+            List<ViewDef> inputs = inputsOf(next).toList();
+            inputs.stream().filter(input -> !known.containsKey(input.id())).forEach(open::push);
+            if (open.element().id() == next.id()) {
+                known.put(
+                        open.pop().id(),
+                        rule.apply(
+                                next,
+                                inputs.stream()
+                                        .map(input -> Check.notNull(known.get(input.id()), "an input"))
+                                        .toList()));
+            }
+        }
+        return Check.notNull(known.get(view.id()), "what was worked out");
+    }
 
-private Stream<ViewDef> inputsOf(ViewDef view) {
+    private Stream<ViewDef> inputsOf(ViewDef view) {
         return view.plan().find(Plan.ViewScan.class).stream().flatMap(scan -> catalog.view(scan.viewId()).stream());
     }
 
@@ -96,10 +106,12 @@ private Stream<ViewDef> inputsOf(ViewDef view) {
 
     private List<TableDef> tablesOf(ViewDef view) {
         return bottomUp(view, tablesOfView, (each, ofInputs) -> {
-Map<Long, TableDef> tables = new LinkedHashMap<>();
-each.plan().find(Plan.TableScan.class).forEach(scan -> tables.put(scan.table().id(), scan.table()));
-ofInputs.forEach(inherited -> inherited.forEach(table -> tables.put(table.id(), table)));
-return List.copyOf(tables.values());
-});
+            Map<Long, TableDef> tables = new LinkedHashMap<>();
+            each.plan()
+                    .find(Plan.TableScan.class)
+                    .forEach(scan -> tables.put(scan.table().id(), scan.table()));
+            ofInputs.forEach(inherited -> inherited.forEach(table -> tables.put(table.id(), table)));
+            return List.copyOf(tables.values());
+        });
     }
 }

@@ -36,8 +36,8 @@ final class Lead {
     /** A run that is behind takes up to this many moments in one step, which then costs one round of exchange. */
     private static final int LEAP = 16;
 
-/** The same for a holder whose steps are slow. Any more would only queue. */
-private static final int SLOW_WINDOW = 2;
+    /** The same for a holder whose steps are slow. Any more would only queue. */
+    private static final int SLOW_WINDOW = 2;
     /** A run that has no more steps than this left to do is level with the schedule. */
     private static final int LEVEL = 4;
     /** How long a standby leaves a moment to the holder. It must outlast a step and the stores' next report of it. */
@@ -52,7 +52,7 @@ private static final int SLOW_WINDOW = 2;
     private final Runnable onProgress;
     private final ArrayDeque<Pending> backlog = new ArrayDeque<>();
     private final RunPace pace;
-private final Overrun overrun = new Overrun();
+    private final Overrun overrun = new Overrun();
     private final Set<Long> dropped = new TreeSet<>();
     /** How many steps each branch of the ranges has yet to deliver, of those released. The fill is the first. */
     private final int[] owed;
@@ -68,7 +68,7 @@ private final Overrun overrun = new Overrun();
     Lead(Env env, Run run, List<ViewDef> views, int branches, Runnable onProgress) {
         this.env = env;
         this.onProgress = onProgress;
-this.pace = new RunPace(env);
+        this.pace = new RunPace(env);
         this.scheduled = run.start();
         this.scheduledNanos = env.nanoTime();
         this.owed = IntStream.range(0, branches).map(_ -> 1).toArray();
@@ -97,13 +97,15 @@ this.pace = new RunPace(env);
         List<Moment> released = new ArrayList<>();
         boolean standsBy =
                 rank == 0 && phase == Phase.READY && publisher.status().leased() == 0;
-        boolean paced =  phase == Phase.READY && pace.isSlow() && publisher.leapLimit() == Long.MAX_VALUE;
-for (int room = (paced ? SLOW_WINDOW : WINDOW) - mostOwed(); room > 0 && !backlog.isEmpty(); room--) {
-            if (standsBy && !publisher.hasDesertedViews() && rests()) { break; }
-if (paced && backlog.stream().noneMatch(Pending::awaited) && waits(pace.left())) {
-break;
-}
-pace.stepped();
+        boolean paced = phase == Phase.READY && pace.isSlow() && publisher.leapLimit() == Long.MAX_VALUE;
+        for (int room = (paced ? SLOW_WINDOW : WINDOW) - mostOwed(); room > 0 && !backlog.isEmpty(); room--) {
+            if (standsBy && !publisher.hasDesertedViews() && rests()) {
+                break;
+            }
+            if (paced && backlog.stream().noneMatch(Pending::awaited) && waits(pace.left())) {
+                break;
+            }
+            pace.stepped();
             released.add(standsBy ? leapOverPublished() : nextStep());
         }
         for (int branch = 0; branch < owed.length; branch++) {
@@ -115,9 +117,9 @@ pace.stepped();
     /** Whether the oldest moment is still the holder's to publish. If so, the run wakes when it no longer is. */
     private boolean rests() {
         return waits(REST.minusNanos(env.nanoTime() - backlog.getFirst().arrivedNanos()));
-}
+    }
 
-private boolean waits(Duration left) {
+    private boolean waits(Duration left) {
         if (left.isPositive() && !alarmIsSet) {
             alarmIsSet = true;
             env.schedule(left, () -> {
@@ -145,8 +147,10 @@ private boolean waits(Duration left) {
     /** Short of the last, leaps end on multiples of {@link #LEAP}, so that two runs that both leap mostly stop at the same moments. */
     private Moment nextStep() {
         Pending end = backlog.remove();
-        long bound = backlog.size() < LEAP ? Long.MAX_VALUE : Math.ceilDiv(end.moment().seq(), LEAP) * LEAP;
-long limit = backlog.isEmpty() ? 0 : Math.min(publisher.leapLimit(), bound);
+        long bound = backlog.size() < LEAP
+                ? Long.MAX_VALUE
+                : Math.ceilDiv(end.moment().seq(), LEAP) * LEAP;
+        long limit = backlog.isEmpty() ? 0 : Math.min(publisher.leapLimit(), bound);
         while (!end.awaited() && nextIsWithin(limit)) {
             end = backlog.remove();
         }
@@ -178,10 +182,10 @@ long limit = backlog.isEmpty() ? 0 : Math.min(publisher.leapLimit(), bound);
     }
 
     void observeSteps(Duration usual) {
-pace.observe(usual);
-}
+        pace.observe(usual);
+    }
 
-void setStanding(Work.Standing standing) {
+    void setStanding(Work.Standing standing) {
         standing.dropped().stream().filter(dropped::add).forEach(publisher::drop);
         if (standing.rank() != rank) {
             rank = standing.rank();

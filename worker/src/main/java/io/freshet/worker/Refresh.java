@@ -1,6 +1,5 @@
 package io.freshet.worker;
 
-import java.time.temporal.ChronoUnit;
 import io.freshet.controller.load.RangeLoad;
 import io.freshet.controller.load.ViewShares;
 import io.freshet.controller.placement.RangeReport;
@@ -28,6 +27,7 @@ import io.micrometer.core.instrument.Counter;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -181,10 +181,10 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
                 times,
                 phase() == Phase.READY,
                 reportsShares ? operators.shares(run.views()) : ViewShares.NONE);
-if (lead != null) {
-lead.observeSteps(Duration.of(load.stepMicros(), ChronoUnit.MICROS));
-}
-return load;
+        if (lead != null) {
+            lead.observeSteps(Duration.of(load.stepMicros(), ChronoUnit.MICROS));
+        }
+        return load;
     }
 
     OperatorMeter operators() {

@@ -37,7 +37,9 @@ final class RunPace {
 
     /** How long the next step has yet to wait. */
     Duration left() {
-        return isSlow() ? (gap.compareTo(LONGEST_GAP) < 0 ? gap : LONGEST_GAP).minusNanos(env.nanoTime() - steppedNanos) : Duration.ZERO;
+        return isSlow()
+                ? (gap.compareTo(LONGEST_GAP) < 0 ? gap : LONGEST_GAP).minusNanos(env.nanoTime() - steppedNanos)
+                : Duration.ZERO;
     }
 
     void stepped() {

@@ -1,7 +1,5 @@
 package io.freshet.bench.scenario;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import io.freshet.bench.drive.BenchException;
 import io.freshet.bench.measure.Clock;
 import java.sql.Connection;
@@ -12,13 +10,15 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The steps of the scenarios that change the catalog under load. */
 final class DefinitionScripts {
     private static final int CALM = 5;
     private static final int PATIENCE_SECONDS = 120;
     private static final int MERGED_VIEWS = 60;
-private static final int FUSE_SECONDS = 20;
+    private static final int FUSE_SECONDS = 20;
     private static final int EXPLOSION_SECONDS = 15;
 
     private final Stage stage;
@@ -99,16 +99,22 @@ private static final int FUSE_SECONDS = 20;
     }
 
     /** A group is merged with another of at most four times its views, once both are settled. */
-void merge() throws SQLException {
-timed(IntStream.range(0, MERGED_VIEWS).mapToObj(i -> "CREATE MATERIALIZED VIEW weights_%d AS SELECT status, sum(weight_kg) FROM shipments.shipments WHERE carrier_id = %<d GROUP BY status".formatted(i)).collect(Collectors.joining(";")), MERGED_VIEWS + " views of shipments are created");
-await("weights_0", "lag_ms < 1000");
-stage.note("they are filled");
-stage.waitSeconds(CALM);
-await("weights_0", "settled");
-stage.note("the merged group has taken over");
-}
+    void merge() throws SQLException {
+        timed(
+                IntStream.range(0, MERGED_VIEWS)
+                        .mapToObj(i ->
+                                "CREATE MATERIALIZED VIEW weights_%d AS SELECT status, sum(weight_kg) FROM shipments.shipments WHERE carrier_id = %<d GROUP BY status"
+                                        .formatted(i))
+                        .collect(Collectors.joining(";")),
+                MERGED_VIEWS + " views of shipments are created");
+        await("weights_0", "lag_ms < 1000");
+        stage.note("they are filled");
+        stage.waitSeconds(CALM);
+        await("weights_0", "settled");
+        stage.note("the merged group has taken over");
+    }
 
-private void timed(String statement, String event) throws SQLException {
+    private void timed(String statement, String event) throws SQLException {
         long start = Clock.now();
         sql.execute(statement);
         stage.note(event + ", in " + Clock.secondsSince(start) + " s");

@@ -38,8 +38,8 @@ public enum Scenario {
     /** A column comes and goes, and views that have subscribers are replaced. */
     LIVE_CHANGES,
     /** So many views are created that their group is merged with the busiest. */
-MERGE,
-/** Needs a cluster on several machines. */
+    MERGE,
+    /** Needs a cluster on several machines. */
     MACHINE_LOSS,
     ROLLING_RESTART,
     /** Nodes of every kind join, and others drain. */
@@ -129,7 +129,7 @@ MERGE,
             case EXPLODING_JOIN -> DefinitionScripts.play(stage, DefinitionScripts::explodingJoin);
             case LIVE_CHANGES -> DefinitionScripts.play(stage, DefinitionScripts::liveChanges);
             case MERGE -> DefinitionScripts.play(stage, DefinitionScripts::merge);
-case NODE_LOSS -> Scripts.nodeLoss(stage);
+            case NODE_LOSS -> Scripts.nodeLoss(stage);
             case KILL_ALL -> Scripts.killAll(stage);
             case MACHINE_LOSS -> Scripts.machineLoss(stage);
             case ROLLING_RESTART -> Scripts.rollingRestart(stage);

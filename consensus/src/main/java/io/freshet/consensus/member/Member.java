@@ -222,7 +222,9 @@ public final class Member<R> implements ReplicatedGroup<R> {
         Leadership<R> current = leadership;
         if (current != null && !(running.isLeader() && current.term == ledger.term())) {
             LOG.info("No longer leading term {}", current.term);
-            leadership = null; peers.names().forEach(peer -> peers.send(peer, new PeerMessage.SteppedDown(current.term))); current.end();
+            leadership = null;
+            peers.names().forEach(peer -> peers.send(peer, new PeerMessage.SteppedDown(current.term)));
+            current.end();
         }
         if (leadership != null) {
             leadership.proposals.wake();
@@ -274,11 +276,11 @@ public final class Member<R> implements ReplicatedGroup<R> {
                 case PeerMessage.Pulse pulse -> onPulse(member, pulse);
                 case PeerMessage.Echo echo -> onEcho(member, echo);
                 case PeerMessage.SteppedDown(int term) -> {
-if (term == ledger.term()) {
-onLinkLost(member);
-}
-}
-case PeerMessage.Survey survey -> rejoin.answer(member, survey);
+                    if (term == ledger.term()) {
+                        onLinkLost(member);
+                    }
+                }
+                case PeerMessage.Survey survey -> rejoin.answer(member, survey);
                 case PeerMessage.Report report -> {
                     rejoin.onReport(member, report);
                     runIfAdmitted();

@@ -30,7 +30,7 @@ sealed interface PeerMessage {
     @Tag(5)
     record Report(long id, int term, LogPosition last) implements PeerMessage {}
 
-/** The sender has stopped leading this term. If it can't hear, the others would otherwise wait out its silence too. */
-@Tag(6)
-record SteppedDown(int term) implements PeerMessage {}
+    /** The sender has stopped leading this term. If it can't hear, the others would otherwise wait out its silence too. */
+    @Tag(6)
+    record SteppedDown(int term) implements PeerMessage {}
 }

@@ -64,15 +64,16 @@ class SubscriptionsTest {
     }
 
     @Test
-void aFilterThatIsTooCostlyForTheMirrorsLoopGivesTheSameChanges() throws SQLException {
-CopyOut stream = subscribe(reader, "WHERE repeat('a', 1000) || region ~ '(a{1,200}){1,20}north'");
-assertThat(readThrough(stream, loaded)).containsExactly("2|north|6");
-writer.write("UPDATE " + table + " SET n = 3 WHERE id = 3");
-String position = writer.write("UPDATE " + table + " SET n = 2 WHERE id <> 2");
-assertThat(readThrough(stream, position)).containsExactlyInAnyOrder("-1|north|6", "1|north|3");
-}
+    void aFilterThatIsTooCostlyForTheMirrorsLoopGivesTheSameChanges() throws SQLException {
+        CopyOut stream = subscribe(reader, "WHERE repeat('a', 1000) || region ~ '(a{1,200}){1,20}north'");
+        assertThat(readThrough(stream, loaded)).containsExactly("2|north|6");
+        writer.write("UPDATE " + table + " SET n = 3 WHERE id = 3");
+        String position = writer.write("UPDATE " + table + " SET n = 2 WHERE id <> 2");
+        assertThat(readThrough(stream, position)).containsExactlyInAnyOrder("-1|north|6", "1|north|3");
+    }
 
-@Test void givesTheContentsAndThenEachChange() throws SQLException {
+    @Test
+    void givesTheContentsAndThenEachChange() throws SQLException {
         CopyOut stream = subscribe(reader, "");
         assertThat(readThrough(stream, loaded)).containsExactlyInAnyOrder("2|north|6", "1|so\\tuth|3");
         String position = writer.write("UPDATE " + table + " SET n = 3 WHERE id = 1");

@@ -25,10 +25,14 @@ class RestartTest {
     private volatile boolean restarting = true;
 
     @Test
-    void writersThatGoToTheNextGatewayAreToldWhatWasRunAndEndUpSpread() throws InterruptedException, ExecutionException {
+    void writersThatGoToTheNextGatewayAreToldWhatWasRunAndEndUpSpread()
+            throws InterruptedException, ExecutionException {
         try (TestCluster cluster = TestCluster.start(List.of("a"));
                 ExecutorService threads = Executors.newCachedThreadPool()) {
-            cluster.psql("CREATE TABLE a.t (id int PRIMARY KEY, n int)", "INSERT INTO a.t VALUES (1, 0)", "CREATE MATERIALIZED VIEW v AS SELECT n FROM a.t")
+            cluster.psql(
+                            "CREATE TABLE a.t (id int PRIMARY KEY, n int)",
+                            "INSERT INTO a.t VALUES (1, 0)",
+                            "CREATE MATERIALIZED VIEW v AS SELECT n FROM a.t")
                     .succeeded();
             List<Future<Integer>> clients = IntStream.range(0, CLIENTS)
                     .mapToObj(_ -> threads.submit(() -> write(cluster)))

@@ -55,8 +55,8 @@ public final class Cluster {
     private final Map<Long, CaptureClient> captures = new HashMap<>();
     private @Nullable CatalogWriter catalogWriter;
 
-/** It remembers what it has found out, so a question about every view of a chain doesn't walk it each time. */
-private FollowedTables followed;
+    /** It remembers what it has found out, so a question about every view of a chain doesn't walk it each time. */
+    private FollowedTables followed;
 
     public Cluster(
             Env env,
@@ -69,7 +69,7 @@ private FollowedTables followed;
         this.env = env;
         this.controller = controller;
         this.mirror = mirror;
-this.followed = new FollowedTables(controller.catalog());
+        this.followed = new FollowedTables(controller.catalog());
         this.meters = meters;
         this.throttle = throttle;
         this.historyBase = env.config().get(ClusterSetting.HISTORY_BASE);
@@ -205,8 +205,8 @@ this.followed = new FollowedTables(controller.catalog());
      */
     public @Nullable String waitingFor(ViewDef view, @Nullable Moment published) {
         if (followed.catalog().version() != catalog().version()) {
-followed = new FollowedTables(catalog());
-}
+            followed = new FollowedTables(catalog());
+        }
         Optional<String> failure = followed.failureOf(view);
         if (failure.isPresent()) {
             return "CREATE OR REPLACE, because " + failure.get();

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 public final class RecentWrites {
     private static final int SIZE = 1 << 15;
     private static final int PRIMARY_KEY = -1;
-    
 
     private final long[] positions = new long[SIZE];
     private long floor;
@@ -50,10 +49,10 @@ public final class RecentWrites {
     }
 
     private static int slotOfWhole(Table table) {
-return (int) table.id() & (SIZE - 1);
-}
+        return (int) table.id() & (SIZE - 1);
+    }
 
-private static int slot(Table table, int column, Slice value) {
+    private static int slot(Table table, int column, Slice value) {
         return (int) Hashing.combine(table.id() + column, value.hash()) & (SIZE - 1);
     }
 }

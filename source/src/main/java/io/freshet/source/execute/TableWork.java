@@ -22,7 +22,7 @@ final class TableWork {
     private TableShape shape;
     private int narrowestInsert = Integer.MAX_VALUE;
     private long observed;
-private long inserts;
+    private long inserts;
     private long loggedRows;
     private long loggedBytes;
 
@@ -130,12 +130,12 @@ private long inserts;
     void insert(Slice row) {
         Slice key = shape.keyOf(row);
         // Hashing each key again is a tenth of a big load's time, and its answer can wait for the table's last commit.
-if (++inserts <= Turn.ROWS) {
-observe(context.recentWrites().ofKey(table, key));
-} else {
-observe(context.recentWrites().ofTable(table));
-}
-if ((undoable ? read(key) : peek(key)) != null) {
+        if (++inserts <= Turn.ROWS) {
+            observe(context.recentWrites().ofKey(table, key));
+        } else {
+            observe(context.recentWrites().ofTable(table));
+        }
+        if ((undoable ? read(key) : peek(key)) != null) {
             throw shape.duplicateKey(row).toException();
         }
         add(key, row);

@@ -40,11 +40,15 @@ public sealed interface Command {
      * @param progress the holder's progress, if the claim is that it has stopped there
      * @param newest the latest version that they may have, if the claim is that the claimant has caught up
      */
-record Claim(long[] views, @Nullable FencingToken token, @Nullable Long progress, @Nullable Long newest) {
-public Claim(long[] views, @Nullable FencingToken token, @Nullable Long progress) {
-this(views, token, progress, null);
-}
-}
+    record Claim(
+            long[] views,
+            @Nullable FencingToken token,
+            @Nullable Long progress,
+            @Nullable Long newest) {
+        public Claim(long[] views, @Nullable FencingToken token, @Nullable Long progress) {
+            this(views, token, progress, null);
+        }
+    }
 
     /** A command that counts only under a current lease. */
     sealed interface Leased extends Command {

@@ -22,9 +22,9 @@ final class TakeoverPolicy {
     private static final int TRUCE = 60;
 
     /** By how many moments a healthy holder may have got ahead. After a long turn of the run's loop, its reports are seconds old. */
-private static final int LEVEL = 16;
+    private static final int LEVEL = 16;
 
-private static final int MAX_DOUBLINGS = 7;
+    private static final int MAX_DOUBLINGS = 7;
     private static final int FORGIVEN_AFTER = 1200;
 
     private final long run;

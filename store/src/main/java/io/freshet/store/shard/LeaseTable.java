@@ -60,7 +60,7 @@ public final class LeaseTable {
                 StoredView view = directory.find(id);
                 if (view != null) {
                     Long newest = claim.newest();
-if (!holds(claim, view.lease()) || (newest != null && view.version() > newest)) {
+                    if (!holds(claim, view.lease()) || (newest != null && view.version() > newest)) {
                         return new Result.Contested();
                     }
                     views.add(view);
