@@ -14,10 +14,14 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** Delivers a stream's reads in order, and only while its owner is reading. The {@link Gate} fetches them. */
 final class ReplicaStream implements SourceReader.RowStream {
+    /** A reader deals with a part in one turn of its loop. */
+    private static final int CHANGES_PER_PART = 2000;
+
     private final Env env;
     private final Gate gate;
     /** For each unfinished read, the calls to its sink that are ready. */
@@ -114,7 +118,7 @@ final class ReplicaStream implements SourceReader.RowStream {
                 }
             });
         }
-        return changes.isEmpty() ? List.of() : List.of(changes);
+        return changes.stream().gather(Gatherers.windowFixed(CHANGES_PER_PART)).toList();
     }
 
     private final class Delivery<T> implements Gate.Receiver {
