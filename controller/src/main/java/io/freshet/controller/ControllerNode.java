@@ -43,7 +43,8 @@ public final class ControllerNode implements Node {
         this.clocks = new VoterClocks(env);
 
         this.group = ReplicatedGroup.start(env, new Machine());
-        group.serveCalls(ControllerCalls.PROTOCOL, (request, reply) -> leader().answer(request, reply));
+        LeadershipRehearsal.start(env, state);
+group.serveCalls(ControllerCalls.PROTOCOL, (request, reply) -> leader().answer(request, reply));
         group.serveWriters(CatalogWrites.PROTOCOL, link -> leader().acceptWriter(link));
         group.serve(Watch.PROTOCOL, link -> leader().watchers().accept(link));
         group.serve(Schedule.PROTOCOL, link -> leader().schedules().accept(link));

@@ -155,8 +155,7 @@ class TakeoverTest {
         cluster.sim.node("worker-2").resume();
         cluster.runSeconds(6);
 
-        assertThat(successor.published().holdsAllLeases()).isTrue();
-        assertThat(dispatcher.takeWorstLag()).isLessThan(Duration.ofMillis(500));
+assertThat(successor.published().holdsAllLeases()).isTrue(); assertThat(dispatcher.takeWorstLag()).isLessThan(Duration.ofMillis(200));
     }
 
     @Test

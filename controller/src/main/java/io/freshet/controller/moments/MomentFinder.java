@@ -38,7 +38,7 @@ public final class MomentFinder {
     private static final long WIDE_WAIT_MICROS = 1_000_000;
 
     private static final long STALLED_MICROS = 700_000;
-    /** How often an attempt that delays no commit may be made, until one looks like succeeding. */
+    /** How often an attempt that delays no commit may be made for each tick, until one looks like succeeding. */
     private static final int TRIES = 12;
     /** Luck has just failed, and the views over one source wait for the last try. */
     private static final int TRIES_AFTER_A_HOLD = 3;
@@ -282,7 +282,7 @@ public final class MomentFinder {
                     kind,
                     waves,
                     confirmPatience,
-                    holds.wasRecent() ? TRIES_AFTER_A_HOLD : TRIES,
+                    holds.wasRecent() ? TRIES_AFTER_A_HOLD : TRIES * pacing.ticksAMoment(),
                     widest && holds.isDue());
         }
     }

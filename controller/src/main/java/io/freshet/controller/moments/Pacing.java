@@ -41,6 +41,10 @@ final class Pacing {
         }
     }
 
+    int ticksAMoment() {
+        return ticksAMoment;
+    }
+
     boolean isSlowed() {
         return ticksAMoment > 1;
     }

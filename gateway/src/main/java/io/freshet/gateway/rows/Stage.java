@@ -1,5 +1,8 @@
 package io.freshet.gateway.rows;
 
+import io.freshet.store.rows.Batches;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import io.freshet.core.row.Allowance;
 import io.freshet.core.row.Effort;
 import io.freshet.core.row.RowBatch;
@@ -11,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** A stream made from another, one batch for each. */
 abstract class Stage implements RowSource {
     private final RowSource input;
+private final Queue<RowBatch> pieces = new ArrayDeque<>(0);
 
     /** A batch that proved too heavy for the loop, and then what another thread has made of it. */
     private @Nullable RowBatch heavy;
@@ -32,7 +36,7 @@ abstract class Stage implements RowSource {
             made = null;
             return result;
         }
-        RowBatch batch = ended() ? null : input.poll();
+        RowBatch batch = ended() ? null : nextPiece();
         if (batch == null || batch.isEmpty()) {
             return batch;
         }
@@ -42,9 +46,20 @@ abstract class Stage implements RowSource {
         return result;
     }
 
-    @Override
-    public boolean ended() {
-        return heavy == null && input.ended();
+    /** A big batch is taken in pieces, between which its reader lets the loop's other clients have a turn. */
+private @Nullable RowBatch nextPiece() {
+if (pieces.isEmpty()) {
+RowBatch batch = input.poll();
+if (batch == null || batch.isEmpty()) {
+return batch;
+}
+pieces.addAll(Batches.split(batch));
+}
+return pieces.remove();
+}
+
+@Override public boolean ended() {
+        return heavy == null && pieces.isEmpty() && input.ended();
     }
 
     @Override
