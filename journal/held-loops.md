@@ -39,4 +39,5 @@ condition holds up other writers of its own table, and other long transactions o
 ## A gateway's first statement
 
 After a start, every client loop of a gateway stood still for 260 to 290 ms, while the first of them loaded the types and functions. That fits
-the four waits in [the hours of faults](hour-of-faults.md), but they were not replayed. A gateway now plans a few statements on another thread as it starts.
+the four waits in [the hours of faults](hour-of-faults.md), but they were not replayed. A gateway now plans a few statements on another thread as it starts. The controller's voters likewise
+rehearse a new leader's first work, which had held its loop for 300 to 500 ms.

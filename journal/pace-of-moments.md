@@ -38,3 +38,19 @@ simulation, with 4 to 5 ms between nodes, views are under 1 s old within 5 s of 
 Catching up faster moved the cost elsewhere. In one `bulk-load` run at scale 0.25, views over other sources stayed near
 100 ms through the stall, but reached 1.9 s in the three seconds of catching up. Commits and reads hardly noticed, so we
 suspect the stream from each store shard to each gateway, which carries every view's steps in order. That is not profiled.
+
+## Moment by moment, or one netted leap
+
+`bulk-load` at scale 0.25 on two workers without standbys, after 30 s of lag on every replica. These are single runs on a machine with a load of 60 to 100,
+so the times are rough. The CPU is that of the key ranges and of the stores' loops until they were back at their usual.
+
+| a holder's step | fresh again after | ranges, stores: CPU |
+| --- | --- | --- |
+| up to 16 moments | about 6 s | 8.8 s, 4.1 s |
+| all that it is behind | about 3 s | 6.6 s, 1.8 s |
+
+One leap is about twice as quick, and halves the stores' work. **The limit of 16 stays for now.** A leap takes seconds in which the holder shows no progress, so
+its standby would take the lease after 600 ms and begin again, and the first run could not go on from the versions that the second publishes. The holder
+needs a way to tell its standby that it is at work first. That is not built, and leaping with standbys was not run.
+
+We first compared them on `partition`, and found no difference between leaps of 1 and of 16. A source that is cut off has no moments, so its views take one netted step anyway.

@@ -44,7 +44,7 @@ public final class ControllerNode implements Node {
 
         this.group = ReplicatedGroup.start(env, new Machine());
         LeadershipRehearsal.start(env, state);
-group.serveCalls(ControllerCalls.PROTOCOL, (request, reply) -> leader().answer(request, reply));
+        group.serveCalls(ControllerCalls.PROTOCOL, (request, reply) -> leader().answer(request, reply));
         group.serveWriters(CatalogWrites.PROTOCOL, link -> leader().acceptWriter(link));
         group.serve(Watch.PROTOCOL, link -> leader().watchers().accept(link));
         group.serve(Schedule.PROTOCOL, link -> leader().schedules().accept(link));

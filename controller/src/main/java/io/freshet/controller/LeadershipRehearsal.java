@@ -1,11 +1,11 @@
 package io.freshet.controller;
 
-import io.freshet.controller.placement.Succession;
 import io.freshet.controller.moments.MomentLog;
 import io.freshet.controller.placement.Group;
 import io.freshet.controller.placement.Placement;
 import io.freshet.controller.placement.Planner;
 import io.freshet.controller.placement.Situation;
+import io.freshet.controller.placement.Succession;
 import io.freshet.controller.placement.Workers;
 import io.freshet.controller.protocol.Watch;
 import io.freshet.plan.Catalog;
@@ -55,7 +55,14 @@ final class LeadershipRehearsal {
             new Succession().tick(groups, PERIOD);
             new Setbacks().observe(groups);
             new Planner(new MomentLog(), 1, new SplittableRandom(0))
-                    .plan(new Situation(catalog, groups, placement.nextGroup(), workers.live(), workers.rangeLimitBytes(), config, Map.of()));
+                    .plan(new Situation(
+                            catalog,
+                            groups,
+                            placement.nextGroup(),
+                            workers.live(),
+                            workers.rangeLimitBytes(),
+                            config,
+                            Map.of()));
         }
     }
 }

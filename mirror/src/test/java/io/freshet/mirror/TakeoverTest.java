@@ -155,7 +155,8 @@ class TakeoverTest {
         cluster.sim.node("worker-2").resume();
         cluster.runSeconds(6);
 
-assertThat(successor.published().holdsAllLeases()).isTrue(); assertThat(dispatcher.takeWorstLag()).isLessThan(Duration.ofMillis(200));
+        assertThat(successor.published().holdsAllLeases()).isTrue();
+        assertThat(dispatcher.takeWorstLag()).isLessThan(Duration.ofMillis(200));
     }
 
     @Test

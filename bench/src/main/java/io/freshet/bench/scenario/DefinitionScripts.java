@@ -19,7 +19,7 @@ final class DefinitionScripts {
     private static final int PATIENCE_SECONDS = 120;
     private static final int MERGED_VIEWS = 60;
     private static final int RIVALRY_SECONDS = 40;
-private static final int FUSE_SECONDS = 20;
+    private static final int FUSE_SECONDS = 20;
     private static final int EXPLOSION_SECONDS = 15;
 
     private final Stage stage;
@@ -69,8 +69,8 @@ private static final int FUSE_SECONDS = 20;
                 CREATE MATERIALIZED VIEW rivals AS SELECT a.id, b.id AS rival
                 FROM shipments.shipments a JOIN shipments.shipments b USING (carrier_id)""");
         // It spills, and so may take minutes to reach its limit.
-Instant enough = Instant.now().plusSeconds(RIVALRY_SECONDS);
-await("rivals", "waiting_for LIKE '%limit%' OR now() > '" + enough + "'");
+        Instant enough = Instant.now().plusSeconds(RIVALRY_SECONDS);
+        await("rivals", "waiting_for LIKE '%limit%' OR now() > '" + enough + "'");
         sql.execute("DROP MATERIALIZED VIEW rivals");
         Instant fuse = Instant.now().plusSeconds(FUSE_SECONDS);
         sql.execute("""

@@ -1,20 +1,20 @@
 package io.freshet.gateway.rows;
 
-import io.freshet.store.rows.Batches;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import io.freshet.core.row.Allowance;
 import io.freshet.core.row.Effort;
 import io.freshet.core.row.RowBatch;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Job;
+import io.freshet.store.rows.Batches;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A stream made from another, one batch for each. */
 abstract class Stage implements RowSource {
     private final RowSource input;
-private final Queue<RowBatch> pieces = new ArrayDeque<>(0);
+    private final Queue<RowBatch> pieces = new ArrayDeque<>(0);
 
     /** A batch that proved too heavy for the loop, and then what another thread has made of it. */
     private @Nullable RowBatch heavy;
@@ -47,18 +47,19 @@ private final Queue<RowBatch> pieces = new ArrayDeque<>(0);
     }
 
     /** A big batch is taken in pieces, between which its reader lets the loop's other clients have a turn. */
-private @Nullable RowBatch nextPiece() {
-if (pieces.isEmpty()) {
-RowBatch batch = input.poll();
-if (batch == null || batch.isEmpty()) {
-return batch;
-}
-pieces.addAll(Batches.split(batch));
-}
-return pieces.remove();
-}
+    private @Nullable RowBatch nextPiece() {
+        if (pieces.isEmpty()) {
+            RowBatch batch = input.poll();
+            if (batch == null || batch.isEmpty()) {
+                return batch;
+            }
+            pieces.addAll(Batches.split(batch));
+        }
+        return pieces.remove();
+    }
 
-@Override public boolean ended() {
+    @Override
+    public boolean ended() {
         return heavy == null && pieces.isEmpty() && input.ended();
     }
 
