@@ -96,3 +96,12 @@ the option is off in every node, in the command and in the tests.
 Ten rows cost as much as adding up the whole view, so the mirror now adds up each bucket only when it is read. The wide
 update is spread evenly over the replica, the worker, the store and the mirror, with no one place to fix. At normal priority
 three loads of a million rows took 1.9, 2.2 and 4.9 s. The source's loop is the limit, at 1.4 µs a row against 0.5 for parsing.
+
+### Again, with state that can spill
+
+One run in the same way, at a load of 20 to 50, gave these for a million rows: COPY in 2,333 ms, an UPDATE of every row 1,629 and then 6,667 until
+a view had it, a view of every row 2,840, a read of it 1,444, ten of its rows 10, a first subscription 2,442 and a restart 9,191.
+
+The wide update is still the worst. Sampling every node showed four stages in a row, of 1.5 to 2 s each, at about a microsecond for each of two million
+changes: the replica, the workers, the store and the mirror. In the mirror 61% was one line that missed the cache. Fetching buckets ahead took a sixth off
+the mirror's processor time, which the whole didn't show (5.4 and 7.9 s before, 6.0 and 7.0 after). Only overlapping the stages, or dividing them among threads, would. That is not built.

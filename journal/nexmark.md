@@ -22,3 +22,13 @@ which both sinks used, was a sixth of Freshet's time on q20.
 Summing a chunk's repeated rows before an exchange was meant to take a quarter off q5. We could not see it above the noise, and kept
 it because it also thins a hot key's traffic. Not tried: leaving unsorted the rows of a top-1 that can't be first, which is two
 fifths of q9's time.
+
+## With state that can spill
+
+At `627313d`, unpinned, on a machine at a load of 25 to 70. Freshet's events for each core, over those of Flink's cheaper run:
+
+| q3 | q4 | q5 | q7 | q9 | q20 |
+| --- | --- | --- | --- | --- | --- |
+| 4.6, 3.7 | 4.5, 4.3 | 2.7, 3.0 | 4.0, 4.1 | 3.0 | 3.3, 3.1 |
+
+q5 still misses 3. Its profile is flat, with no method above 8%, and its timed part lasts about two seconds, in which the compiler is still at work.
