@@ -33,7 +33,7 @@ rows, in one snapshot, so a long `ALTER TABLE` on one table can't hold up the ot
 ## A member that came and went
 
 A table that is attached, left unwritten and dropped leaves no row in the catalog and no message in the stream. The view ends right, but a frontier within the visit
-lacks its rows. With the standby's replay paused for the visit, that happened every time.
+lacks its rows. With the standby's replay paused for the visit, both cases of the test showed it.
 
 | Evidence | Why not |
 | --- | --- |
@@ -47,6 +47,15 @@ lacks its rows. With the standby's replay paused for the visit, that happened ev
 Invalidations are in the commit record, so a standby has them before it decodes past it, and an overflow of their queue invalidates everything. SQL can't read them, but they make the
 server parse a prepared statement again, and `'now'::timestamptz` is fixed at parsing. A `regclass` constant makes the statement depend on a table without locking it. A false alarm, as from `ANALYZE`,
 costs one moment. A new session has no such evidence for the past, and so takes no moment before its first check.
+
+The random sequences did not catch this with the check taken out (480 sequences): any neighbour's DDL has the same frontiers skipped. Visits now have a phase of their own.
+They did find another fault, in sequence 202,661: a copy reads the partitions that are attached as it runs, whatever its snapshot, so a visitor that came and went during one left its row for good. A copy now names its partitions.
+
+## DDL that has committed and can't be seen
+
+A primary sends a commit once it is flushed, and shows it in the catalog only after a synchronous standby has answered. DDL with no row is not in the stream, so a frontier could pass it, and a client
+that then asked for its own position would get the old rows. Its locks outlast its invisibility, but waiting for every lock would stall the source for a whole `ALTER TABLE`, and `pg_stat_activity` hides other
+roles' waits. So while such a lock is held, each batch's part of the log is read by physical replication and searched for that transaction's commit record. A standby needs none of this.
 
 ## The copy
 

@@ -89,7 +89,7 @@ would be held at different times and never all at once.
 
 ### What it costs
 
-The goal was under 5% of a primary's throughput, and **it was missed**: with one-row transactions the hold still costs about 13%.
+The goal was under 5% of a primary's throughput. With one-row transactions the hold cost about 13%, until [its trigger was armed only for a hold](#arming-the-trigger).
 
 A wrong guess: that the cost was the time for which commits are held, up to a sixth. So the rest went from 5 times the hold to 40, with unheld attempts in between for
 the views over one source, and the advisory lock became a table's, whose weak form needs no shared memory. On one machine that changed nothing. It should help
@@ -111,12 +111,37 @@ setting the trigger off. A loop inside one session had put that at 5 µs, which 
 | no condition, and a function that does nothing | 4% (-7 to 10) | |
 
 One run of Lumen at 20,000 commits a second with the new hold, on one machine at a load of 50, had nothing wrong, and a freshness of 112 ms, 413 at p99. Its commits fell
-4 s behind while it warmed up, and took two minutes to catch up. Whether that was the hold or the machine is not known.
+4 s behind while it warmed up, and took two minutes to catch up. [The warm-up](postgres-speed.md#the-warm-up) explains that.
 
 An empty deferred trigger takes about the whole allowance, so the condition stayed. Locking the user's tables in `SHARE` mode needs no trigger, but waits for every open
 transaction and every vacuum, and was not built. The cost of following without the hold was not brought down, nor split between the standby's decoding and the probe.
 
 The table's lock stayed for other reasons: any role can take an advisory lock, and so could stop every commit.
+
+### Arming the trigger
+
+The wrong guess above was that every transaction must set the trigger off. Safety never rests on the hold, so it is enough that nearly all those do which commit during one. A condition needs a flag
+that any writer can read with no snapshot, and that no writer can set: an unlogged sequence.
+
+| One-row updates, six tables in one `pgbench` run, no `fsync` | each takes |
+| --- | --- |
+| no trigger | 95 µs |
+| queued once in every transaction, as before | 121 |
+| **only while a sequence is armed, and then once** | 100 |
+| the same, for every row | 98 |
+| a condition that is `false` | 98 |
+| a statement's trigger on the same sequence, which can't wait at the commit | 100 |
+
+The sequence is armed 10 ms before a hold. A transaction that last wrote before that slips through, so a hold that fails leaves it armed for a minute: such a workload pays the old price, which is a smaller share of its longer transactions.
+The price of arming is that "cannot ALTER TABLE because it has pending trigger events" now comes sometimes, where it came always.
+
+| `scripts/postgres-cost` at `af1402c`, 32 cores | following costs | the hold costs further |
+| --- | --- | --- |
+| three runs, the first on a busy host | 6.6, 6.4, 10.5% | -8.6, 2.5, 3.1% |
+
+Reading the code for this found a second fault. Each pace had its own rest, and only a hold that was answered in time began one. A hold that took over 8 ms was abandoned, taken again at the next tick, and moved its source to
+another pace. So under load, just when holds are slow, they could run back to back. Now all sources take one turn, a failed turn rests too, and none is taken while reading twice succeeds. The longest rest went from 400 to 300 ms,
+since it is most of a distant view's p99.
 
 ## A slow source
 

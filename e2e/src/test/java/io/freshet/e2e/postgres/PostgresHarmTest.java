@@ -175,6 +175,18 @@ class PostgresHarmTest {
                 writer.await(10);
             }
 
+            // A trigger of an earlier release's, which is always armed, is replaced.
+            String functions = "SELECT left(proname, 5) FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid";
+            String table =
+                    source.query(source.primary, "SELECT 't'::regclass::oid").getFirst();
+            source.write("ALTER FUNCTION %s.wait_%s RENAME TO pass_%2$s".formatted(schema, table));
+            run("ALTER SOURCE held INSTALL HOLD USING '" + source.primary.url("held") + "'");
+            assertThat(source.query(source.primary, functions)).containsExactly("wait_", "wait_");
+
+            // A dump may be restored without its privileges.
+            source.write("REVOKE ALL ON " + schema + ".armed FROM PUBLIC");
+            Following.rows(app, "UPDATE t SET n = 0");
+
             // While one table is in use, the other's trigger goes, and its lock is not kept.
             Following.rows(holder, "RESET ROLE", "BEGIN", "TABLE u");
             CompletableFuture<List<String>> removal =

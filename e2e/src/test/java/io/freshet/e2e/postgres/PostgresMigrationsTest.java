@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.freshet.bench.wire.Endpoint;
 import io.freshet.testkit.PostgresCluster;
-import io.freshet.testkit.PostgresServer;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -17,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** What DDL in PostgreSQL does to the views, their subscribers and their readers. */
 class PostgresMigrationsTest {
@@ -75,104 +73,6 @@ class PostgresMigrationsTest {
             source.assertSame(name + "_v", ALL);
             source.assertSame(name + ".t", ALL);
             assertThat(source.snapshots()).isOne();
-        }
-    }
-
-    /** The standby replays the whole visit between two checks, and the member is then dropped, so no row of it is left. */
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void noFrontierLacksTheRowsOfAMemberThatCameAndWent(boolean partitioned) throws SQLException {
-        String name = "visit_" + partitioned;
-        String tables = partitioned
-                ? "CREATE TABLE t (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE first PARTITION OF t FOR VALUES IN (0)"
-                : "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE first (PRIMARY KEY (id)) INHERITS (t)";
-        String join = partitioned
-                ? "ALTER TABLE t ATTACH PARTITION visitor FOR VALUES IN (1)"
-                : "ALTER TABLE visitor INHERIT t";
-        String leave = partitioned ? "ALTER TABLE t DETACH PARTITION visitor" : "ALTER TABLE visitor NO INHERIT t";
-        try (Following source = start(
-                name,
-                tables,
-                "CREATE TABLE present (id int PRIMARY KEY); CREATE TABLE visitor (id int PRIMARY KEY); INSERT INTO visitor VALUES (1)",
-                "DROP PUBLICATION freshet; CREATE PUBLICATION freshet FOR TABLE t, present")) {
-            source.createView(name + "_v", "SELECT id FROM $.present EXCEPT SELECT id FROM $.t");
-            source.write("INSERT INTO present VALUES (0); INSERT INTO first VALUES (0)");
-            assertThat(source.read("TABLE " + name + "_v")).isEmpty();
-            try (Subscriber subscriber = new Subscriber(name + "_v")) {
-                PostgresServer standby = source.servers.standby();
-                standby.execute(name, "SELECT pg_wal_replay_pause()");
-                try {
-                    source.write(
-                            join + "; INSERT INTO present VALUES (1)",
-                            "SELECT pg_sleep(0.5)",
-                            leave + "; DELETE FROM present WHERE id = 1; DROP TABLE visitor");
-                } finally {
-                    standby.execute(name, "SELECT pg_wal_replay_resume()");
-                }
-                assertThat(subscriber.changesUpTo(source.positionAfterCommits()))
-                        .isEmpty();
-            }
-            source.assertSame(name + ".t", ALL);
-        }
-    }
-
-    @Test
-    void noFrontierPassesDdlThatHasCommittedOnADecodedPrimaryAndIsNotYetVisible() throws SQLException {
-        try (PostgresCluster servers = new PostgresCluster();
-                Following source = Following.prepare(
-                        "unseen",
-                        servers,
-                        "CREATE TABLE t (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE other (id int PRIMARY KEY)",
-                        "CREATE TABLE a PARTITION OF t FOR VALUES IN (1); CREATE TABLE b PARTITION OF t FOR VALUES IN (2); INSERT INTO t VALUES (1), (2)");
-                Connection altering = source.connect(source.primary)) {
-            run(servers.createSourceOnPrimary("unseen"));
-            source.createView("unseen_v", ALL);
-            source.assertSame("unseen_v", ALL);
-
-            // DDL that has yet to commit holds nothing up.
-            Following.rows(altering, "BEGIN", "DROP TABLE b");
-            source.write("INSERT INTO other VALUES (1)");
-            assertThat(source.read("TABLE unseen.other")).containsExactly("1");
-            assertThat(source.read("TABLE unseen_v")).containsExactly("1", "2");
-
-            source.primary.set("synchronous_standby_names", "absent");
-            source.primary.await(
-                    "current_setting('synchronous_standby_names') = 'absent' AND pg_sleep(0.2) IS NOT NULL");
-            try (Writer _ = new Writer(_ -> Following.rows(altering, "COMMIT", "SELECT pg_sleep(0.1)"))) {
-                try {
-                    source.primary.await("EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep')");
-                    assertThatThrownBy(() -> run(
-                                    "SET statement_timeout = '2s'",
-                                    "SET freshet.min_frontier = '" + source.position() + "'",
-                                    "TABLE unseen_v"))
-                            .hasMessageStartingWith("57014");
-                } finally {
-                    source.primary.set("synchronous_standby_names", "");
-                }
-            }
-            assertThat(source.read("TABLE unseen_v")).containsExactly("1");
-        }
-    }
-
-    @Test
-    void aPartitionWhoseDetachingIsLeftUnfinishedIsNoLongerRead() throws SQLException {
-        try (Following source = start(
-                        "pending",
-                        "CREATE TABLE t (id int PRIMARY KEY) PARTITION BY LIST (id)",
-                        "CREATE TABLE a PARTITION OF t FOR VALUES IN (1); CREATE TABLE b PARTITION OF t FOR VALUES IN (2, 3); INSERT INTO t VALUES (1), (2)");
-                Connection reader = source.connect(source.primary)) {
-            source.createView("pending_v", ALL);
-            source.assertSame("pending_v", ALL);
-            Following.rows(reader, "BEGIN", "TABLE t");
-            assertThatThrownBy(() -> source.write(
-                            "SET statement_timeout = '1s'", "ALTER TABLE t DETACH PARTITION b CONCURRENTLY"))
-                    .hasMessageContaining("timeout");
-            Following.rows(reader, "COMMIT");
-            source.write("INSERT INTO b VALUES (3)");
-            assertThat(source.read("TABLE pending_v")).containsExactly("1");
-            source.write("ALTER TABLE t DETACH PARTITION b FINALIZE");
-            source.assertSame("pending_v", ALL);
-            source.assertSame("pending.b", "TABLE b");
         }
     }
 

@@ -1,5 +1,10 @@
 package io.freshet.e2e.postgres;
 
+import static io.freshet.e2e.postgres.Alterations.alter;
+import static io.freshet.e2e.postgres.Alterations.join;
+import static io.freshet.e2e.postgres.Alterations.rename;
+import static io.freshet.e2e.postgres.Alterations.retype;
+
 import io.freshet.e2e.postgres.UpstreamTable.Column;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,9 +109,7 @@ final class RandomSteps {
                 "member visits",
                 "CREATE TABLE away.%s (LIKE %s INCLUDING ALL); %s"
                         .formatted(visitor, name, insert(table, visitor, -1, 1)),
-                (shape == Shape.PARENT
-                                ? alter(visitor, "INHERIT " + name)
-                                : alter(name, "ATTACH PARTITION " + visitor + " FOR VALUES FROM (-1) TO (0)"))
+                join(name, visitor, shape == Shape.PARENT, "FOR VALUES FROM (-1) TO (0)")
                         + "; INSERT INTO %s SELECT %s, 'visitor' FROM %s".formatted(other, table.key(), visitor),
                 "SELECT pg_sleep(0.3)",
                 "DELETE FROM %s WHERE id = -1; DROP TABLE %s".formatted(other, visitor));
@@ -357,17 +360,14 @@ final class RandomSteps {
                         "member leaves and returns",
                         leave,
                         "DELETE FROM %s WHERE %s %% 2 = 0".formatted(member, table.key()),
-                        shape == Shape.PARENT
-                                ? alter(member, "INHERIT " + name)
-                                : alter(name, "ATTACH PARTITION " + member + " FOR VALUES FROM (0) TO (10)"));
+                        join(name, member, shape == Shape.PARENT, "FOR VALUES FROM (0) TO (10)"));
             default ->
                 step(
                         "filled table joins",
                         "CREATE TABLE %s (%s)".formatted(added, reversed),
                         fill,
-                        shape == Shape.PARENT
-                                ? String.join("; ", publish(added)) + "; " + alter(added, "INHERIT " + name)
-                                : alter(name, "ATTACH PARTITION " + added + " " + bounds),
+                        (shape == Shape.PARENT ? String.join("; ", publish(added)) + "; " : "")
+                                + join(name, added, shape == Shape.PARENT, bounds),
                         insert(table, added, first + 4, 3));
         };
     }
@@ -407,19 +407,6 @@ final class RandomSteps {
 
     private String relabel(String from, String to) {
         return "ALTER TYPE %s RENAME VALUE '%s' TO '%s'".formatted(mood, from, to);
-    }
-
-    private static String retype(String table, Column column, String type) {
-        return alter(
-                table, "ALTER %1$s DROP DEFAULT, ALTER %1$s TYPE %2$s USING %1$s::%2$s".formatted(column.name(), type));
-    }
-
-    private static String rename(String table, String from, String to) {
-        return alter(table, "RENAME " + from + " TO " + to);
-    }
-
-    private static String alter(String table, String action) {
-        return "ALTER TABLE " + table + " " + action;
     }
 
     private static Step step(String kind, String... statements) {

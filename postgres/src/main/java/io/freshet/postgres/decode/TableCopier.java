@@ -37,7 +37,7 @@ public final class TableCopier {
     public TableCopier(List<Followed> tables, Session session) throws SQLException {
         Map<Long, Long> pages = pagesOf(tables, session);
         for (Followed table : tables) {
-            String filter = filterOf(table.published(), session);
+            String filter = onlyDescribed(table.published()) + filterOf(table.published(), session);
             List<Long> sizes = table.published().leaves().stream()
                     .map(leaf -> pages.getOrDefault(leaf.oid(), 0L))
                     .toList();
@@ -87,6 +87,12 @@ public final class TableCopier {
             copy(session, range, sink);
             copiedWeight.addAndGet(range.weight());
         }
+    }
+
+    /** A query reads the partitions that there are now, whatever its snapshot, and no lock of ours keeps one from being attached. */
+    private static String onlyDescribed(Layout.Table table) {
+        List<Long> leaves = table.leaves().stream().map(Layout.Leaf::oid).toList();
+        return table.partitioned() ? "tableoid = ANY (" + Session.oids(leaves) + ") AND " : "";
     }
 
     /** The publication's condition on the table's rows, which may differ from one partition to the next. */

@@ -1,0 +1,45 @@
+# The speed of PostgreSQL sources
+
+All runs are `bench --postgres` on one machine of 32 cores, which also ran the three primaries, their standbys and the load. Each is a single run.
+
+## What the servers can commit
+
+| Offered 80,000 commits a second, scale 0.1 | commits a second |
+| --- | --- |
+| with every node of Freshet paused, for two seconds | 62,000 and 66,000 |
+| with Freshet running, and falling behind | 46,000 |
+
+At 40,000 a second and scale 0.25 the primaries' sessions took 9.7 cores, the standbys and their decoding 1.8, and the machine was three quarters busy. Once the warm-up's backlog had gone, a second's freshness was 82 to 120 ms at the median and
+155 to 254 ms at p99, and its read p99 was 19 to 59 ms. **The target of 150 ms is missed.** Capture is not the limit: its busiest node took 0.7 of a core. What is left is the workers' steps on a crowded machine, and 23 ms from a moment's readings to its verdict.
+
+A guess that was wrong: that reading twice rarely succeeds at such rates. At 25,000 a second, 391 of 392 attempts gave a moment of all three sources, after three tries on average.
+
+## The decoder
+
+A third of a capture node's time was its decoding threads, and 72% of theirs was the kernel: the server sends each message by itself, and the thread slept and woke for each. A reader that has caught up now waits 3 ms, unless a verdict
+is waiting. The busiest decoding thread went from 0.14 of a core at 12,000 commits a second in all, to 0.10 at 40,000.
+
+## The warm-up
+
+One run with the hold fell 4 s behind as it warmed up. Runs without it do too: at 40,000 a second the first five seconds made 9,000 to 29,000 commits, and the backlog of 3 s took a minute to drain, since the servers had little to spare. The benchmark
+starts just after a checkpoint, so the first write to each page logs all of it: at 30,000 a second the log grew by 81 MB a second at first, and by 14 after four seconds. Sessions and JVMs are cold too. That run also had a load of 50 beside it, and
+[holds that could run back to back](postgres-moments.md#arming-the-trigger).
+
+## Takeovers
+
+| Where the time went | What was done |
+| --- | --- |
+| A controller that had never led loaded the driver and logged in. | Every voter rehearses once for each source. |
+| Cold code left the two readings too far apart to agree. | The rehearsal takes 400 pairs. |
+| The probe heard of the primary at its next tick, up to 50 ms later. | It is told at once. |
+| A new stream reads the log again from the slot's restart point, which moves every 15 s. | The primary is asked for a record of its running transactions after every 8 MB. A long transaction still holds the point back. |
+| A new controller's loop is held for 0.3 to 0.5 s by cold code that serves its watchers and plans. | Nothing. |
+
+| Worst freshness | controller killed | paused | decoder killed | paused |
+| --- | --- | --- | --- | --- |
+| before, 12,000 a second, beside other work | 2.0 s | 1.2 | 0.6 | 0.9 |
+| with all but the 400 pairs, 25,000 a second, beside other work | 1.4 | | | |
+| the same, 40,000 a second, while the servers were saturated | 2.4 | | 1.5 | |
+| with all, 30,000 a second, while the workers were already 0.4 to 1 s behind | 2.5 | 2.4 | 2.4 | |
+
+Where it passed 2 s, the workers had no time to spare for the step that makes up the gap.
