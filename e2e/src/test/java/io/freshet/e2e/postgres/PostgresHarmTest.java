@@ -178,7 +178,7 @@ class PostgresHarmTest {
             // A trigger of an earlier release's, which is always armed, is replaced.
             String functions = "SELECT left(proname, 5) FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid";
             String table =
-                    source.query(source.primary, "SELECT 't'::regclass::oid").getFirst();
+                    source.query(source.primary, "SELECT 'u'::regclass::oid").getFirst();
             source.write("ALTER FUNCTION %s.wait_%s RENAME TO pass_%2$s".formatted(schema, table));
             run("ALTER SOURCE held INSTALL HOLD USING '" + source.primary.url("held") + "'");
             assertThat(source.query(source.primary, functions)).containsExactly("wait_", "wait_");
