@@ -7,15 +7,18 @@ import io.freshet.sim.SimNode;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a burst of writes leaves on disk must go again, however little is written after it. */
 class DiskUseTest {
     private static final String SCHEMA = "CREATE TABLE s.notes (id bigint PRIMARY KEY, body text)";
 
-    @Test
-    void votersLetGoOfATruncatedTableAndReplicasKeepItsLogSmall() {
+    @ParameterizedTest
+    @ValueSource(ints = {50, 80})
+    void votersLetGoOfATruncatedTableAndReplicasKeepItsLogSmall(int megabytes) {
         SimulatedSource source = new SimulatedSource(1, SCHEMA, "storage.memory_bytes", 1 << 30);
-        for (int id = 0; id < 80; id++) {
+        for (int id = 0; id < megabytes; id++) {
             SimulatedSource.position(
                     source.commit("INSERT INTO s.notes VALUES (%d, repeat('ab', 500000))".formatted(id)));
         }

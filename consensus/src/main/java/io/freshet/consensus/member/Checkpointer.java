@@ -30,6 +30,9 @@ final class Checkpointer {
      */
     private static final Duration AFTERMATH = Duration.ofSeconds(30);
 
+    /** A checkpoint that is bigger than the last by half and by this much may have caught a burst, and is followed up too. */
+    private static final long BURST_BYTES = 32 << 20;
+
     /** How long a peer's request keeps the checkpoint, and the log after it, from being replaced. */
     private static final Duration HOLD = Duration.ofSeconds(5);
 
@@ -130,7 +133,7 @@ final class Checkpointer {
         }
         writing = true;
         Checkpoint source = machine.checkpoint();
-        Writer writer = new Writer(source, applier.applied(), covered);
+        Writer writer = new Writer(source, applier.applied(), covered, lastBytes);
         checkpoints.addMaps(storage, source.maps(), writer::next);
     }
 
@@ -161,11 +164,13 @@ final class Checkpointer {
         private final Checkpoint source;
         private final LogPosition position;
         private final Stretch covered;
+        private final long lastBytes;
 
-        Writer(Checkpoint source, LogPosition position, Stretch covered) {
+        Writer(Checkpoint source, LogPosition position, Stretch covered, long lastBytes) {
             this.source = source;
             this.position = position;
             this.covered = covered;
+            this.lastBytes = lastBytes;
         }
 
         void next() {
@@ -192,6 +197,10 @@ final class Checkpointer {
         private void finished() {
             LOG.debug("Wrote a checkpoint at {}", position);
             trimLog(covered);
+            long growth = Check.notNull(checkpoints.latest(), "the checkpoint").bytes() - lastBytes;
+            if (growth > Math.max(lastBytes / 2, BURST_BYTES)) {
+                env.schedule(AFTERMATH, Checkpointer.this::takeOne);
+            }
             end();
         }
 
