@@ -95,7 +95,9 @@ public final class Setup {
             connection.setAutoCommit(true);
             long deadline = Clock.now() + FILL_LIMIT.toNanos();
             Set<String> names = views.stream().map(Workload.View::name).collect(Collectors.toSet());
-            for (List<String> waiting; !(waiting = unfilled(sql, names, loaded)).isEmpty(); ) {
+            for (List<String> waiting = unfilled(sql, names, loaded);
+                    !waiting.isEmpty();
+                    waiting = unfilled(sql, names, loaded)) {
                 if (Clock.now() > deadline) {
                     throw new BenchException(waiting.size() + " views never filled, such as " + waiting.getFirst());
                 }

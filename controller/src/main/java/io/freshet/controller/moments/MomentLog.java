@@ -70,7 +70,9 @@ public final class MomentLog {
         }
     }
 
+    /** Busy sources are left out of moments in ever new combinations, so an entry that a new one outdoes must go. */
     private void track(Moment entry) {
+        furthest.values().removeIf(old -> serves(entry, old) && entry.tickMicros() >= old.tickMicros());
         furthest.merge(entry.frontier().sources(), entry, (old, next) -> serves(next, old) ? next : old);
         heads = heads.join(entry.frontier());
     }

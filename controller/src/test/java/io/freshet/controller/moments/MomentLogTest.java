@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class MomentLogTest {
@@ -24,6 +28,27 @@ class MomentLogTest {
         assertThat(log.latest(List.of("a"))).isEqualTo(narrow);
         assertThat(log.latest(List.of("a", "b"))).isEqualTo(late);
         assertThat(log.widestCurrent(0)).isEqualTo(narrow);
+    }
+
+    @Test
+    void everNewSetsOfManySourcesAreNotAllRemembered() {
+        RandomGenerator random = new SplittableRandom(1);
+        List<String> sources = IntStream.range(10, 40).mapToObj(i -> "s" + i).toList();
+        List<String> watched = sources.subList(0, 2);
+        Moment expected = null;
+        for (int turn = 10; turn < 5000; turn++) {
+            int position = turn - (random.nextInt(10) == 0 ? 5 : 0);
+            boolean isWhole = turn % 50 == 0;
+            Moment entry = append(sources.stream()
+                    .filter(_ -> isWhole || random.nextInt(5) > 0)
+                    .map(source -> source + ":" + position)
+                    .collect(Collectors.joining(",")));
+            if (entry.frontier().hasAll(watched) && (expected == null || MomentLog.serves(entry, expected))) {
+                expected = entry.restrict(watched);
+            }
+            assertThat(log.latest(watched)).isEqualTo(expected);
+        }
+        assertThat(log.image().furthest()).hasSizeLessThan(60);
     }
 
     @Test
