@@ -75,6 +75,9 @@ public interface RangeDataflow {
     /** Stands for a step with no input, in which state can still make way for that of other ranges. */
     void rest();
 
+    /** Does a few milliseconds of moving state to files, between passes, or returns false if there is none to do. */
+    boolean tidy();
+
     Usage usage();
 
     /** Stops the operators that work only for these views and others that it has given up on, and soon frees their state. */

@@ -160,6 +160,15 @@ final class RunningRange implements RangeDataflow {
     }
 
     @Override
+    public boolean tidy() {
+        boolean worked = store.tidy();
+        if (worked) {
+            limits.checkpoint().accept(stateBytes());
+        }
+        return worked;
+    }
+
+    @Override
     public Usage usage() {
         return circuit.usage();
     }

@@ -30,6 +30,7 @@ final class LumenBenchmark {
         final String name;
         final Ranges ranges;
         long nanos;
+        long longestStepNanos;
         long outputRows;
 
         Group(String name, Ranges ranges) {
@@ -106,8 +107,10 @@ final class LumenBenchmark {
 
     private void step(Map<TableDef, RowBatch> changes) {
         for (Group group : groups) {
+            long before = group.nanos;
             changes.forEach(group::feed);
             group.completeStep();
+            group.longestStepNanos = Math.max(group.longestStepNanos, group.nanos - before);
         }
     }
 
@@ -124,13 +127,15 @@ final class LumenBenchmark {
         for (Group group : groups) {
             if (groups.size() < lumen.views().size()) {
                 System.out.printf(
-                        "    %8.2f %6d MB of state %8.1f MB exchanged  %s%n",
+                        "    %8.2f %6d MB of state %8.1f MB exchanged %5d ms longest step  %s%n",
                         group.nanos / nanosPerUnit,
                         group.ranges.stateBytes() >> 20,
                         group.ranges.takeExchangedBytes() / 1e6,
+                        group.longestStepNanos / 1_000_000,
                         group.name);
             }
             group.nanos = 0;
+            group.longestStepNanos = 0;
             group.outputRows = 0;
         }
     }

@@ -37,6 +37,7 @@ final class CheckpointPace {
     private long dueCpuNanos;
     private long rowsUntilDue;
     private long pausedNanos;
+    private boolean tidy;
     private boolean due;
     private boolean underWay;
 
@@ -51,6 +52,11 @@ final class CheckpointPace {
         this.latestNanos = env.nanoTime();
     }
 
+    /** What the fill left in memory has moved to files, so a checkpoint is small from now on. */
+    void tidied() {
+        tidy = true;
+    }
+
     void fed(int rows) {
         rowsUntilDue -= rows;
     }
@@ -59,14 +65,15 @@ final class CheckpointPace {
     void review() {
         long now = env.nanoTime();
         due = isWorthIt
+                && tidy
                 && !underWay
                 && (now - latestNanos >= 0
                         || (now - earliestNanos >= 0 && (rowsUntilDue <= 0 || env.cpuNanos() >= dueCpuNanos)));
     }
 
     /** Whether to save after the step that is being released. If so, {@link #paused} and {@link #wentOn} follow. */
-    boolean begin(boolean holdsLeases) {
-        if (!due || (holdsLeases && hasStandbys)) {
+    boolean begin(boolean hasReaders) {
+        if (!due || (hasReaders && hasStandbys)) {
             return false;
         }
         due = false;

@@ -1,5 +1,6 @@
 package io.freshet.worker;
 
+import org.slf4j.event.Level;
 import io.freshet.controller.placement.Run;
 import io.freshet.controller.placement.SavedRange;
 import io.freshet.controller.protocol.PackedViews;
@@ -38,6 +39,8 @@ final class RangeCheckpoints {
     private final Run run;
     private final PackedViews definitions;
     private final @Nullable Manifest manifest;
+
+    private long saves;
 
     /** A checkpoint that a run was to go on from can't be used. */
     static final class Unusable extends RuntimeException {
@@ -95,6 +98,7 @@ final class RangeCheckpoints {
      */
     void save(RangeDataflow dataflow, Moment moment, Map<Long, RowDigest> digests, Runnable goOn) {
         SavedRange saved = new SavedRange(run, moment);
+        boolean first = saves++ == 0;
         env.offload(
                 () -> {
                     try {
@@ -102,12 +106,14 @@ final class RangeCheckpoints {
                             long began = env.nanoTime();
                             Manifest.State state = checkpoints.write(saved.id(), dataflow);
                             checkpoints.finish(new Manifest(saved, definitions, state, digests));
-                            LOG.debug(
+                            LOG.atLevel(first ? Level.INFO : Level.DEBUG).log(
                                     "Run {} saved {} MB of state at {} in {} ms",
                                     run.id(),
                                     state.heapBytes() >> 20,
                                     moment.frontier(),
                                     (env.nanoTime() - began) / 1_000_000);
+                        } else if (first) {
+                            LOG.warn("Run {} goes on without checkpoints while its disk is nearly full", run.id());
                         }
                     } catch (DiskException | SqlException e) {
                         LOG.warn("Run {} goes on without a checkpoint: {}", run.id(), e.getMessage());

@@ -288,7 +288,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
         if (lead != null) {
             List<Moment> released = lead.release();
             if (!released.isEmpty()) {
-                boolean saves = lead.phase() == Phase.READY && pace.begin(lead.holdsLeases());
+                boolean saves = lead.phase() != Phase.FILLING && pace.begin(lead.phase() == Phase.READY && lead.holdsLeases());
                 if (saves) {
                     lead.whenComputed(released.getLast(), digests -> {
                         digestsToSave = digests;
@@ -315,7 +315,11 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
     private boolean read() {
         Gate.Portion portion = gate.poll();
         if (portion == null) {
-            return false;
+            boolean worked = dataflow.tidy();
+            if (!worked && computed > 0) {
+                pace.tidied();
+            }
+            return worked;
         }
         step = portion.moment();
         idle = portion.idle();

@@ -48,7 +48,7 @@ final class FileSet {
     /** Adds a file in place of those that it was merged from, if any. */
     void add(SortedFile file, List<CachedFile> sources) {
         if (file.size().entries() == 0) {
-            owned.close(file.file());
+            owned.closeSoon(file.file());
         } else {
             files.add(new CachedFile(file, memory, sum(sources, CachedFile::reads)));
         }
@@ -88,7 +88,7 @@ final class FileSet {
     /** Frees the merged files. No cursor may be in use. */
     void closeRetired() {
         if (!retired.isEmpty()) {
-            retired.forEach(each -> owned.close(each.file()));
+            retired.forEach(each -> owned.closeSoon(each.file()));
             retired.clear();
         }
     }

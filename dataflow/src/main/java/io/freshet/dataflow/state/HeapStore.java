@@ -100,6 +100,11 @@ final class HeapStore implements StateStore, Tape.Part {
     }
 
     @Override
+    public boolean tidy() {
+        return spiller != null && spiller.tidy();
+    }
+
+    @Override
     public void keep(Tape.Part part) {
         parts.add(part);
     }

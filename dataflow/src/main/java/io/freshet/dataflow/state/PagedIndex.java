@@ -26,6 +26,7 @@ final class PagedIndex implements RowIndex, Tape.Part {
     private static final int HASHED = -1;
     private static final int MOST_UNHASHED = 4000;
     private static final int LONG_ROW = 64;
+    private static final int BIG_KEY_ROWS = 32;
 
     interface Drained {
         void take(int keyHash, byte[] row, int offset, int length, long count);
@@ -110,6 +111,11 @@ final class PagedIndex implements RowIndex, Tape.Part {
 
     boolean isEmpty() {
         return heads.isEmpty();
+    }
+
+    /** Whether the average key has many rows. */
+    boolean hasBigKeys() {
+        return followers.size() / BIG_KEY_ROWS > heads.size();
     }
 
     /** Removes whole keys until about so many rows have gone. A row may come more than once. */

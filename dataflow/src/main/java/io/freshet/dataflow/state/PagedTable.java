@@ -88,6 +88,10 @@ sealed class PagedTable implements KeyedTable, Tape.Part permits SpillingTable {
         return slots.hasHash(hash);
     }
 
+    final int size() {
+        return slots.size();
+    }
+
     final boolean isEmpty() {
         return slots.isEmpty();
     }

@@ -35,6 +35,10 @@ final class Slots {
         this.keyAt = keyAt;
     }
 
+    int size() {
+        return size;
+    }
+
     boolean isEmpty() {
         return size == 0;
     }

@@ -1,5 +1,7 @@
 package io.freshet.dataflow.state;
 
+import java.util.Comparator;
+import java.util.Optional;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import java.util.ArrayList;
@@ -19,9 +21,6 @@ final class Spiller {
     private static final int MOST_TREES_WRITTEN = 2;
     private static final int MOST_MOVING = 2;
 
-    /** Hashing is faster, so while there is room a fill's structures may be so many times bigger. They move once it has ended. */
-    private static final int FILL_ALLOWANCE = 16;
-
     /** A merge starts beside another only if it is so many times smaller. Small ones then never wait for a big one. */
     private static final int MERGE_RATIO = 4;
 
@@ -33,8 +32,14 @@ final class Spiller {
 
     /** A structure that can move its rows into a bag. */
     interface Hashed {
-        /** So many take about a millisecond. */
+        /** So many take a millisecond or two. */
         int ROWS_MOVED_AT_ONCE = 4096;
+
+        /** Within a pass it moves so many rows for each that it gains, so it empties however long the pass is. */
+        int ROWS_MOVED_PER_ROW = 2;
+
+        /** Hashing is faster, so while there is room a fill's structures may be so many times bigger. They move once it has ended. */
+        int TIMES_IN_A_FILL = 16;
 
         /** What would be freed by that. */
         long hashedBytes();
@@ -44,23 +49,24 @@ final class Spiller {
         /** From now on it moves rows whenever that is safe. */
         void startMoving();
 
-        /** Moves some rows, while no operator is at work. */
-        default void moveSome() {}
-
-        /** If not, it moves only when memory is short. */
-        default boolean outlastsSteps() {
-            return true;
+        /** Moves some rows, while no operator is at work, and says whether it did. */
+        default boolean moveSome() {
+            return false;
         }
+
+        /** How big it may be while there is room, as a multiple of {@link Overflow#structureBytes}. */
+        double timesUsualLimit(boolean filling);
     }
 
     private final StateStore whole;
     private final Overflow overflow;
     private final BackgroundWrites writes;
-    private final OwnedFiles owned = new OwnedFiles();
+    private final OwnedFiles owned;
     private final List<SpillingBag> bags = new ArrayList<>();
     private final List<Hashed> hashed = new ArrayList<>();
     private final FilePrefetch prefetch = new FilePrefetch();
-    private long structureBytes;
+    private boolean filling = true;
+    private boolean untidy;
     private int calls;
 
     // As of the last review.
@@ -72,7 +78,7 @@ final class Spiller {
     Spiller(StateStore whole, Overflow overflow) {
         this.whole = whole;
         this.overflow = overflow;
-        this.structureBytes = Math.min(overflow.structureBytes(), Long.MAX_VALUE / FILL_ALLOWANCE) * FILL_ALLOWANCE;
+        this.owned = new OwnedFiles(overflow.background());
         this.writes = new BackgroundWrites(overflow.background());
     }
 
@@ -103,7 +109,8 @@ final class Spiller {
     }
 
     void stepEnded() {
-        structureBytes = overflow.structureBytes();
+        untidy |= filling;
+        filling = false;
     }
 
     /** Whether memory is so short that work must wait for rows to move. */
@@ -115,7 +122,7 @@ final class Spiller {
     /** It may be called at any time, even while a structure is being read. */
     void relieve() {
         long room = overflow.roomBytes().getAsLong();
-        long grain = Math.min(room, structureBytes) / (2 * MARGIN_SHARE);
+        long grain = Math.min(room, overflow.structureBytes()) / (2 * MARGIN_SHARE);
         if (++calls >= CALLS_BETWEEN_REVIEWS
                 || whole.bytes() - reviewedBytes >= grain
                 || writes.anyDone()
@@ -127,14 +134,22 @@ final class Spiller {
     void relieveBetweenPasses() {
         calls += CALLS_BETWEEN_REVIEWS / 8;
         relieve();
+        untidy = false;
         for (Hashed structure : hashed) {
-            if (structure.isMoving()) {
-                structure.moveSome();
-            }
+            untidy |= structure.isMoving() && structure.moveSome();
         }
         for (SpillingBag bag : bags) {
             bag.releaseOldLayers();
         }
+        owned.startClosing();
+    }
+
+    boolean tidy() {
+        if (untidy) {
+            calls = CALLS_BETWEEN_REVIEWS;
+            relieveBetweenPasses();
+        }
+        return untidy;
     }
 
     /** Waits for the bag's changes to reach the disk, if they are on their way. */
@@ -169,6 +184,7 @@ final class Spiller {
     private void review(long room) {
         calls = 0;
         writes.takeDone();
+        owned.startClosing();
         listFiles();
         if (isUrgent()) {
             writes.await(write -> !write.isMerge());
@@ -199,33 +215,29 @@ final class Spiller {
     }
 
     private void moveBiggest(boolean isShort, long room) {
-        long most = isShort ? room / LEAST_SPILLED_SHARE : structureBytes;
-        SpillingBag biggestBag = null;
-        for (SpillingBag bag : bags) {
-            if (bag.changedBytes() > most) {
-                most = bag.changedBytes();
-                biggestBag = bag;
-            }
-        }
+        long leastBytes = room / LEAST_SPILLED_SHARE;
+        double usualBytes = (double) overflow.structureBytes();
         // Moving takes the range's own time, so unless memory is short only a little is added to each step.
-        boolean mayMove = isShort
-                || hashed.stream()
-                                .filter(each -> each.isMoving() && each.hashedBytes() > 0)
-                                .count()
-                        < MOST_MOVING;
-        Hashed biggest = null;
-        for (Hashed each : hashed) {
-            if (mayMove && !each.isMoving() && (isShort || each.outlastsSteps()) && each.hashedBytes() > most) {
-                most = each.hashedBytes();
-                biggest = each;
-            }
+        boolean mayMove = isShort || hashed.stream().filter(Spiller::isLeaving).count() < MOST_MOVING;
+        Optional<Hashed> toMove = hashed.stream()
+                .filter(each -> mayMove && !each.isMoving())
+                .filter(each -> each.hashedBytes() > (isShort ? leastBytes : usualBytes * each.timesUsualLimit(filling)))
+                .max(Comparator.comparingLong(Hashed::hashedBytes));
+        Optional<SpillingBag> toWrite = bags.stream()
+                .filter(bag -> bag.changedBytes() > (isShort ? leastBytes : usualBytes))
+                .max(Comparator.comparingLong(SpillingBag::changedBytes));
+        boolean moves = toMove.isPresent()
+                && (!isShort || toMove.get().hashedBytes() > toWrite.map(SpillingBag::changedBytes).orElse(0L));
+        if (moves && !overflow.isDiskFull()) {
+            toMove.get().startMoving();
         }
-        if (biggest != null && !overflow.isDiskFull()) {
-            biggest.startMoving();
+        if (!isShort || !moves || isUrgent()) {
+            toWrite.ifPresent(this::write);
         }
-        if (biggestBag != null && (biggest == null || isUrgent())) {
-            write(biggestBag);
-        }
+    }
+
+    private static boolean isLeaving(Hashed structure) {
+        return structure.isMoving() && structure.hashedBytes() > 0;
     }
 
     private void write(SpillingBag bag) {

@@ -49,7 +49,7 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
     public void prefetchRows(long[] keyHashes, byte[] rows, int[] starts, int count) {
         // It comes before each batch of changes, when nobody holds an entry.
         if (moving) {
-            moveSome();
+            move(ROWS_MOVED_PER_ROW * count);
             bag.prefetch(keyHashes, count, reportsKeys);
         }
         hashed.prefetchRows(keyHashes, rows, starts, count);
@@ -123,11 +123,23 @@ final class SpillingIndex implements RowIndex, Spiller.Hashed, Tape.Part {
     }
 
     @Override
-    public void moveSome() {
+    public boolean moveSome() {
+        boolean any = !hashed.isEmpty();
+        move(ROWS_MOVED_AT_ONCE);
+        return any;
+    }
+
+    /** A key moves all at once, so one with a million rows would hold up a step. */
+    @Override
+    public double timesUsualLimit(boolean filling) {
+        return filling && !hashed.hasBigKeys() ? TIMES_IN_A_FILL : 1;
+    }
+
+    private void move(int rows) {
         boolean more = !hashed.isEmpty();
         while (more) {
             hashed.drain(
-                    ROWS_MOVED_AT_ONCE,
+                    rows,
                     (hash, row, offset, length, count) ->
                             bag.add(KeySearch.encode(entry, hash, row, offset, length), count));
             more = !hashed.isEmpty() && spiller.isUrgent();

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SpillingTable extends PagedTable implements Spiller.Hashed {
     private static final int CALLS_BETWEEN_LOOKS = 256;
+    private static final int TIMES_USUAL_LIMIT = 4;
 
     private final HeapStore memory;
     private final Spiller spiller;
@@ -35,6 +36,7 @@ final class SpillingTable extends PagedTable implements Spiller.Hashed {
     private final RowBuilder row = new RowBuilder();
     private final ByteArrayList string = new ByteArrayList(0);
     private int calls;
+    private int sizeAfterMove;
     private int lastId;
     private long inBag;
     private boolean moving;
@@ -113,8 +115,9 @@ final class SpillingTable extends PagedTable implements Spiller.Hashed {
         if (++calls % CALLS_BETWEEN_LOOKS == 0) {
             spiller.relieve();
         }
-        if (moving) {
-            moveSome();
+        // Moving within a step makes its flush search for every entry, so a small step leaves it to the pause that follows.
+        if (moving && (size() - sizeAfterMove > ROWS_MOVED_AT_ONCE || spiller.isUrgent())) {
+            move(ROWS_MOVED_PER_ROW * ROWS_MOVED_AT_ONCE);
         }
     }
 
@@ -131,20 +134,33 @@ final class SpillingTable extends PagedTable implements Spiller.Hashed {
     @Override
     public void startMoving() {
         moving = true;
+        sizeAfterMove = size();
     }
 
     @Override
-    public void moveSome() {
+    public boolean moveSome() {
+        move(ROWS_MOVED_AT_ONCE);
+        return true;
+    }
+
+    /** An entry that has moved costs a search and two changes when it is next used, where an index's row costs nothing. */
+    @Override
+    public double timesUsualLimit(boolean filling) {
+        return filling ? TIMES_IN_A_FILL : TIMES_USUAL_LIMIT;
+    }
+
+    private void move(int rows) {
         beforeMoves.forEach(Runnable::run);
         do {
-            for (int left = ROWS_MOVED_AT_ONCE; left > 0 && !isEmpty(); left--) {
+            for (int left = rows; left > 0 && !isEmpty(); left--) {
                 int entry = any();
                 for (int i = 0; i < beforeEachMove.size(); i++) {
                     left -= beforeEachMove.get(i).applyAsInt(entry);
                 }
-                move(entry);
+                moveEntry(entry);
             }
         } while (!isEmpty() && spiller.isUrgent());
+        sizeAfterMove = size();
         if (isEmpty()) {
             clear();
             moving = false;
@@ -176,7 +192,7 @@ final class SpillingTable extends PagedTable implements Spiller.Hashed {
         return ++lastId;
     }
 
-    private void move(int entry) {
+    private void moveEntry(int entry) {
         appendKey(entry, row.clear());
         int hash = (int) Hashing.hash(row.data(), 0, row.length());
         row.addWord(storedId(entry));

@@ -44,6 +44,9 @@ public interface StateStore {
     /** Like {@link #relieve}, while no operator is at work, which lets it do more. */
     void relieveBetweenPasses();
 
+    /** Does a few milliseconds of moving state to files, between passes, or returns false if there is none to do. */
+    boolean tidy();
+
     /** The first step is the fill, which may take more memory than later ones. */
     void stepEnded();
 

@@ -94,9 +94,10 @@ public final class Tally implements Spiller.Hashed, Tape.Part {
         moving = true;
     }
 
+    /** It is empty again when its step ends. */
     @Override
-    public boolean outlastsSteps() {
-        return false;
+    public double timesUsualLimit(boolean filling) {
+        return Double.POSITIVE_INFINITY;
     }
 
     private long takeHashed(RowBuilder row) {

@@ -19,7 +19,7 @@ class SpillingBagTest {
 
     private final Random random = new Random(SEED);
     private final TestOverflow disk = new TestOverflow(SEED);
-    private final Overflow overflow = disk.overflow(1200, 1 << 20, 100_000, 1 << 30);
+    private final Overflow overflow = disk.overflow(20_000, 1 << 20, 100_000, 1 << 30);
     private final TreeMap<byte[], Long> model = new TreeMap<>(Arrays::compareUnsigned);
     private final ByteArrayList found = new ByteArrayList();
     private StateStore store = StateStore.spillingTo(overflow);
