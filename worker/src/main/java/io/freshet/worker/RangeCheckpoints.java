@@ -1,6 +1,5 @@
 package io.freshet.worker;
 
-import org.slf4j.event.Level;
 import io.freshet.controller.placement.Run;
 import io.freshet.controller.placement.SavedRange;
 import io.freshet.controller.protocol.PackedViews;
@@ -26,6 +25,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** One range's use of checkpoints: the one that it may start from, and those that it takes. */
 final class RangeCheckpoints {
@@ -106,12 +106,13 @@ final class RangeCheckpoints {
                             long began = env.nanoTime();
                             Manifest.State state = checkpoints.write(saved.id(), dataflow);
                             checkpoints.finish(new Manifest(saved, definitions, state, digests));
-                            LOG.atLevel(first ? Level.INFO : Level.DEBUG).log(
-                                    "Run {} saved {} MB of state at {} in {} ms",
-                                    run.id(),
-                                    state.heapBytes() >> 20,
-                                    moment.frontier(),
-                                    (env.nanoTime() - began) / 1_000_000);
+                            LOG.atLevel(first ? Level.INFO : Level.DEBUG)
+                                    .log(
+                                            "Run {} saved {} MB of state at {} in {} ms",
+                                            run.id(),
+                                            state.heapBytes() >> 20,
+                                            moment.frontier(),
+                                            (env.nanoTime() - began) / 1_000_000);
                         } else if (first) {
                             LOG.warn("Run {} goes on without checkpoints while its disk is nearly full", run.id());
                         }

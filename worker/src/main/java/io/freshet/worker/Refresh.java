@@ -288,7 +288,8 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
         if (lead != null) {
             List<Moment> released = lead.release();
             if (!released.isEmpty()) {
-                boolean saves = lead.phase() != Phase.FILLING && pace.begin(lead.phase() == Phase.READY && lead.holdsLeases());
+                boolean saves =
+                        lead.phase() != Phase.FILLING && pace.begin(lead.phase() == Phase.READY && lead.holdsLeases());
                 if (saves) {
                     lead.whenComputed(released.getLast(), digests -> {
                         digestsToSave = digests;

@@ -21,7 +21,7 @@ record HashFilter(long[] words) {
 
     /** Which of so many equal parts of all hashes this one is in, in unsigned order. */
     static int partOf(int hash, int parts) {
-        return (int) (Integer.toUnsignedLong(hash) * parts >>> Integer.SIZE);
+        return (int) ((Integer.toUnsignedLong(hash) * parts) >>> Integer.SIZE);
     }
 
     void add(int hash) {

@@ -121,7 +121,8 @@ final class HashedChanges extends Changes {
     /** From the hash's low bits, since the high ones chose the bucket. */
     private static long signatureOf(int hash) {
         int bits = Long.SIZE - SIGNATURE_SHIFT;
-        return (1L << ((hash & 0x7F) * bits >>> 7) | 1L << ((hash >>> 7 & 0x7F) * bits >>> 7)) << SIGNATURE_SHIFT;
+        return ((1L << HashFilter.partOf(hash << 25, bits)) | (1L << HashFilter.partOf(hash << 18, bits)))
+                << SIGNATURE_SHIFT;
     }
 
     private void link(int record, int hash) {

@@ -1,11 +1,11 @@
 package io.freshet.dataflow.state;
 
-import java.util.ArrayList;
-import java.util.concurrent.Executor;
 import io.freshet.core.storage.ScratchFile;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
 
 /** Every file that a range has open, finished or not, so that its end frees them all at once. Any thread may use it. */
 final class OwnedFiles {

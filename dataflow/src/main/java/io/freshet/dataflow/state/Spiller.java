@@ -1,11 +1,11 @@
 package io.freshet.dataflow.state;
 
-import java.util.Comparator;
-import java.util.Optional;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
@@ -221,13 +221,16 @@ final class Spiller {
         boolean mayMove = isShort || hashed.stream().filter(Spiller::isLeaving).count() < MOST_MOVING;
         Optional<Hashed> toMove = hashed.stream()
                 .filter(each -> mayMove && !each.isMoving())
-                .filter(each -> each.hashedBytes() > (isShort ? leastBytes : usualBytes * each.timesUsualLimit(filling)))
+                .filter(each ->
+                        each.hashedBytes() > (isShort ? leastBytes : usualBytes * each.timesUsualLimit(filling)))
                 .max(Comparator.comparingLong(Hashed::hashedBytes));
         Optional<SpillingBag> toWrite = bags.stream()
                 .filter(bag -> bag.changedBytes() > (isShort ? leastBytes : usualBytes))
                 .max(Comparator.comparingLong(SpillingBag::changedBytes));
         boolean moves = toMove.isPresent()
-                && (!isShort || toMove.get().hashedBytes() > toWrite.map(SpillingBag::changedBytes).orElse(0L));
+                && (!isShort
+                        || toMove.get().hashedBytes()
+                                > toWrite.map(SpillingBag::changedBytes).orElse(0L));
         if (moves && !overflow.isDiskFull()) {
             toMove.get().startMoving();
         }

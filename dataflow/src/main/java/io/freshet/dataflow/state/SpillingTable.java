@@ -115,7 +115,8 @@ final class SpillingTable extends PagedTable implements Spiller.Hashed {
         if (++calls % CALLS_BETWEEN_LOOKS == 0) {
             spiller.relieve();
         }
-        // Moving within a step makes its flush search for every entry, so a small step leaves it to the pause that follows.
+        // Moving within a step makes its flush search for every entry, so a small step leaves it to the pause that
+        // follows.
         if (moving && (size() - sizeAfterMove > ROWS_MOVED_AT_ONCE || spiller.isUrgent())) {
             move(ROWS_MOVED_PER_ROW * ROWS_MOVED_AT_ONCE);
         }

@@ -22,7 +22,7 @@ public final class TestOverflow implements ScratchFiles {
         this.random = new Random(seed);
     }
 
-    /** @param rooms what the room is at one time or another */
+    /** One whose room is each of these at one time or another. */
     public Overflow overflow(long structureBytes, long... rooms) {
         room = rooms[0];
         return new Overflow(
