@@ -136,10 +136,11 @@ public final class Table implements MapOwner {
             Check.that(Objects.equals(get(key), oldRow), "a change does not start from the stored row in %s", this);
         }
         rowCount += (newRow == null ? 0 : 1) - (oldRow == null ? 0 : 1);
+        boolean wasInALayer = false;
         for (RowMap layer : unmerged) {
-            layer.remove(key);
+            wasInALayer |= layer.remove(key);
         }
-        writeBase(key, unmerged.isEmpty() ? oldRow : base.get(key), newRow);
+        writeBase(key, wasInALayer ? base.get(key) : oldRow, newRow);
     }
 
     /** The table itself, to be read at once. */
