@@ -147,11 +147,11 @@ final class Checkpointer {
 
     /**
      * The log since the checkpoint before stays, so that a peer which was away briefly needs no checkpoint. Where there are
-     * files, so does as much log as half of them, which is then less to send.
+     * files, so does as much log as a quarter of them, which is far less to send.
      */
     private void trimLog(Stretch covered) {
         CheckpointLog.Manifest latest = Check.notNull(checkpoints.latest(), "the checkpoint that was just written");
-        long wanted = hasRoomToSpare(latest) ? latest.fileBytes() / 2 : 0;
+        long wanted = hasRoomToSpare(latest) ? latest.fileBytes() / 4 : 0;
         keptLog.add(covered);
         while (keptLog.size() > 1
                 && keptLog.stream().skip(1).mapToLong(Stretch::bytes).sum() >= wanted) {
