@@ -94,7 +94,7 @@ final class Page {
             if (slot != FREE) {
                 int length = recordLength(offsetOf(slot));
                 out.putInt((int) placeOf(slot));
-                System.arraycopy(records, offsetOf(slot), out.array(), at, length);
+                out.put(at, records, offsetOf(slot), length);
                 at += length;
             }
         }

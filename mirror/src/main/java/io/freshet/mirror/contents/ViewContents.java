@@ -52,11 +52,11 @@ public final class ViewContents implements Spillable.Owner {
     private boolean spills;
 
     private static final class Use {
-        final SpillingIndex index;
+        final ViewIndex index;
         boolean complete;
         long usedNanos;
 
-        Use(SpillingIndex index, boolean complete, long now) {
+        Use(ViewIndex index, boolean complete, long now) {
             this.index = index;
             this.complete = complete;
             this.usedNanos = now;
@@ -67,7 +67,7 @@ public final class ViewContents implements Spillable.Owner {
     public ViewContents(Env env, Storage storage, KeyColumns columns, long expectedBytes) {
         this.env = env;
         this.storage = storage;
-        indexes.add(new Use(new SpillingIndex(columns, expectedBytes), true, env.nanoTime()));
+        indexes.add(new Use(new ViewIndex(columns, expectedBytes), true, env.nanoTime()));
     }
 
     /** How much of the heap its indexes take, unless they spill. */
@@ -157,12 +157,12 @@ public final class ViewContents implements Spillable.Owner {
         if (use != null) {
             return use.complete;
         }
-        SpillingIndex source = indexes.getFirst().index;
+        ViewIndex source = indexes.getFirst().index;
         if (filter.keyColumns().isEmpty() || source.byteSize() < MIN_BYTES_TO_INDEX || !makeRoom()) {
             return true;
         }
         Use added =
-                new Use(new SpillingIndex(filter.keyColumns(), spills ? 0 : source.byteSize()), false, env.nanoTime());
+                new Use(new ViewIndex(filter.keyColumns(), spills ? 0 : source.byteSize()), false, env.nanoTime());
         indexes.add(added);
         // It may go on being filled after these contents have been replaced, when nothing else would list it.
         Runnable unwatch = storage.watchSpillables(visitor -> {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * A {@link RowIndex} over what it has moved to disk. Signed changes add up in any order, so a change is only noted in memory,
  * and never waits for the disk.
  */
-final class SpillingIndex implements Spillable {
+final class ViewIndex implements Spillable {
     private final KeyColumns columns;
 
     /** They take no more changes, and go to disk with the next spill. */
@@ -23,7 +23,7 @@ final class SpillingIndex implements Spillable {
     private RowIndex recent;
     private @Nullable DiskIndex spilled;
 
-    SpillingIndex(KeyColumns columns, long expectedBytes) {
+    ViewIndex(KeyColumns columns, long expectedBytes) {
         this.columns = columns;
         this.recent = new RowIndex(columns, expectedBytes);
     }
@@ -33,9 +33,9 @@ final class SpillingIndex implements Spillable {
     }
 
     /** An index without a key that starts with the same rows, and shares their memory. Nothing may have spilled. */
-    SpillingIndex withoutKey() {
+    ViewIndex withoutKey() {
         freeze();
-        SpillingIndex keyless = new SpillingIndex(KeyColumns.NONE, 0);
+        ViewIndex keyless = new ViewIndex(KeyColumns.NONE, 0);
         keyless.frozen.addAll(frozen);
         return keyless;
     }
