@@ -42,6 +42,7 @@ compared on Lumen itself.**
 
 One run each of RocksDB's options, in microseconds of CPU for a get, a miss and a seek: partitioned filters in the cache 7.2, 1.6, 9.4; filters
 in memory 5.0, 0.6, 7.0; mapped files as well 4.2, 0.8, 11.0; and uncompressed 4.5, 1.4, 14.5 in 450 MB against 140. Filters are in memory.
+[Later](memory-plan.md#making-spilled-tables-fast) the block cache went, and much of a get turned out to be the disk.
 
 ## What we had wrong
 

@@ -161,8 +161,7 @@ public final class ViewContents implements Spillable.Owner {
         if (filter.keyColumns().isEmpty() || source.byteSize() < MIN_BYTES_TO_INDEX || !makeRoom()) {
             return true;
         }
-        Use added =
-                new Use(new ViewIndex(filter.keyColumns(), spills ? 0 : source.byteSize()), false, env.nanoTime());
+        Use added = new Use(new ViewIndex(filter.keyColumns(), spills ? 0 : source.byteSize()), false, env.nanoTime());
         indexes.add(added);
         // It may go on being filled after these contents have been replaced, when nothing else would list it.
         Runnable unwatch = storage.watchSpillables(visitor -> {
