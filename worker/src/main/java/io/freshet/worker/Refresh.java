@@ -115,9 +115,8 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
         this.leasedSteps = Counter.builder(Readings.LEASED_STEPS)
                 .description("Steps that key ranges computed while their run held its leases")
                 .register(env.metrics());
-        this.overflow = overflowOf(env, ending);
-        Limits limits = new Limits(
-                stateLimitBytes(env), ending::checkpoint, env.config().get(ClusterSetting.WORKER_JOIN_ROWS), overflow);
+        this.overflow = RangeLimits.overflowOf(env, ending);
+        Limits limits = RangeLimits.of(env, ending, overflow);
         this.dataflow = group.open(range.index(), limits);
         checkpoints.load(dataflow, ending::checkpoint);
         this.checkpoints = checkpoints;
@@ -132,21 +131,6 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
             checkpoints.digests().ifPresent(lead::resume);
         }
         onProgress();
-    }
-
-    /** A join that explodes must fail its own run before it takes the worker, and every other run there, with it. */
-    static long stateLimitBytes(Env env) {
-        return env.config().get(ClusterSetting.WORKER_RANGE_MEMORY_BYTES);
-    }
-
-    private static Overflow overflowOf(Env env, Ending ending) {
-        long mostRoom = Math.min(env.mapMemoryBytes(), StateBudget.spillLineOf(stateLimitBytes(env)));
-        return new Overflow(
-                env.disk(),
-                work -> env.offload(work, () -> {}),
-                () -> Math.min(mostRoom, ending.roomBytes()),
-                env.config().get(ClusterSetting.WORKER_STRUCTURE_BYTES),
-                env.config().get(ClusterSetting.WORKER_RANGE_DISK_BYTES));
     }
 
     /** The seq of the last moment computed. */
