@@ -69,7 +69,8 @@ class ViewFilesTest {
             for (int step = 0; step < steps; step++) {
                 step(step == 0 ? 0 : 1 + random.nextInt(4), tables, builds, oracle);
                 check(plain.contents, builds, oracle, "in step " + step + " of seed " + SEED);
-                if (random.nextInt(10) == 0) {
+                // A recursion leaves work behind in few steps, so it is restarted after each.
+                if (file.equals("recursion") || random.nextInt(10) == 0) {
                     cramped.forEach(build -> build.ranges.restart(disk));
                 }
                 if (step > steps / 2) {

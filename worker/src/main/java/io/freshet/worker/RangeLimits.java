@@ -10,7 +10,8 @@ final class RangeLimits {
     private RangeLimits() {}
 
     static Limits of(Env env, Refresh.Ending ending, Overflow overflow) {
-        return new Limits(stateBytes(env), ending::checkpoint, env.config().get(ClusterSetting.WORKER_JOIN_ROWS), overflow);
+        return new Limits(
+                stateBytes(env), ending::checkpoint, env.config().get(ClusterSetting.WORKER_JOIN_ROWS), overflow);
     }
 
     /** A join that explodes must fail its own run before it takes the worker, and every other run there, with it. */

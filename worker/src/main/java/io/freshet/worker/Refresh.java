@@ -18,7 +18,6 @@ import io.freshet.dataflow.state.Overflow;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.admin.Readings;
-import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.disk.DiskException;
 import io.freshet.store.publish.RangeOutput;
 import io.freshet.store.rows.RowDigest;

@@ -181,8 +181,7 @@ final class SpillingTable extends PagedTable implements Spiller.Hashed {
         bag.transfer(tape);
         inBag = tape.word(inBag);
         lastId = tape.number(lastId);
-        freeIds.size(tape.number(freeIds.size()));
-        freeIds.replaceAll((int id) -> tape.number(id));
+        tape.numbers(freeIds);
     }
 
     private int newId() {

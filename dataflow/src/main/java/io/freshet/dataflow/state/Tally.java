@@ -145,9 +145,18 @@ public final class Tally implements Spiller.Hashed, Tape.Part {
         }
     }
 
+    /** A join inside a recursion gets changes after its flush, so its tally can outlast a step. */
     @Override
     public void transfer(Tape tape) {
-        Check.that(isEmpty(), "a tally outlasts its step");
+        if (tape.flag(isEmpty())) {
+            return;
+        }
+        rows.transfer(tape);
+        tape.numbers(order);
+        moved = tape.flag(moved);
+        if (moved) {
+            bag().transfer(tape);
+        }
     }
 
     private void move() {

@@ -2,6 +2,7 @@ package io.freshet.dataflow.state;
 
 import io.freshet.core.Check;
 import io.freshet.core.storage.ScratchFile;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.LongBuffer;
@@ -75,6 +76,11 @@ public final class Tape {
 
     int number(int value) {
         return (int) word(value);
+    }
+
+    void numbers(IntArrayList list) {
+        list.size(number(list.size()));
+        list.replaceAll((int each) -> number(each));
     }
 
     boolean isLoading() {
