@@ -46,6 +46,7 @@ so the times are rough. The CPU is that of the key ranges and of the stores' loo
 
 | a holder's step | fresh again after | ranges, stores: CPU |
 | --- | --- | --- |
+| one moment | about 8 s | not recorded |
 | up to 16 moments | about 6 s | 8.8 s, 4.1 s |
 | all that it is behind | about 3 s | 6.6 s, 1.8 s |
 

@@ -129,8 +129,11 @@ public final class Steering implements AutoCloseable {
                 batch.forEach(before);
                 restart(names);
             }
+            // Half the clients also warm a gateway's code, before it has to take them all.
+            if (batch.stream().anyMatch(node -> node.role() == Role.GATEWAY)) {
+                spreadClients();
+            }
         }
-        spreadClients();
         await(() -> controller.catalog().views().stream()
                 .filter(view -> !controller.isSettled(view.id()))
                 .findFirst()

@@ -68,7 +68,7 @@ class RacesSimulationTest {
 
         Outcome<ControllerCalls.Reply> late = sim.await(done ->
                 env.execute(() -> new LeaderClient<>(env, env.config().names(Role.CONTROLLER), ControllerCalls.PROTOCOL)
-                        .callIdempotent(copy, Duration.ofSeconds(5), done::accept)));
+                        .callIdempotent(copy, Duration.ofSeconds(5), done)));
 
         assertThat(late).isEqualTo(new Outcome.Done<>(new ControllerCalls.Overtaken(restored.epoch())));
         assertThat(change(controller, Membership.Change.joining(List.of())).nodes())
