@@ -100,6 +100,51 @@ The hour needs a quiet machine of 32 cores, or a better network.
 | `3e5b001` | 22 named faults on two clusters of six, power loss on a third, and PostgreSQL in both modes | **One late commit**, in `pause:gateway`: sent just before the pause, given up 0.3 s later, and logged as the gateway woke, 3.7 s past the allowance. By reading, a send that was queued before the pause took the piled-up readings for fresh before the client's socket was polled. `21e9dfb` polls first. All else passed. |
 | `21e9dfb` | `pause:gateway` 106 times, on single machines | No late commit. But 66 pauses at `3e5b001` showed none either, so this doesn't prove the cause. `LeaderWriterTest` fails without the change. |
 
+## What grew on the disks
+
+The runs now list each node's subfolders every 30 s. Every byte of the growth came from big transactions, in four ways.
+
+| what | for 5 million rows, loaded and truncated | change |
+| --- | --- | --- |
+| A voter kept the table's checkpoint, and the log of its `TRUNCATE`, until it had logged as much again | 550 MB for 15 minutes | It checkpoints when half of its rows go, and 30 s later. The space is back in a minute. |
+| A replica keeps both for 15 minutes, as promised | 475 MB | Pieces are compressed by zstd: 170 MB. Views over that source waited 0.62 s, from 0.54, and 1.6 s on a crowded machine with small heaps. |
+| A wiped replica took its peer's log as new, and kept it for 15 minutes more | by reading | The peer sends the ages. |
+| A checkpoint caught a table of a million rows, too small for the first rule | 96 MB for 13 minutes | One that is half as big again as the last is followed up too. |
+
+The controller's log grows by 15 MB an hour until its first checkpoint, at 64 MB. Scratch files and nodes' logs were not part of it.
+`LEVEL` was left as it is, though a run whose last third draws `huge-transaction` starts a sixth over the middle third.
+
+Workers have had files since the last hours, so the same seeds draw other faults. No network silence reached 0.3 s in any of these. Seed 107 had the six fastest of twelve machines.
+
+| commit | scale, seed | ran | result |
+| --- | --- | --- | --- |
+| `9b8c063` | 0.1, 106 | 60 minutes, 80 faults | Every answer and time limit held. One machine's disk went from 1,050 to 1,350 MB, by the second and fourth rows above. |
+| `9b8c063` | 0.05, 107 | 53 minutes, 80 faults | A writer waited 1.19 s: its gateway's loop was held for 0.3 to 0.45 s at a time after a million rows were committed. Writers have had their own loops since. What held the loop is not known; the checker was reading those rows from `freshet.changes`. |
+
+## The late commit, made on purpose
+
+The pause must fall after a loop has read a commit, and before it reads the leader's link in the same turn. 160 writers alone never hit that, since their
+loops were mostly idle. `PausedGatewayTest` adds clients that keep the loops among their sockets.
+
+| build | pauses | with late commits |
+| --- | --- | --- |
+| `3e5b001`, writers alone | 20 | 0 |
+| `3e5b001`, with busy loops | 16 | 5, of 2 to 41 commits |
+| with `21e9dfb` | 30 | 0 |
+| with loops for commits, and the wait of `21e9dfb` taken out | 16 | 2 |
+| with loops for commits | 24 | 0 |
+
+## Three relaxed rules, reviewed
+
+| rule | finding |
+| --- | --- |
+| An acknowledged commit that is `in progress` is asked about again | Too loose: it would have excused a healthy gateway that was wrong once. The gateway must now have waited for a quorum. |
+| A notice just before a new frontier has no lower bound | Too loose, since that is every notice while a lagging replica moves on. It is now bounded by the frontier that has arrived 2 s later. |
+| In `three-failures` any stale delta will do | It stands. It decides only whether the fault counts as dealt, `zombie` has the proof, and every row is judged either way. |
+
+The catalog's judge has now failed on real processes: `catalog-receipts` brought a revoked grant back in one of three failovers.
+Two older mutations no longer applied, which nothing had noticed.
+
 ## Not repeated since `aadd6c8`
 
 | fault | what clients see | worst freshness | writes | recovery |
