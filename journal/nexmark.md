@@ -29,6 +29,6 @@ At `627313d`, unpinned, on a machine at a load of 25 to 70. Freshet's events for
 
 | q3 | q4 | q5 | q7 | q9 | q20 |
 | --- | --- | --- | --- | --- | --- |
-| 4.6, 3.7 | 4.5, 4.3 | 2.7, 3.0 | 4.0, 4.1 | 3.0 | 3.3, 3.1 |
+| 4.6, 3.7 | 4.5, 4.3 | 2.7, 3.0 | 4.0, 4.1 | 3.0, 3.2 | 3.3, 3.1 |
 
 q5 still misses 3. Its profile is flat, with no method above 8%, and its timed part lasts about two seconds, in which the compiler is still at work.

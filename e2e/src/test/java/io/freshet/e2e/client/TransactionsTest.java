@@ -45,6 +45,8 @@ class TransactionsTest {
         assertThat(second.reported("freshet.frontier")).isEqualTo(position);
         assertThat(second.reported("freshet.lag_ms")).matches("\\d+").isEqualTo(second.value("SHOW freshet.lag_ms"));
 
+        second.run("RESET freshet.min_frontier");
+
         first.run("UPDATE orders.tx SET n = 0 WHERE id = -1");
         assertThat(first.reported("freshet.last_commit")).isEqualTo(position);
     }
