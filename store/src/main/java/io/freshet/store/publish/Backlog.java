@@ -41,6 +41,11 @@ final class Backlog {
                         entry.step.from() < version && version < entry.step.to().seq());
     }
 
+    /** Whether it still has the step to this version. */
+    boolean keeps(long version) {
+        return version > base || (fill != null && version == base);
+    }
+
     boolean hasRoom() {
         return bytes < MAX_BYTES;
     }

@@ -153,6 +153,7 @@ public final class Publisher {
         watch.cancel();
         shards.forEach(ShardPublisher::close);
         shards.clear();
+        assembler.close();
     }
 
     /** A run never takes up a view's new home, which needs a fill. The controller builds another run for that. */
@@ -184,6 +185,7 @@ public final class Publisher {
     }
 
     private void watchRoom() {
+        assembler.freeSpools(version -> shards.stream().anyMatch(shard -> shard.keeps(version)));
         boolean full = !hasRoom();
         boolean deserted = hasDesertedViews();
         if ((wasFull && !full) || (deserted && !wasDeserted)) {

@@ -111,6 +111,10 @@ final class ShardPublisher implements LeaderLink.Listener<Publishing.Reply> {
         }
     }
 
+    boolean keeps(long version) {
+        return backlog.keeps(version);
+    }
+
     boolean hasDesertedViews() {
         return standings.cohorts().stream().anyMatch(Cohort::isDeserted);
     }

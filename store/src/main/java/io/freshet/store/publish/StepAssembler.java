@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /** Waits until every key range has delivered a step, adds up their shares, and hands the steps on in order. */
 final class StepAssembler {
@@ -30,6 +31,9 @@ final class StepAssembler {
 
     /** Where the shares of steps went that would have taken more than that, by their moments. */
     private final Map<Long, Spool> spools = new HashMap<>();
+
+    /** The spooled steps that have been handed on, and may still be kept. */
+    private final Deque<Long> spooledVersions = new ArrayDeque<>();
 
     private long heldBytes;
     private long version;
@@ -84,6 +88,22 @@ final class StepAssembler {
         assembleDelivered();
     }
 
+    /** Has the disk free the spools of steps that nobody keeps any more. */
+    void freeSpools(LongPredicate isKept) {
+        if (spooledVersions.removeIf(spooled -> !isKept.test(spooled))) {
+            env.disk().reclaimMaps();
+        }
+    }
+
+    /** Has the disk free every spool, half-written ones too. */
+    void close() {
+        if (!spools.isEmpty() || !spooledVersions.isEmpty()) {
+            spools.clear();
+            spooledVersions.clear();
+            env.disk().reclaimMaps();
+        }
+    }
+
     private void spool(Share share) {
         if (!share.deltas.isEmpty()) {
             spools.computeIfAbsent(share.moment.seq(), _ -> new Spool(env.disk()))
@@ -106,8 +126,7 @@ final class StepAssembler {
             version = to.seq();
             if (spools.containsKey(version)) {
                 step.forEach(this::spool);
-                // The spool is let go once the stores have the step.
-                env.disk().reclaimMaps();
+                spooledVersions.add(version);
                 output.accept(
                         new ComputedStep(from, to, spools.remove(version).deltas(), step.size() > 1, digests(step)));
                 continue;
