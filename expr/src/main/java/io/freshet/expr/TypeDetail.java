@@ -57,9 +57,15 @@ public sealed interface TypeDetail {
      * A type of which Freshet has only the server's text.
      *
      * @param exactEquality whether two values are equal exactly when their texts are
+     * @param holdsNames true if a part of it is of a type such as {@code regclass}, and otherwise null
      */
     @Tag(2)
-    record Opaque(String schema, String name, boolean composite, boolean exactEquality) implements Named {}
+    record Opaque(
+            String schema,
+            String name,
+            boolean composite,
+            boolean exactEquality,
+            @Nullable Boolean holdsNames) implements Named {}
 
     /**
      * How a database counts and writes {@code money}.

@@ -132,10 +132,12 @@ class PostgresTypesTest {
         try (Following source = Following.start(
                 "named",
                 Following.shared(0),
-                "CREATE TABLE t (id int PRIMARY KEY, language regconfig, target regclass, targets regclass[], owner regrole)",
-                "INSERT INTO t VALUES (1, 'english', 't', '{t}', 'freshet')")) {
+                "CREATE TYPE place AS (x int, y int); CREATE TYPE link AS (at place, tables regclass[])",
+                "CREATE TABLE t (id int PRIMARY KEY, language regconfig, target regclass, targets regclass[], owner regrole, at place, link link, links link[])",
+                "INSERT INTO t VALUES (1, 'english', 't', '{t}', 'freshet', '(1,2)', '(,{t})', ARRAY['(,{t})'::link])")) {
+            assertThat(source.read("SELECT at FROM named.t")).containsExactly("(1,2)");
             assertThat(source.read("SELECT language FROM named.t")).containsExactly("english");
-            for (String column : List.of("target", "targets", "owner")) {
+            for (String column : List.of("target", "targets", "owner", "link", "links")) {
                 assertThatThrownBy(() -> source.read("SELECT " + column + " FROM named.t"))
                         .hasMessageContainingAll("0A000", "can be renamed");
             }

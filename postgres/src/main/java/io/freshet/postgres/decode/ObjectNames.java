@@ -15,9 +15,11 @@ final class ObjectNames {
 
     /** Null if the type's text depends only on the value. */
     static @Nullable Predicate<String> renamableIn(SqlType type) {
-        if (!(type.scalar().detail() instanceof TypeDetail.Opaque opaque)
-                || !opaque.schema().equals("pg_catalog")) {
+        if (!(type.scalar().detail() instanceof TypeDetail.Opaque opaque)) {
             return null;
+        }
+        if (!opaque.schema().equals("pg_catalog")) {
+            return Boolean.TRUE.equals(opaque.holdsNames()) ? _ -> true : null;
         }
         if (opaque.name().matches("(regrole|regnamespace|aclitem).*")) {
             return _ -> true;

@@ -41,7 +41,8 @@ final class Types {
             long element,
             @Nullable String extension,
             List<String> labels,
-            List<Long> labelIds) {}
+            List<Long> labelIds,
+            boolean holdsNames) {}
 
     private final Session session;
     private final ServerCollations collations;
@@ -87,7 +88,7 @@ final class Types {
         if (entry.element() != 0) {
             SqlType element = typeOf(entry.element(), modifier, 0);
             return element.isArray() || dimensions > 1
-                    ? opaque(entry.schema(), element + "[]".repeat(element.isArray() ? 1 : dimensions), false, false)
+                    ? opaque(entry, element + "[]".repeat(element.isArray() ? 1 : dimensions), false, false)
                     : element.array();
         }
         if (entry.kind().equals("e")) {
@@ -99,12 +100,13 @@ final class Types {
             return completed(SqlType.of(TypeKind.CITEXT));
         }
         boolean known = entry.schema().equals("pg_catalog") || entry.name().equals(entry.extension());
-        return opaque(
-                entry.schema(), entry.name(), entry.kind().equals("c"), known && EXACT_TEXT.contains(entry.name()));
+        return opaque(entry, entry.name(), entry.kind().equals("c"), known && EXACT_TEXT.contains(entry.name()));
     }
 
-    private static SqlType opaque(String schema, String name, boolean composite, boolean exactEquality) {
-        return SqlType.of(TypeKind.OPAQUE).withDetail(new TypeDetail.Opaque(schema, name, composite, exactEquality));
+    private static SqlType opaque(Entry entry, String name, boolean composite, boolean exactEquality) {
+        return SqlType.of(TypeKind.OPAQUE)
+                .withDetail(new TypeDetail.Opaque(
+                        entry.schema(), name, composite, exactEquality, entry.holdsNames() ? true : null));
     }
 
     /** With what its values mean in this database, where that is not what they mean in Freshet's own tables. */
@@ -130,7 +132,15 @@ final class Types {
                            (SELECT extname FROM pg_depend JOIN pg_extension x ON x.oid = refobjid
                             WHERE classid = 'pg_type'::regclass AND objid = t.oid AND deptype = 'e'),
                            ARRAY(SELECT enumlabel::text FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder),
-                           ARRAY(SELECT oid::text FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder)
+                           ARRAY(SELECT oid::text FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder),
+                           nspname <> 'pg_catalog' AND EXISTS (
+                             WITH RECURSIVE within(part) AS (
+                               SELECT t.oid UNION SELECT inner_type FROM within JOIN pg_type p ON p.oid = part, LATERAL (
+                                 SELECT p.typbasetype UNION ALL SELECT p.typelem
+                                 UNION ALL SELECT rngsubtype FROM pg_range WHERE part IN (rngtypid, rngmultitypid)
+                                 UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = p.typrelid AND attnum > 0) i(inner_type))
+                             SELECT FROM within JOIN pg_type p ON p.oid = part
+                             WHERE p.typnamespace = 'pg_catalog'::regnamespace AND p.typname ~ '^(reg|aclitem)')
                     FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE t.oid =\s""" + oid,
                     row -> new Entry(
                             row.getString(1),
@@ -142,7 +152,8 @@ final class Types {
                             row.getLong(7),
                             row.getString(8),
                             CatalogRows.texts(row, 9),
-                            CatalogRows.numbers(row, 10)));
+                            CatalogRows.numbers(row, 10),
+                            row.getBoolean(11)));
             entries.put(oid, entry);
         }
         return entry;
