@@ -70,7 +70,7 @@ final class ShardPublisher implements LeaderLink.Listener<Publishing.Reply> {
     }
 
     void add(ComputedStep whole) {
-        if (rebuildReason != null || standings.views().isEmpty()) {
+        if (!takesSteps()) {
             return;
         }
         ComputedStep step = whole.only(standings.views()::contains);
@@ -111,8 +111,16 @@ final class ShardPublisher implements LeaderLink.Listener<Publishing.Reply> {
         }
     }
 
+    /** Whether it may still read the step to this version, which it may be about to be given. */
     boolean keeps(long version) {
-        return backlog.keeps(version);
+        if (version > backlog.head()) {
+            return takesSteps();
+        }
+        return backlog.keeps(version) || (tenure != null && tenure.willRead(version));
+    }
+
+    private boolean takesSteps() {
+        return rebuildReason == null && !standings.views().isEmpty();
     }
 
     boolean hasDesertedViews() {

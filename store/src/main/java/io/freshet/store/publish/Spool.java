@@ -1,15 +1,14 @@
 package io.freshet.store.publish;
 
-import io.freshet.core.Check;
 import io.freshet.core.codec.Codec;
 import io.freshet.core.row.RowBatch;
-import io.freshet.core.storage.DiskMap;
-import io.freshet.core.storage.Scratch;
+import io.freshet.core.storage.ScratchFile;
+import io.freshet.runtime.disk.DiskException;
 import io.freshet.store.protocol.ViewDelta;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.zip.CRC32C;
 
 /**
  * Holds the batches of one step on disk. Writing blocks the loop, which is what slows down the ranges that deliver them.
@@ -17,23 +16,24 @@ import java.util.List;
 final class Spool {
     private static final Codec<ViewDelta> DELTAS = Codec.of(ViewDelta.class);
 
-    private final DiskMap map;
+    private final ScratchFile file;
     private final List<KeptDelta> written = new ArrayList<>();
-    private DiskMap.Snapshot entries;
+    private long end;
 
-    Spool(Scratch scratch) {
-        this.map = scratch.newMap();
-        this.entries = map.snapshot();
+    Spool(ScratchFile file) {
+        this.file = file;
     }
 
     void write(List<ViewDelta> deltas) {
-        map.write(writer -> deltas.forEach(delta -> {
-            byte[] key =
-                    ByteBuffer.allocate(Integer.BYTES).putInt(written.size()).array();
-            writer.write(key, DELTAS.encode(delta));
-            written.add(new KeptDelta(delta.view(), delta.byteSize(), () -> read(key)));
-        }));
-        entries = map.snapshot();
+        for (ViewDelta delta : deltas) {
+            byte[] bytes = DELTAS.encode(delta);
+            long position = end;
+            int length = bytes.length;
+            long checksum = checksum(bytes);
+            file.append(bytes, length);
+            end += length;
+            written.add(new KeptDelta(delta.view(), delta.byteSize(), () -> read(position, length, checksum)));
+        }
     }
 
     /** All that has been written, sorted by view. */
@@ -43,7 +43,23 @@ final class Spool {
                 .toList();
     }
 
-    private RowBatch read(byte[] key) {
-        return DELTAS.decode(Check.notNull(entries.get(key), "a spooled batch")).rows();
+    /** Frees the disk. No delta may be read after this. */
+    void close() {
+        file.close();
+    }
+
+    private RowBatch read(long position, int length, long checksum) {
+        byte[] bytes = new byte[length];
+        file.read(position, bytes, length);
+        if (checksum(bytes) != checksum) {
+            throw new DiskException("the disk spoiled a step that was waiting for the stores", null);
+        }
+        return DELTAS.decode(bytes).rows();
+    }
+
+    private static long checksum(byte[] bytes) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes);
+        return crc.getValue();
     }
 }

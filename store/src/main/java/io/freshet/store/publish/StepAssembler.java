@@ -33,7 +33,7 @@ final class StepAssembler {
     private final Map<Long, Spool> spools = new HashMap<>();
 
     /** The spooled steps that have been handed on, and may still be kept. */
-    private final Deque<Long> spooledVersions = new ArrayDeque<>();
+    private final Map<Long, Spool> handedOn = new HashMap<>();
 
     private long heldBytes;
     private long version;
@@ -88,25 +88,27 @@ final class StepAssembler {
         assembleDelivered();
     }
 
-    /** Has the disk free the spools of steps that nobody keeps any more. */
+    /** Frees the spools of steps that nobody keeps any more. */
     void freeSpools(LongPredicate isKept) {
-        if (spooledVersions.removeIf(spooled -> !isKept.test(spooled))) {
-            env.disk().reclaimMaps();
-        }
+        handedOn.entrySet().removeIf(entry -> {
+            boolean isFree = !isKept.test(entry.getKey());
+            if (isFree) {
+                entry.getValue().close();
+            }
+            return isFree;
+        });
     }
 
-    /** Has the disk free every spool, half-written ones too. */
+    /** Frees every spool, half-written ones too. */
     void close() {
-        if (!spools.isEmpty() || !spooledVersions.isEmpty()) {
-            spools.clear();
-            spooledVersions.clear();
-            env.disk().reclaimMaps();
-        }
+        spools.values().forEach(Spool::close);
+        spools.clear();
+        freeSpools(_ -> false);
     }
 
     private void spool(Share share) {
         if (!share.deltas.isEmpty()) {
-            spools.computeIfAbsent(share.moment.seq(), _ -> new Spool(env.disk()))
+            spools.computeIfAbsent(share.moment.seq(), _ -> new Spool(env.disk().newFile()))
                     .write(share.deltas);
             share.deltas.clear();
             heldBytes -= share.bytes;
@@ -126,9 +128,9 @@ final class StepAssembler {
             version = to.seq();
             if (spools.containsKey(version)) {
                 step.forEach(this::spool);
-                spooledVersions.add(version);
-                output.accept(
-                        new ComputedStep(from, to, spools.remove(version).deltas(), step.size() > 1, digests(step)));
+                Spool spool = spools.remove(version);
+                handedOn.put(version, spool);
+                output.accept(new ComputedStep(from, to, spool.deltas(), step.size() > 1, digests(step)));
                 continue;
             }
             long bytes = step.stream().mapToLong(share -> share.bytes).sum();

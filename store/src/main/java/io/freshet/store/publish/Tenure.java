@@ -38,6 +38,9 @@ final class Tenure {
     private final LongConsumer applyTimes;
     private long bytesInFlight;
     private long version;
+    /** The version up to which every piece has read its rows. */
+    private long readUpTo;
+
     private boolean hasCommitted;
 
     /** Gives {@code applyTimes} the nanoseconds from each step's queueing to its last piece's answer. */
@@ -49,6 +52,7 @@ final class Tenure {
             grantedAt.put(grant.views()[i], grant.versions()[i]);
         }
         version = Arrays.stream(grant.versions()).min().orElseThrow();
+        readUpTo = version;
     }
 
     FencingToken token() {
@@ -73,6 +77,11 @@ final class Tenure {
     /** Whether all but a few of the latest steps have been applied. */
     boolean isKeepingUp() {
         return unsent.isEmpty() && inFlight.size() <= 2;
+    }
+
+    /** Whether it has yet to read rows of the step to this version. */
+    boolean willRead(long step) {
+        return step > readUpTo && step <= version;
     }
 
     boolean isIdle() {
@@ -125,6 +134,9 @@ final class Tenure {
             return null;
         }
         Command.Leased command = unsent.removeFirst().get();
+        if (command instanceof Command.Apply piece && piece.isLast()) {
+            readUpTo = Math.max(readUpTo, piece.to().seq());
+        }
         inFlight.addLast(command);
         bytesInFlight += byteSize(command);
         return command;
