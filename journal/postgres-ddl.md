@@ -110,6 +110,10 @@ PostgreSQL 16, without ICU. It compares at the end of each phase, and not at the
 Can it fail? With the test for rewrites taken out, 5 of 160 sequences did, and 4 without the stamps of membership. With the test of labels' stamps taken out, none of 160 did: a swap of labels shows only if
 no other change has the table copied. `PostgresMigrationsTest` has that case.
 
+Ten thousand have not passed since the test gained steps for partitions that come and go. Seeds from 200,000, ten sources at once, ran on a machine at a load of 100.
+After 520 had passed, every view of four sources (rounds 10001, 10006, 10022 and 10023) timed out, in a run with 11 kills of capture nodes. No answer was wrong.
+Seeds 200,000 to 200,519 then passed in under a minute at half that load, which doesn't show that the stall was the machine's. Its logs were not kept.
+
 ## The default collation
 
 Freshet's default is `C`, and a followed column keeps its own collation. That leaves text that is in no column, such as `doc ->> 'name'`, `status::text` or `upper('München')`. Under `C`, `min(doc ->> 'name')` over one followed
