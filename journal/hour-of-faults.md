@@ -120,6 +120,17 @@ Workers have had files since the last hours, so the same seeds draw other faults
 | --- | --- | --- | --- |
 | `9b8c063` | 0.1, 106 | 60 minutes, 80 faults | Every answer and time limit held. One machine's disk went from 1,050 to 1,350 MB, by the second and fourth rows above. |
 | `9b8c063` | 0.05, 107 | 53 minutes, 80 faults | A writer waited 1.19 s: its gateway's loop was held for 0.3 to 0.45 s at a time after a million rows were committed. Writers have had their own loops since. What held the loop is not known; the checker was reading those rows from `freshet.changes`. |
+| `9fbfad4` | 0.05, 107 | 60 minutes, 88 faults | **Passed.** Two more faults were left out, and one found no checkpoint to strike. |
+
+In the hour that passed, the three data machines' disks had medians of 920 to 1,060 MB in the middle third and 1,030 to 1,240 in the last. The rise was
+checkpoints that had caught a million rows, and the kept log. The follow-up in the fourth row came later, and no hour has run with it.
+
+| at `c915416` | machines, scale | found |
+| --- | --- | --- |
+| 21 named faults | six, 0.1 | Nothing. Views waited 1.24 s for 5 million rows, and 1.58 s for a cut-off controller. Two were left out at first, and played afterwards. |
+| 15 named faults | one, 0.05 | Right answers. A writer waited 1.04 s in the first fault, and `status` once took 3.75 s. |
+| `rolling-restart`, `resize/*` | four, 0.05 | Nothing. In the restart views waited 0.61 s and writers 0.85. |
+| Power loss | four, 0.05 | Right answers. With one machine away, writers waited up to 2.3 s. `init` had put all three workers on the machine without a gateway, so views stalled for 34 s while its disk was full. |
 
 ## The late commit, made on purpose
 
