@@ -5,7 +5,7 @@ The tag `first-version` is commit `42568d735f9f17db461096b0eae2a8c3ae65e99f`. La
 ## At full size
 
 We ran `./freshet bench --json --seconds 240` on the tag and on commit `e25a4c508519d829e4fbae5cab445791609e05f6`,
-alternately, three times each, on new seeds, with no run discarded. [The manual](../docs/benchmark.md#figures) describes
+alternately, three times each, on new seeds, with no run discarded. [The manual](earlier-figures.md) describes
 the machine. Each commit ran its own driver and its own defaults, so the differences include changes to the driver.
 
 | | first, run 1 | first, run 2 | later, run 1 | later, run 2 | later, run 3 |
