@@ -54,10 +54,7 @@ record CatalogRows(Session session) {
     private static final String TYPES = """
             WITH RECURSIVE within(whole, part) AS (
               SELECT oid, oid FROM pg_type WHERE oid = ANY (%1$s) AND oid >= %2$d
-              UNION SELECT whole, inner_type FROM within JOIN pg_type t ON t.oid = part, LATERAL (
-                SELECT typbasetype UNION ALL SELECT typelem
-                UNION ALL SELECT rngsubtype FROM pg_range WHERE part IN (rngtypid, rngmultitypid)
-                UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0) i(inner_type)
+              UNION SELECT whole, inner_type FROM within, LATERAL (%3$s) i(inner_type)
               WHERE inner_type >= %2$d)
             SELECT whole, part, typrelid,
                    ARRAY(SELECT oid || ' ' || xmin FROM pg_enum WHERE enumtypid = part
@@ -232,7 +229,7 @@ record CatalogRows(Session session) {
 
     List<TypePart> typeParts(Collection<Long> oids) throws SQLException {
         return session.all(
-                TYPES.formatted(Session.oids(oids), FIRST_USER_OID),
+                TYPES.formatted(Session.oids(oids), FIRST_USER_OID, Types.INNER_TYPES),
                 row -> new TypePart(row.getLong(1), row.getLong(2), row.getLong(3), texts(row, 4)));
     }
 

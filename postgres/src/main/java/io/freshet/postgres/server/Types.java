@@ -13,6 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Maps a server's types to Freshet's. Every type has a counterpart, if only one that holds the server's text. */
 final class Types {
+    /** A query for the types that the type with the oid {@code part} is directly made of. It may also give 0. */
+    static final String INNER_TYPES = """
+            SELECT unnest(ARRAY[typbasetype, typelem]) FROM pg_type WHERE oid = part
+            UNION ALL SELECT rngsubtype FROM pg_range WHERE part IN (rngtypid, rngmultitypid)
+            UNION ALL SELECT atttypid FROM pg_type o JOIN pg_attribute ON attrelid = o.typrelid WHERE o.oid = part AND attnum > 0""";
+
     /** Types that Freshet lacks, and whose values are equal exactly when their texts are. */
     private static final Set<String> EXACT_TEXT = Set.of(
             "macaddr",
@@ -135,13 +141,10 @@ final class Types {
                            ARRAY(SELECT oid::text FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder),
                            nspname <> 'pg_catalog' AND EXISTS (
                              WITH RECURSIVE within(part) AS (
-                               SELECT t.oid UNION SELECT inner_type FROM within JOIN pg_type p ON p.oid = part, LATERAL (
-                                 SELECT p.typbasetype UNION ALL SELECT p.typelem
-                                 UNION ALL SELECT rngsubtype FROM pg_range WHERE part IN (rngtypid, rngmultitypid)
-                                 UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = p.typrelid AND attnum > 0) i(inner_type))
+                               SELECT t.oid UNION SELECT inner_type FROM within, LATERAL (%s) i(inner_type))
                              SELECT FROM within JOIN pg_type p ON p.oid = part
                              WHERE p.typnamespace = 'pg_catalog'::regnamespace AND p.typname ~ '^(reg|aclitem)')
-                    FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE t.oid =\s""" + oid,
+                    FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE t.oid = %s""".formatted(INNER_TYPES, oid),
                     row -> new Entry(
                             row.getString(1),
                             row.getString(2),
