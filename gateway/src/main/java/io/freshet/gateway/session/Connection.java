@@ -123,14 +123,19 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
     @SuppressWarnings("ReferenceEquality") // Comparing their parts would only take longer.
     private boolean wantsToMove() {
         SqlServer wanted = session.habit.isWriter() ? writers.apply(key.processId()) : home;
-        destination = wanted != session.server && !skipping && session.canMove() ? wanted : null;
+        destination = wanted != session.server && isAtRest() ? wanted : null;
         return destination != null;
+    }
+
+    /** Whether the session could move or end now, and leave nothing half done. */
+    private boolean isAtRest() {
+        return !skipping && session.canMove();
     }
 
     private CompletableFuture<Boolean> next() {
         life.checkpoint();
         Frontend.Request request = session.inbox.poll();
-        if (request == null && Listener.isDismissed(channel) && !skipping && session.canMove()) {
+        if (request == null && Listener.isDismissed(channel) && isAtRest()) {
             throw DISMISSED.toException();
         }
         return switch (request) {
