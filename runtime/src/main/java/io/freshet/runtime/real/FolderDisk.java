@@ -16,6 +16,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileAttribute;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -71,6 +72,7 @@ final class FolderDisk implements Disk {
             }
             FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE);
             if (isNew) {
+                channel.force(true);
                 syncFolderOf(file);
             }
             return new OpenFile(file, channel);
@@ -136,7 +138,12 @@ final class FolderDisk implements Disk {
         Path first = root.resolve(prefix);
         perform("create", first, () -> createFolder(parentOf(first)));
         List<DiskMap.SavedFile> files = maps.save((RocksMap) map, name -> root.resolve(prefix + name));
-        perform("sync", first, () -> syncFolderOf(first));
+        perform("sync", first, () -> {
+            for (DiskMap.SavedFile file : files) {
+                sync(root.resolve(prefix + file.name()));
+            }
+            syncFolderOf(first);
+        });
         return files;
     }
 
@@ -189,17 +196,24 @@ final class FolderDisk implements Disk {
         maps.clear();
     }
 
-    private static void createFolder(Path folder) throws IOException {
+    /** Durably creates a folder, and those above it. */
+    static void createFolder(Path folder, FileAttribute<?>... attributes) throws IOException {
         if (!Files.isDirectory(folder)) {
             createFolder(parentOf(folder));
-            Files.createDirectories(folder);
+            Files.createDirectories(folder, attributes);
+            sync(folder);
             syncFolderOf(folder);
         }
     }
 
     private static void syncFolderOf(Path file) throws IOException {
-        try (FileChannel folder = FileChannel.open(parentOf(file), READ)) {
-            folder.force(true);
+        sync(parentOf(file));
+    }
+
+    /** Without a journal, syncing a folder saves its entries but not what they name, even if that is empty. */
+    private static void sync(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, READ)) {
+            channel.force(true);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.freshet.runtime.real;
 
+import io.freshet.runtime.disk.Inheritance;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,7 +15,7 @@ import java.util.stream.Stream;
  */
 final class FolderFormat {
     /** Raise it with any change to a stored format that this build's readers could not take both ways. */
-    static final int VERSION = 3;
+    static final int VERSION = 4;
 
     /** This build reads the files of every version since this one as they are, and replaces them as it goes on. */
     private static final int OLDEST = 2;
@@ -28,7 +29,7 @@ final class FolderFormat {
     private FolderFormat() {}
 
     /**
-     * Stamps an empty folder or that of an earlier release, and checks any other. One rename does it, before anything else
+     * Stamps an empty folder or that of an earlier release, and checks any other. One rename does it, before any data
      * is written, so a crash leaves a folder that is wholly of the old version or is marked as the new.
      *
      * @throws IOException with a one-line message, if the folder is of another version
@@ -49,7 +50,9 @@ final class FolderFormat {
                     .findFirst()
                     .orElse(UNSTAMPED);
             if (IntStream.range(OLDEST, VERSION).mapToObj(Integer::toString).anyMatch(found::equals)) {
-                new FolderDisk(folder).rename(PREFIX + found, PREFIX + VERSION);
+                FolderDisk disk = new FolderDisk(folder);
+                Inheritance.mark(disk);
+                disk.rename(PREFIX + found, PREFIX + VERSION);
                 return;
             }
             throw new IOException(folder + " holds data of format " + found + ", and this build reads formats " + OLDEST

@@ -18,9 +18,13 @@ import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -33,6 +37,8 @@ public final class NodeProcess implements AutoCloseable {
     public static final int FAILED = 70;
 
     private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+
+    private static final Set<PosixFilePermission> OWNER_ONLY = PosixFilePermissions.fromString("rwx------");
 
     private final Host host;
     private final FileChannel folderLock;
@@ -98,13 +104,25 @@ public final class NodeProcess implements AutoCloseable {
     }
 
     private static FileChannel lock(Path folder) throws IOException {
-        Files.createDirectories(folder);
+        keepPrivate(folder.toAbsolutePath());
         FileChannel file = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
         if (file.tryLock() == null) {
             file.close();
             throw new IOException("another process is using " + folder);
         }
         return file;
+    }
+
+    /** The files hold rows. A folder that its owner has opened to a group alone stays so. */
+    private static void keepPrivate(Path folder) throws IOException {
+        FolderDisk.createFolder(folder, PosixFilePermissions.asFileAttribute(OWNER_ONLY));
+        if (Files.getPosixFilePermissions(folder).contains(PosixFilePermission.OTHERS_EXECUTE)) {
+            try {
+                Files.setPosixFilePermissions(folder, OWNER_ONLY);
+            } catch (FileSystemException e) {
+                LOG.warn("Every local user can read {}, and only its owner can change that: {}", folder, e.getReason());
+            }
+        }
     }
 
     private static void listen(Host host, NettyEnv door) throws IOException {

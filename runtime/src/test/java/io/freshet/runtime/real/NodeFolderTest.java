@@ -1,0 +1,90 @@
+package io.freshet.runtime.real;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.core.storage.DiskMap;
+import io.freshet.runtime.NodeStatus;
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.disk.Inheritance;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class NodeFolderTest {
+    @TempDir
+    Path scratch;
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void eachPartOfAnEarlierReleasesFolderIsPendingUntilItIsSettled(int format) throws IOException {
+        Files.createFile(scratch.resolve("format-" + format));
+        FolderDisk disk = new FolderDisk(scratch);
+        FolderFormat.check(scratch);
+        Inheritance.settle(disk, "first");
+        FolderFormat.check(scratch);
+
+        assertThat(disk.list("")).contains("format-4").doesNotContain("format-" + format);
+        assertThat(Inheritance.isPending(disk, "first")).isFalse();
+        assertThat(Inheritance.isPending(disk, "second")).isTrue();
+    }
+
+    @Test
+    void aNewFolderInheritsNothing() throws IOException {
+        FolderFormat.check(scratch);
+        FolderFormat.check(scratch);
+        assertThat(Inheritance.isPending(new FolderDisk(scratch), "first")).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"missing, rwx------", "rwxr-xr-x, rwx------", "rwxr-x---, rwxr-x---"})
+    void otherUsersCannotEnterANodesFolder(String before, String after) throws IOException {
+        Path folder = scratch.resolve("node");
+        if (!before.equals("missing")) {
+            Files.setPosixFilePermissions(Files.createDirectory(folder), PosixFilePermissions.fromString(before));
+        }
+        int port;
+        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            port = socket.getLocalPort();
+        }
+        ClusterConfig config = ClusterConfig.of(List.of(NodeSpec.worker(1, "127.0.0.1", port)));
+        NodeProcess.start(config, "worker-1", folder, _ -> () -> new NodeStatus(true, false, 0, ""), _ -> {})
+                .close();
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(folder)))
+                .isEqualTo(after);
+    }
+
+    @Test
+    void newFilesAndFoldersAreSyncedThemselvesEvenIfEmpty() throws IOException {
+        Path root = Files.createDirectory(scratch.resolve("node"));
+        FolderDisk disk = new FolderDisk(root);
+        Path events = scratch.resolve("syncs.jfr");
+        List<DiskMap.SavedFile> saved;
+        try (Recording recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            disk.open("outer/inner/empty").close();
+            saved = disk.saveMap(disk.newMap(), "maps/1.");
+            recording.dump(events);
+        }
+        List<String> synced = RecordingFile.readAllEvents(events).stream()
+                .map(event -> root.relativize(Path.of(event.getString("path"))).toString())
+                .toList();
+
+        assertThat(saved).isNotEmpty();
+        assertThat(synced)
+                .contains("", "outer", "outer/inner", "outer/inner/empty", "maps")
+                .containsAll(saved.stream().map(file -> "maps/1." + file.name()).toList());
+    }
+}
