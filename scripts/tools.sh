@@ -110,3 +110,15 @@ need_postgres() {
     fail "PostgreSQL is missing: set FRESHET_PG_BIN to its programs' folder, or install micromamba so that it can be fetched"
   fi
 }
+
+need_psycopg() {
+  if "${FRESHET_PYTHON:-python3}" -c 'import psycopg' 2>/dev/null; then
+    return
+  elif from_conda python psycopg=3; then
+    export FRESHET_PYTHON=$tools/python/bin/python3
+  elif from_debian python3-psycopg; then
+    export FRESHET_PYTHON=/usr/bin/python3
+  else
+    fail "psycopg 3 is missing: set FRESHET_PYTHON to a Python that has it, or install micromamba"
+  fi
+}

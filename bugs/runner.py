@@ -1,0 +1,197 @@
+"""Runs scripts side by side, and judges their outcomes. `run` starts this, once it has fetched what they need."""
+
+import os
+import queue
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+ROOT = HERE.parent
+FIRST_PORT, PORTS_A_LANE = int(os.environ.get("BUG_PORT", 10000)), 2200
+MOST_LANES = 10  # The next lane's ports would be among those that Linux gives to outgoing connections.
+CORES_A_LANE, MEMORY_A_LANE, DISK_A_LANE = 3, 9 << 30, 5 << 30
+LEAST_LANES_TO_CHECK = 3
+SECONDS_A_SCRIPT = 900
+OK, BUG, NOT_REACHED = "ok", "BUG", "NOT REACHED"
+# When the shell ends, the kernel ends every other process of these namespaces, and undoes their mounts. It also reaps killed nodes.
+NAMESPACES = ["unshare", "--pid", "--ipc", "--mount-proc", "--kill-child", "bash", "-c", '"$@"; exit $?', "-"]
+
+
+@dataclass(frozen=True)
+class Outcome:
+    script: Path
+    word: str
+    output: str
+
+
+class Lanes:
+    """Each lane runs one script at a time, on ports of its own."""
+
+    def __init__(self, count: int):
+        self.count = count
+        self.ports: queue.SimpleQueue[int] = queue.SimpleQueue()
+        for lane in range(count):
+            self.ports.put(FIRST_PORT + PORTS_A_LANE * lane)
+        self.logs = Path(tempfile.mkdtemp(prefix="freshet-bugs-"))
+        self.logs.chmod(0o755)
+        self.isolation = NAMESPACES if succeeds(*NAMESPACES, "true") else []
+        self.interrupted = threading.Event()
+        for number in (signal.SIGINT, signal.SIGTERM):
+            signal.signal(number, lambda *_: self.interrupted.set())
+
+    def run(self, scripts: list[Path]) -> list[Outcome]:
+        with ThreadPoolExecutor(self.count) as pool:
+            outcomes = list(pool.map(self.run_one, scripts))
+        if self.interrupted.is_set():
+            sys.exit("Interrupted.")
+        return outcomes
+
+    def run_one(self, script: Path) -> Outcome:
+        if self.interrupted.is_set():
+            return Outcome(script, NOT_REACHED, "")
+        port, began = self.ports.get(), time.monotonic()
+        log = self.logs / f"{script.name}.log"
+        scratch = Path(tempfile.mkdtemp(dir=self.logs))
+        scratch.chmod(0o755)
+        program = [HERE / "side_by_side.py", script] if script.suffix == ".sql" else [script]
+        with log.open("wb") as file:
+            process = subprocess.Popen(
+                [*self.isolation, sys.executable, "-u", *program],
+                cwd=ROOT,
+                env={**os.environ, "BUG_PORT": str(port), "PYTHONPATH": str(HERE), "TMPDIR": str(scratch)},
+                stdin=subprocess.DEVNULL,
+                stdout=file,
+                stderr=file,
+                start_new_session=True,
+            )
+        while process.poll() is None and time.monotonic() < began + SECONDS_A_SCRIPT:
+            if self.interrupted.wait(0.2):
+                break
+        ended_by_itself = process.poll() is not None
+        if not ended_by_itself:
+            self.stop(process)
+        if not os.environ.get("BUG_KEEP"):
+            shutil.rmtree(scratch, ignore_errors=True)
+        self.ports.put(port)
+
+        output = log.read_text(errors="replace")
+        word, figure = judge(process.returncode, output) if ended_by_itself else (NOT_REACHED, "it was stopped")
+        sys.stdout.write(f"{word} {name(script)} ({time.monotonic() - began:.0f} s): {figure[:200]}\n")
+        return Outcome(script, word, output)
+
+    def stop(self, process: subprocess.Popen[bytes]) -> None:
+        if not self.isolation:
+            process.terminate()  # The harness then stops what the script has started.
+            try:
+                process.wait(120)
+                return
+            except subprocess.TimeoutExpired:
+                pass
+        os.killpg(process.pid, signal.SIGKILL)
+        process.wait()
+
+
+def judge(status: int, output: str) -> tuple[str, str]:
+    """Python's own failures end with 1 too, so a verdict takes both its status and its line."""
+    lines = output.splitlines() or [""]
+    for word, its_status, mark in ((OK, 0, "OK: "), (BUG, 1, "BUG: "), (NOT_REACHED, 2, "NOT REACHED: ")):
+        verdicts = [line.removeprefix(mark) for line in lines if line.startswith(mark)]
+        if status == its_status and verdicts:
+            return word, verdicts[-1]
+    return NOT_REACHED, lines[-1]
+
+
+def name(script: Path) -> str:
+    return f"{script.parent.name}/{script.name}"
+
+
+def succeeds(*command: str) -> bool:
+    return bool(shutil.which(command[0])) and subprocess.run(command, capture_output=True).returncode == 0
+
+
+def lanes_that_fit() -> int:
+    if asked := os.environ.get("BUG_LANES"):
+        return int(asked)
+    memory = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    cap = Path("/sys/fs/cgroup/memory.max")
+    if cap.exists() and (limit := cap.read_text().strip()).isdigit():
+        memory = min(memory, int(limit))
+    cores, disk = len(os.sched_getaffinity(0)), shutil.disk_usage(tempfile.gettempdir()).free
+    return max(1, min(MOST_LANES, cores // CORES_A_LANE, memory // MEMORY_A_LANE, disk // DISK_A_LANE))
+
+
+def announce(heading: str, scripts: list[Path]) -> None:
+    if scripts:
+        print("", "!" * 100, heading, *(f"  {name(script)}" for script in scripts), "!" * 100, sep="\n")
+
+
+def check() -> bool:
+    listed = (HERE / "open.txt").read_text().splitlines()
+    still_open = [HERE / line for line in listed if line and not line.startswith("#")]
+    if missing := [name(script) for script in still_open if not script.is_file()]:
+        sys.exit(f"bugs/open.txt names scripts that don't exist: {missing}")
+    power = [*sorted(HERE.glob("holds/*.py"), reverse=True), *sorted(HERE.glob("lost/power-loss-*.py"))]
+    required = [script for script in power if script not in still_open]
+
+    count = lanes_that_fit()
+    if count < LEAST_LANES_TO_CHECK and "BUG_LANES" not in os.environ:
+        announce(
+            "LEFT OUT, since this machine is too small. BUG_LANES=1 bugs/run --check runs them:", required + still_open
+        )
+        return True
+    can_mount = os.geteuid() == 0 and succeeds("losetup", "--find") and shutil.which("mkfs.ext4")
+    left_out = [] if can_mount else [script for script in required + still_open if mounts_a_disk(script)]
+
+    lanes = Lanes(count)
+    # One group after the other: the open bugs overload the machine on purpose, and must not fail what has to pass.
+    print(f"Scripts that must be ok, {count} at a time:")
+    held = lanes.run([script for script in required if script not in left_out])
+    print("Open bugs, which are expected to show:")
+    shown = lanes.run([script for script in still_open if script not in left_out])
+
+    failed = [outcome for outcome in held if outcome.word != OK]
+    for outcome in failed:
+        print(f"\nThe output of {name(outcome.script)}:\n{outcome.output}")
+    announce("LEFT OUT, since they need root, loop devices and mkfs.ext4:", left_out)
+    announce(
+        "OPEN BUGS THAT DID NOT SHOW. Unless that is luck, take them out of bugs/open.txt:",
+        [outcome.script for outcome in shown if outcome.word == OK],
+    )
+    announce(
+        "OPEN BUGS WHOSE SCRIPTS DID NOT REACH THEIR QUESTION:",
+        [outcome.script for outcome in shown if outcome.word == NOT_REACHED],
+    )
+    announce("FAILED:", [outcome.script for outcome in failed])
+    print(
+        f"{len(held) - len(failed)} of {len(held)} required scripts are ok. "
+        f"{sum(outcome.word == BUG for outcome in shown)} of {len(shown)} open bugs showed. The logs are in {lanes.logs}"
+    )
+    return not failed
+
+
+def mounts_a_disk(script: Path) -> bool:
+    text = script.read_text()
+    return "Disk(" in text or '"mount"' in text
+
+
+def run_by_hand(scripts: list[Path]) -> bool:
+    lanes = Lanes(lanes_that_fit())
+    outcomes = lanes.run(scripts)
+    if len(outcomes) == 1:
+        print(outcomes[0].output, end="")
+    good = sum(outcome.word == OK for outcome in outcomes)
+    print(f"{good} of {len(outcomes)} are ok. The logs are in {lanes.logs}")
+    return good == len(outcomes)
+
+
+if __name__ == "__main__":
+    passed = check() if sys.argv[1:] == ["--check"] else run_by_hand([Path(word).resolve() for word in sys.argv[1:]])
+    sys.exit(0 if passed else 1)
