@@ -114,6 +114,14 @@ public final class Definitions {
         return base.view(view.name()).filter(named -> named.id() == view.id()).isPresent();
     }
 
+    /** Adds what the sources must do for the DDL to the transaction's work there, which commits before the catalog does. */
+    CompletableFuture<Done> prepare(Job job, SourceWork sources) {
+        return Futures.done();
+    }
+
+    /** The transaction has ended. */
+    void close() {}
+
     CompletableFuture<Done> commit(Job job, @Nullable TransactionId id) {
         return altered.check(job)
                 .thenCompose(_ -> changeCatalog(cluster, job, changes, id))

@@ -1,5 +1,6 @@
 package io.freshet.runtime.real;
 
+import io.freshet.core.Check;
 import io.freshet.core.storage.DiskMap;
 import io.freshet.runtime.disk.DiskException;
 import java.io.IOException;
@@ -24,6 +25,8 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.SstFileWriter;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
 
 /** One RocksDB. Changes are written as a sorted file, which it takes over. */
 final class RocksMap implements DiskMap {
@@ -71,6 +74,22 @@ final class RocksMap implements DiskMap {
         this.database = new Database(
                 RocksDB.open(maps.options(), folder.toString()), folder, new AtomicInteger(1), new AtomicReference<>());
         CLEANER.register(this, database::release);
+        leaveSequenceZero();
+    }
+
+    /**
+     * A compaction takes a snapshot with sequence number 0 for no snapshot, and drops entries that only that one sees. Taking
+     * over a file need not use up a number, so a new map stays at 0, and a saved one may be there. This changes no entry.
+     */
+    private void leaveSequenceZero() throws RocksDBException {
+        if (database.rocks.getLatestSequenceNumber() == 0) {
+            try (WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
+                    WriteBatch nothing = new WriteBatch()) {
+                nothing.deleteRange(new byte[0], new byte[0]);
+                database.rocks.write(unlogged, nothing);
+            }
+        }
+        Check.that(database.rocks.getLatestSequenceNumber() > 0, "%s is at sequence number 0", database.folder);
     }
 
     @Override
@@ -105,13 +124,17 @@ final class RocksMap implements DiskMap {
         });
     }
 
-    /** Makes a folder that opens as this map is now, out of synced files and hard links. */
+    /** Makes a folder that opens as this map is now, out of hard links to its tables and copies of its other files. */
     void linkInto(Path folder) throws RocksDBException {
         try (Checkpoint checkpoint = Checkpoint.create(database.rocks)) {
             checkpoint.createCheckpoint(folder.toString());
         } finally {
             Reference.reachabilityFence(this);
         }
+        var _ = read(this, () -> {
+            RocksManifest.check(folder);
+            return folder;
+        });
     }
 
     /** Reads every block. */

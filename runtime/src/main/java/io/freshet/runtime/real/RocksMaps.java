@@ -202,6 +202,7 @@ final class RocksMaps {
 
     private @Nullable RocksMap open(Path folder, boolean checksFirst) throws IOException, RocksDBException {
         try {
+            RocksManifest.check(folder);
             RocksMap map = new RocksMap(this, folder);
             if (checksFirst) {
                 map.verify();
