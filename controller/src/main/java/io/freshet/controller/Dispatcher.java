@@ -55,11 +55,11 @@ final class Dispatcher {
             long heir = succession.heir(group).map(Run::id).orElse(Run.NONE);
             for (Group.Member member : group.members()) {
                 Run run = member.run();
-                // Only range 0 publishes, so the others' orders don't change while their run lasts.
+                // Only range 0 publishes, so the others have no rank.
                 Work.Standing standing = new Work.Standing(run.id(), run.id() == heir ? rank : 0, dropped(group, run));
                 for (WorkerId worker : run.workers()) {
                     duties.computeIfAbsent(worker, _ -> new ArrayList<>()).add(new Duty(run, standing));
-                    standing = new Work.Standing(run.id(), 0, List.of());
+                    standing = new Work.Standing(run.id(), 0, standing.dropped());
                 }
             }
         }
