@@ -15,9 +15,17 @@ import java.util.List;
 public sealed interface Write {
     TableDef table();
 
-    /** Adds rows, each with one expression for every column of the table. The expressions read no column. */
+    /**
+     * Adds rows, each with one expression for every column of the table. The expressions read no column.
+     *
+     * @param given the places of the columns that the statement gave values for
+     */
     @Tag(1)
-    record Insert(TableDef table, List<List<Expr>> rows) implements Write {}
+    record Insert(TableDef table, List<List<Expr>> rows, List<Integer> given) implements Write {
+        public Insert(TableDef table, List<List<Expr>> rows) {
+            this(table, rows, table.visiblePlaces());
+        }
+    }
 
     /**
      * INSERT ... ON CONFLICT. Where a row's key is taken, the existing row is updated if {@code where} is true, or with no

@@ -44,28 +44,31 @@ final class InsertBinder {
         if (!(insert.rows().body() instanceof Query.Values values
                 && insert.rows().isBare())) {
             Selection query = new QueryBinder(context).bind(insert.rows(), scope);
-            return finish(query, List.of(wholeRow(query.values())));
+            return finish(
+                    query, List.of(wholeRow(query.values())), query.values().size());
         }
         List<List<Expr>> rows = rows(values.rows());
+        int width = values.rows().getFirst().size();
         if (rows.stream().flatMap(List::stream).anyMatch(context.subqueries::occurIn)) {
             Rel rel = new QueryBinder(context).rows(rows, table.types());
-            return finish(Selection.of(rel, List.of()), List.of(List.copyOf(rel.columns())));
+            return finish(Selection.of(rel, List.of()), List.of(List.copyOf(rel.columns())), width);
         }
         if (insert.onConflict() == null && insert.returning().isEmpty()) {
-            return new Bound.Modify(List.of(new Write.Insert(table, rows)), List.of());
+            return new Bound.Modify(List.of(new Write.Insert(table, rows, targets.subList(0, width))), List.of());
         }
-        return finish(null, rows);
+        return finish(null, rows, width);
     }
 
     /** Adds ON CONFLICT and RETURNING. If there is a query, the one row is computed for each of its rows. */
-    private Bound finish(@Nullable Selection query, List<List<Expr>> rows) {
+    private Bound finish(@Nullable Selection query, List<List<Expr>> rows, int width) {
         Relations relations = new Relations(context);
         Input target = relations.scan(table);
         Input excluded = relations.scan(table);
         Namespace names = target.names().as(insert.table().alias());
         RowInputs inputs = new RowInputs(
                 Lists.concat(target.rel().columns(), excluded.rel().columns()), query != null);
-        Write.Insert plain = new Write.Insert(table, Lists.map(rows, row -> Lists.map(row, inputs::before)));
+        Write.Insert plain = new Write.Insert(
+                table, Lists.map(rows, row -> Lists.map(row, inputs::before)), targets.subList(0, width));
         Statement.OnConflict onConflict = insert.onConflict();
         Write write = onConflict == null
                 ? plain
