@@ -60,10 +60,12 @@ final class Drafts {
                 && view.plan().find(Plan.ViewScan.class).stream().anyMatch(scan -> waiting.containsKey(scan.name()));
     }
 
-    private ViewDef draftOf(ViewDef base) {
-        Plan plan = Rebinding.of(base, this::resolve);
+    private ViewDef draftOf(ViewDef wanted) {
+        Plan plan = Rebinding.of(wanted, this::resolve);
+        ViewDef base = wanted.reading(this::resolve);
         ViewDef kept = earlier.ofRelation(base.relation());
         if (kept != null
+                && kept.isOfThisDialect() == base.isOfThisDialect()
                 && kept.plan().equals(plan)
                 && kept.columns().equals(base.columns())
                 && kept.sql().equals(base.sql())) {

@@ -11,6 +11,7 @@ import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.value.TimeZones;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param references what the names in its query meant, once its plan no longer shows that
  * @param failure why it can't be planned since PostgreSQL changed its tables. Its plan then only raises that.
  * @param timeZone that of the session that made it; null for UTC
- * @param dialect the {@link #DIALECT} of the build that planned it; null for release 0.1.0
+ * @param dialect the {@link #DIALECT} of the build that planned it, or an outdated view that it reads; null for release 0.1.0
  */
 public record ViewDef(
         long id,
@@ -41,7 +42,7 @@ public record ViewDef(
         @Nullable String timeZone,
         @Nullable String dialect) {
     /** What SQL means to this build. Raise the number when a query's answer changes, and stored views are made again. */
-    public static final String DIALECT = "2 " + TimeZones.rulesVersion();
+    public static final String DIALECT = "3 " + TimeZones.rulesVersion();
 
     /**
      * The point in the log of moments that divides two definitions.
@@ -105,9 +106,16 @@ public record ViewDef(
         return since == null ? 0 : since.seq;
     }
 
+    /** Whether its rows mean what its query does to this build. If not, nobody sees them, and it is replaced. */
+    public boolean isOfThisDialect() {
+        return DIALECT.equals(dialect);
+    }
+
     /** Whether clients may see it at this moment. It was computed for a while before the switch, unseen. */
     public boolean isShownAt(Moment moment) {
-        return since == null || (moment.seq() > since.seq && moment.frontier().covers(since.frontier));
+        return isOfThisDialect()
+                && (since == null
+                        || (moment.seq() > since.seq && moment.frontier().covers(since.frontier)));
     }
 
     /** This definition without its past, for a new history, whose moments start again. */
@@ -161,6 +169,28 @@ public record ViewDef(
                 failure,
                 timeZone,
                 dialect);
+    }
+
+    /** Workers compute a view from the plans of those that it reads, so it is outdated if one of them is. */
+    ViewDef reading(Function<String, ViewDef> definitions) {
+        return plan.find(Plan.ViewScan.class).stream()
+                .map(scan -> definitions.apply(scan.name()))
+                .filter(input -> isOfThisDialect() && !input.isOfThisDialect())
+                .findFirst()
+                .map(input -> new ViewDef(
+                        id,
+                        name,
+                        sql,
+                        columns,
+                        plan,
+                        sources,
+                        relation,
+                        since,
+                        references,
+                        failure,
+                        timeZone,
+                        input.dialect))
+                .orElse(this);
     }
 
     /** This definition, having taken over from {@code earlier} after a moment of the earlier one's sources. */

@@ -3,9 +3,14 @@ package io.freshet.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.freshet.core.Frontier;
+import io.freshet.core.Moment;
+import io.freshet.expr.SqlType;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
+import io.freshet.plan.Plan;
 import io.freshet.plan.ViewDef;
+import io.freshet.sql.bind.OutdatedViews;
 import io.freshet.sql.bind.Replanner;
 import io.freshet.sql.bound.Bound;
 import io.freshet.sql.bound.Environment;
@@ -19,6 +24,8 @@ import org.junit.jupiter.api.Test;
 class RenewalTest {
     private static final String FIRST_TWO = "SELECT id FROM (SELECT id FROM s.t ORDER BY id DESC) s LIMIT 2";
     private static final String WITHOUT_THE_ORDER = "SELECT id FROM (SELECT id FROM s.t) s LIMIT 2";
+
+    private static final Moment MOMENT = new Moment(1, 1, 1, Frontier.EMPTY);
 
     private final AtomicLong ids = new AtomicLong();
     private final Catalog tables = Catalog.empty(List.of("s"));
@@ -49,17 +56,52 @@ class RenewalTest {
     }
 
     @Test
-    void aViewThatIsRefusedNowKeepsItsPlan() {
+    void aViewThatIsRefusedNowFails() {
         ViewDef old = store(
                 "SELECT id FROM s.t WHERE ARRAY[id] = ARRAY[length(c)::bigint]",
                 "SELECT id FROM s.t WHERE id = length(c)");
-        assertThat(renew(old).orElseThrow().view().plan()).isEqualTo(old.plan());
+
+        ViewDef renewed = renew(old).orElseThrow().view();
+        assertThat(renewed.failure()).contains("can't be planned by this release", "operator does not exist");
+        assertThat(renewed.plan().find(Plan.TableScan.class)).isEmpty();
     }
 
     @Test
-    void anyOtherViewIsLeftAlone() {
+    void anyOtherViewIsComputedAgainAndIsNotShownMeanwhile() {
         String query = "SELECT c, sum(id + 1) FROM s.t GROUP BY c";
-        assertThat(renew(store(query, query))).isEmpty();
+        ViewDef old = store(query, query);
+
+        assertThat(old.isShownAt(MOMENT)).isFalse();
+        assertThat(renew(old).orElseThrow().view().isShownAt(MOMENT)).isTrue();
+    }
+
+    @Test
+    void viewsThatReadEachOtherAreRenewedTogetherEvenIfAColumnChangesItsType() {
+        ViewDef input = store("SELECT id::bigint FROM s.t", "SELECT id FROM s.t");
+        ViewDef apart = store(FIRST_TWO, FIRST_TWO);
+        String query = "SELECT max(id) FROM " + input.name();
+        ViewDef reader = store(query, query);
+        assertThat(OutdatedViews.in(catalog)).containsExactly(List.of(input, reader), List.of(apart));
+
+        catalog = catalog.apply(Replanner.renew(catalog, List.of(input, reader), _ -> {}, ids::incrementAndGet).stream()
+                .<CatalogChange>map(CatalogChange.RenewView::new)
+                .toList());
+
+        assertThat(catalog.replacements().drafts())
+                .hasSize(2)
+                .allMatch(draft -> draft.isShownAt(MOMENT) && draft.types().equals(List.of(SqlType.INT8)));
+        assertThat(OutdatedViews.in(catalog)).containsExactly(List.of(apart));
+    }
+
+    @Test
+    void aNewDefinitionOverAnOutdatedViewIsNotShownEither() {
+        ViewDef old = store(FIRST_TWO, WITHOUT_THE_ORDER);
+        catalog = catalog.apply(bind(catalog, "CREATE MATERIALIZED VIEW made AS SELECT id FROM " + old.name()));
+        catalog = catalog.apply(bind(catalog, "CREATE MATERIALIZED VIEW replaced AS SELECT id FROM s.t"));
+        catalog = catalog.apply(
+                bind(catalog, "CREATE OR REPLACE MATERIALIZED VIEW replaced AS SELECT id FROM " + old.name()));
+
+        assertThat(catalog.replacements().drafts()).singleElement().matches(draft -> !draft.isShownAt(MOMENT));
     }
 
     /** Stores a query as release 0.1.0 did, with the plan that another has now. */
@@ -72,7 +114,8 @@ class RenewalTest {
     }
 
     private Optional<CatalogChange.Replanned> renew(ViewDef view) {
-        return Replanner.renew(catalog, view, ids::incrementAndGet);
+        return Replanner.renew(catalog, List.of(view), _ -> {}, ids::incrementAndGet).stream()
+                .findFirst();
     }
 
     private ViewDef view(String query) {

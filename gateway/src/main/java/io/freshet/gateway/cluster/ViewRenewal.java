@@ -1,10 +1,12 @@
 package io.freshet.gateway.cluster;
 
 import io.freshet.controller.client.ControllerClient;
+import io.freshet.dataflow.Dataflow;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ViewDef;
 import io.freshet.runtime.Env;
+import io.freshet.sql.bind.OutdatedViews;
 import io.freshet.sql.bind.Replanner;
 import java.time.Duration;
 import java.util.HashSet;
@@ -22,14 +24,17 @@ public final class ViewRenewal {
     private static final Logger LOG = LoggerFactory.getLogger(ViewRenewal.class);
     private static final Duration PERIOD = Duration.ofMillis(100);
 
+    /** A request can be refused, and a replacement can be given up, so it is made again if the views stay outdated. */
+    private static final Duration RETRY = Duration.ofSeconds(2);
+
     /** Planning takes milliseconds, and the loop has other work. */
-    private static final int VIEWS_AT_A_TIME = 10;
+    private static final int SETS_AT_A_TIME = 10;
 
     private final Env env;
     private final ControllerClient controller;
     private final LongSupplier newIds;
 
-    /** The ids of the definitions that need nothing more from this gateway. */
+    /** The ids of the first definitions of the sets that need nothing from this gateway, at least for now. */
     private final Set<Long> handled = new HashSet<>();
 
     private long settledVersion = -1;
@@ -49,34 +54,36 @@ public final class ViewRenewal {
         if (catalog.version() == settledVersion || !controller.isConnected()) {
             return;
         }
-        List<ViewDef> waiting = catalog.views().stream()
-                .filter(view -> !handled.contains(view.id())
-                        && Replanner.isOutdated(catalog, view)
-                        && catalog.replacements().draftOf(view).isEmpty())
-                .limit(VIEWS_AT_A_TIME)
+        List<List<ViewDef>> waiting = OutdatedViews.in(catalog).stream()
+                .filter(views -> !handled.contains(views.getFirst().id()))
+                .limit(SETS_AT_A_TIME)
                 .toList();
         settledVersion = waiting.isEmpty() ? catalog.version() : -1;
-        for (ViewDef view : waiting) {
-            handled.add(view.id());
-            Replanner.renew(catalog, view, newIds).ifPresent(this::request);
+        for (List<ViewDef> views : waiting) {
+            handled.add(views.getFirst().id());
+            List<CatalogChange.Replanned> renewed = Replanner.renew(catalog, views, Dataflow::check, newIds);
+            if (!renewed.isEmpty()) {
+                request(views.getFirst().id(), renewed);
+            }
         }
     }
 
-    private void request(CatalogChange.Replanned renewed) {
+    private void request(long first, List<CatalogChange.Replanned> renewed) {
         var _ = controller
-                .changeCatalog(List.of(new CatalogChange.RenewView(renewed)))
+                .changeCatalog(renewed.stream()
+                        .<CatalogChange>map(CatalogChange.RenewView::new)
+                        .toList())
                 .whenCompleteAsync(
                         (_, failure) -> {
                             if (failure == null) {
-                                LOG.info(
+                                renewed.forEach(each -> LOG.info(
                                         "computing view {} again, since its plan is outdated",
-                                        renewed.view().name());
-                            } else {
-                                env.schedule(Duration.ofSeconds(1), () -> {
-                                    handled.remove(renewed.predecessor());
-                                    settledVersion = -1;
-                                });
+                                        each.view().name()));
                             }
+                            env.schedule(RETRY, () -> {
+                                handled.remove(first);
+                                settledVersion = -1;
+                            });
                         },
                         env);
     }

@@ -2,9 +2,6 @@ package io.freshet.sql.bind;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import io.freshet.expr.Expr;
-import io.freshet.expr.Exprs;
-import io.freshet.expr.function.AggregateParts;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ColumnDef;
@@ -19,31 +16,39 @@ import io.freshet.sql.bound.Environment;
 import io.freshet.sql.bound.SystemObjects;
 import io.freshet.sql.rel.Lists;
 import io.freshet.sql.syntax.Parser;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
- * Plans views again after PostgreSQL has changed the tables under them. A view that can't be planned gets a definition
+ * Plans views again after an upgrade, or after PostgreSQL has changed the tables under them. A view that can't be planned gets a definition
  * that only fails, with the same columns, and is tried again at the next change.
  */
 public final class Replanner {
     private final Catalog catalog;
-    private final FollowedTables tables;
-    private final String source;
+    private final Predicate<ViewDef> isDue;
+    private final String trouble;
+    private final Consumer<ViewDef> check;
     private final LongSupplier newIds;
     private final Map<Long, ViewDef> next = new LinkedHashMap<>();
     private final Set<Long> planning = new HashSet<>();
 
-    private Replanner(Catalog catalog, String source, LongSupplier newIds) {
+    /**
+     * @param trouble what is said of a view that can't be planned
+     * @param check throws for a definition that is of no use
+     */
+    private Replanner(
+            Catalog catalog, Predicate<ViewDef> isDue, String trouble, Consumer<ViewDef> check, LongSupplier newIds) {
         this.catalog = catalog;
-        this.tables = new FollowedTables(catalog);
-        this.source = source;
+        this.isDue = isDue;
+        this.trouble = trouble;
+        this.check = check;
         this.newIds = newIds;
     }
 
@@ -53,76 +58,39 @@ public final class Replanner {
      * @param catalog has the new tables, and still the old views
      */
     public static List<CatalogChange.Replanned> replan(Catalog catalog, String source, LongSupplier newIds) {
-        Replanner replanner = new Replanner(catalog, source, newIds);
-        return catalog.views().stream()
-                .filter(view -> replanner.nextOf(view).id() != view.id())
-                .map(view -> new CatalogChange.Replanned(view.id(), replanner.nextOf(view)))
-                .toList();
-    }
-
-    /** Whether a build with another {@link ViewDef#DIALECT} planned a view, or a table whose whole rows it may use has other columns now. */
-    public static boolean isOutdated(Catalog catalog, ViewDef view) {
-        return view.failure() == null
-                && (!ViewDef.DIALECT.equals(view.dialect()) || usesAlteredRows(catalog, view.plan()));
-    }
-
-    private static boolean usesAlteredRows(Catalog catalog, Plan plan) {
-        return plan.find(Plan.TableScan.class).stream()
-                        .map(Plan.TableScan::table)
-                        .anyMatch(table -> catalog.table(table.id())
-                                .filter(now -> !now.visibleColumns().equals(table.visibleColumns()))
-                                .isPresent())
-                && expressions(plan).stream()
-                        .anyMatch(expr -> expr instanceof Expr.Call call
-                                && (call.name().equals(AggregateParts.JSON_ROW)
-                                        || call.name().equals(AggregateParts.ROW_BYTES)));
+        FollowedTables tables = new FollowedTables(catalog);
+        Predicate<ViewDef> isStale =
+                view -> view.sources().contains(source) && (view.failure() != null || tables.isStale(view.plan()));
+        return new Replanner(catalog, isStale, "can't follow a change in PostgreSQL", _ -> {}, newIds)
+                .changesTo(catalog.views());
     }
 
     /**
-     * A new definition for an outdated view, if its rows may differ. A query of another dialect that is refused now, or would
-     * change the view's columns, keeps its plan and is only computed again.
+     * The new definitions of one of the sets of {@link OutdatedViews}. Every view of another dialect gets one, even if its
+     * plan is the same, since what functions compute is not in the plan.
+     *
+     * @param check throws for a definition that workers can't compute
      */
-    public static Optional<CatalogChange.Replanned> renew(Catalog catalog, ViewDef view, LongSupplier newIds) {
-        if (!isOutdated(catalog, view)) {
-            return Optional.empty();
+    public static List<CatalogChange.Replanned> renew(
+            Catalog catalog, List<ViewDef> views, Consumer<ViewDef> check, LongSupplier newIds) {
+        Replanner replanner = new Replanner(
+                catalog, view -> !view.isOfThisDialect(), "can't be planned by this release", check, newIds);
+        ViewDef first = views.getFirst();
+        if (!first.isOfThisDialect()) {
+            return replanner.changesTo(views);
         }
-        ViewDef planned = new Replanner(catalog, "", newIds).plan(view);
-        boolean usable = planned.failure() == null && planned.columns().equals(view.columns());
-        boolean computesAlike =
-                ViewDef.DIALECT.equals(view.dialect()) || (view.timeZone() == null && !readsText(view.plan()));
-        if (computesAlike && (!usable || planned.plan().equals(view.plan()))) {
-            return Optional.empty();
-        }
-        return Optional.of(new CatalogChange.Replanned(
-                view.id(),
-                usable
-                        ? planned
-                        : view.replanned(
-                                new ViewDef(
-                                        newIds.getAsLong(),
-                                        view.name(),
-                                        view.sql(),
-                                        view.columns(),
-                                        view.plan(),
-                                        view.sources()),
-                                view.meanings())));
+        ViewDef planned = replanner.plan(first);
+        boolean differs = planned.failure() == null
+                && planned.columns().equals(first.columns())
+                && !planned.plan().equals(first.plan());
+        return differs ? List.of(new CatalogChange.Replanned(first.id(), planned)) : List.of();
     }
 
-    /** Patterns, zones, templates and spellings all come as text, and what they mean is not in the plan. */
-    private static boolean readsText(Plan plan) {
-        return expressions(plan).stream()
-                .filter(expr -> expr instanceof Expr.Call || expr instanceof Expr.Cast)
-                .flatMap(expr -> expr.children().stream())
-                .anyMatch(operand -> operand.type().scalar().kind().isString());
-    }
-
-    private static List<Expr> expressions(Plan plan) {
-        List<Expr> all = new ArrayList<>();
-        plan.mapExpressions(expr -> {
-            Exprs.forEach(expr, all::add);
-            return expr;
-        });
-        return all;
+    private List<CatalogChange.Replanned> changesTo(Collection<ViewDef> views) {
+        return views.stream()
+                .filter(view -> nextOf(view).id() != view.id())
+                .map(view -> new CatalogChange.Replanned(view.id(), nextOf(view)))
+                .toList();
     }
 
     private ViewDef nextOf(ViewDef view) {
@@ -146,8 +114,7 @@ public final class Replanner {
             ViewDef input = catalog.view(scan.viewId()).orElseThrow();
             inputChanged |= !nextOf(input).columns().equals(input.columns());
         }
-        return inputChanged
-                || (view.sources().contains(source) && (view.failure() != null || tables.isStale(view.plan())));
+        return inputChanged || isDue.test(view);
     }
 
     private ViewDef plan(ViewDef view) {
@@ -160,9 +127,11 @@ public final class Replanner {
                     context -> bind(view, context));
         } catch (RuntimeException e) {
             // Whatever is wrong with one view must not stop its source.
-            String reason = "materialized view " + view.name() + " can't follow a change in PostgreSQL: "
+            String reason = "materialized view " + view.name() + " " + trouble + ": "
                     + (e instanceof SqlException ? e.getMessage() : e);
-            return reason.equals(view.failure()) ? view : view.failed(newIds.getAsLong(), reason);
+            return reason.equals(view.failure()) && view.isOfThisDialect()
+                    ? view
+                    : view.failed(newIds.getAsLong(), reason);
         }
     }
 
@@ -177,6 +146,7 @@ public final class Replanner {
                 queryOf(view),
                 view.sql());
         ViewDef bound = new DefinitionBinder(context).view(create);
+        check.accept(bound);
         return view.replanned(bound, references.current());
     }
 

@@ -1,0 +1,95 @@
+package io.freshet.sql.bind;
+
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
+import io.freshet.expr.function.AggregateParts;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.Plan;
+import io.freshet.plan.Reference;
+import io.freshet.plan.ViewDef;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Finds the views that another dialect planned, and those that use the whole rows of a table whose columns have changed. */
+public final class OutdatedViews {
+    private OutdatedViews() {}
+
+    /**
+     * Those that are not being replaced, in sets that must be planned together. Views of another dialect that read each
+     * other are one set, inputs first, so that each is filled once and over new inputs. Any other view is alone.
+     */
+    public static List<List<ViewDef>> in(Catalog catalog) {
+        List<List<ViewDef>> sets = new ArrayList<>();
+        catalog.views().stream()
+                .filter(view ->
+                        view.isOfThisDialect() && view.failure() == null && usesAlteredRows(catalog, view.plan()))
+                .forEach(view -> sets.add(List.of(view)));
+        sets.addAll(connect(
+                catalog.views().stream().filter(view -> !view.isOfThisDialect()).toList()));
+        sets.removeIf(set -> set.stream()
+                .anyMatch(view -> catalog.replacements().draftOf(view).isPresent()));
+        return sets;
+    }
+
+    private static Collection<List<ViewDef>> connect(List<ViewDef> views) {
+        Map<Long, Set<Long>> neighbours = new HashMap<>();
+        views.forEach(view -> neighbours.put(view.relation(), new HashSet<>()));
+        for (ViewDef view : views) {
+            for (Reference input : view.meanings()) {
+                Set<Long> ofInput = neighbours.get(input.relation());
+                if (ofInput != null) {
+                    ofInput.add(view.relation());
+                    neighbours
+                            .computeIfAbsent(view.relation(), _ -> new HashSet<>())
+                            .add(input.relation());
+                }
+            }
+        }
+        Map<Long, Long> firstOfSet = new HashMap<>();
+        for (ViewDef view : views) {
+            Deque<Long> reached = new ArrayDeque<>(List.of(view.relation()));
+            while (!reached.isEmpty()) {
+                Long relation = reached.pop();
+                if (firstOfSet.putIfAbsent(relation, view.relation()) == null) {
+                    reached.addAll(neighbours.getOrDefault(relation, Set.of()));
+                }
+            }
+        }
+        return views.stream()
+                .collect(Collectors.groupingBy(
+                        view -> firstOfSet.getOrDefault(view.relation(), view.relation()),
+                        LinkedHashMap::new,
+                        Collectors.toList()))
+                .values();
+    }
+
+    private static boolean usesAlteredRows(Catalog catalog, Plan plan) {
+        return plan.find(Plan.TableScan.class).stream()
+                        .map(Plan.TableScan::table)
+                        .anyMatch(table -> catalog.table(table.id())
+                                .filter(now -> !now.visibleColumns().equals(table.visibleColumns()))
+                                .isPresent())
+                && expressions(plan).stream()
+                        .anyMatch(expr -> expr instanceof Expr.Call call
+                                && (call.name().equals(AggregateParts.JSON_ROW)
+                                        || call.name().equals(AggregateParts.ROW_BYTES)));
+    }
+
+    private static List<Expr> expressions(Plan plan) {
+        List<Expr> all = new ArrayList<>();
+        plan.mapExpressions(expr -> {
+            Exprs.forEach(expr, all::add);
+            return expr;
+        });
+        return all;
+    }
+}
