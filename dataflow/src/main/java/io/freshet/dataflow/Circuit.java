@@ -8,6 +8,7 @@ import io.freshet.dataflow.StageMessage.Parcel;
 import io.freshet.dataflow.batch.Chunk;
 import io.freshet.dataflow.batch.Layout;
 import io.freshet.dataflow.graph.Band;
+import io.freshet.dataflow.graph.Graph;
 import io.freshet.dataflow.graph.JoinKey;
 import io.freshet.dataflow.graph.Node;
 import io.freshet.dataflow.graph.Op;
@@ -157,6 +158,10 @@ final class Circuit {
         }
         if (node.op() instanceof Op.Fixpoint fixpoint) {
             operator.addReader(feedback(fixpoint.loop()));
+            Graph.reachable(List.of(node.inputs().getLast())).stream()
+                    .map(this::operatorOf)
+                    .filter(ConsolidateOperator.class::isInstance)
+                    .forEach(((FixpointOperator) operator)::flushEachRound);
         }
     }
 

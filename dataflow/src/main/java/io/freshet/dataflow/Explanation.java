@@ -82,7 +82,7 @@ final class Explanation {
             case Op.Fixpoint _ -> "Recurse";
             case Op.Feedback _ -> "Rows of the round before";
             case Op.Union _ -> "Union";
-            case Op.Boundary boundary -> boundary.consolidates() ? "Add up the changes of a view" : null;
+            case Op.Boundary boundary -> boundary.consolidates() ? "Add up the changes" : null;
             case Op.Exchange exchange ->
                 exchange.keys().isEmpty()
                         ? "Gather in one range"

@@ -145,6 +145,11 @@ public sealed interface Expr {
     }
 
     private static List<Expr> map(List<Expr> expressions, UnaryOperator<Expr> f) {
-        return expressions.stream().map(f).toList();
+        // Not a stream, which would add eight frames to the stack for each level of nesting.
+        List<Expr> mapped = new ArrayList<>(expressions.size());
+        for (Expr expression : expressions) {
+            mapped.add(f.apply(expression));
+        }
+        return List.copyOf(mapped);
     }
 }

@@ -144,7 +144,15 @@ public final class Exprs {
     }
 
     public static boolean anyMatch(Expr expr, Predicate<Expr> test) {
-        return test.test(expr) || expr.children().stream().anyMatch(child -> anyMatch(child, test));
+        if (test.test(expr)) {
+            return true;
+        }
+        for (Expr child : expr.children()) {
+            if (anyMatch(child, test)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Rewrites every node, children first. */

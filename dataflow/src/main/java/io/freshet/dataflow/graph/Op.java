@@ -106,7 +106,7 @@ public sealed interface Op {
     record Union() implements Op {}
 
     /**
-     * A view's result. Its readers' filters and aggregates are not moved below it, so it is computed once.
+     * A view's result, or a cut in a long chain. Its readers' filters and aggregates are not moved below it, so it is computed once.
      *
      * @param consolidates whether changes are summed before they are passed on
      */

@@ -60,8 +60,7 @@ public final class Lowering {
     }
 
     /**
-     * Lowers a plan on its own. A change passes along a chain of operators as nested calls, so a plan with a chain that
-     * could overflow the stack is refused. Between stacked views the chain is broken anyway.
+     * Lowers a plan on its own, and refuses one whose longest chain of operators is past the limit.
      */
     public static Node alone(Graph graph, Plan plan) {
         Node root = new Lowering(graph, List.of()).lower(plan);

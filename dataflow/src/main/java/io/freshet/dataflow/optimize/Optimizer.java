@@ -32,6 +32,6 @@ public final class Optimizer {
         });
         List<Node> outputs = new Families(graph, techniques.contains(Technique.FAMILIES)).merge(reshaped);
         List<Node> placed = Graph.rewrite(outputs, new Distribution(graph, estimates, ranges, techniques)::place);
-        return Program.of(placed, estimates);
+        return Program.of(Chains.cut(graph, placed), estimates);
     }
 }

@@ -10,6 +10,7 @@ import io.freshet.expr.function.Builtins;
 import io.freshet.expr.function.CallSite;
 import io.freshet.expr.function.Conversions;
 import io.freshet.expr.value.Times;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Turns each node of an expression into its kernel. */
@@ -24,11 +25,11 @@ final class KernelCompiler {
         if (expr instanceof Expr.Or or && isMembership(or)) {
             return membership(or);
         }
-        List<Kernel.Operand> operands =
-                expr.children().stream().map(KernelCompiler::compile).toList();
+        List<Kernel.Operand> operands = new ArrayList<>();
         int mask = expr instanceof Expr.Column ? -1 : 0;
-        for (Kernel.Operand operand : operands) {
-            mask |= operand.mask();
+        for (Expr child : expr.children()) {
+            operands.add(compile(child));
+            mask |= operands.getLast().mask();
         }
         return new Kernel.Operand(kernel(expr, operands), mask);
     }

@@ -131,7 +131,11 @@ final class Context {
     }
 
     private static long size(Expr expression) {
-        return 1 + expression.children().stream().mapToLong(Context::size).sum();
+        long size = 1;
+        for (Expr child : expression.children()) {
+            size += size(child);
+        }
+        return size;
     }
 
     Expr collate(Expr value, String collation) {

@@ -1,5 +1,6 @@
 package io.freshet.sql.rel;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -16,7 +17,12 @@ public final class Lists {
         return concat(list, List.of(last));
     }
 
+    /** It is no stream, which would add eight frames to the stack for each level that a statement nests. */
     public static <T, R> List<R> map(List<? extends T> list, Function<? super T, ? extends R> function) {
-        return list.stream().<R>map(function).toList();
+        List<R> mapped = new ArrayList<>(list.size());
+        for (T item : list) {
+            mapped.add(function.apply(item));
+        }
+        return List.copyOf(mapped);
     }
 }

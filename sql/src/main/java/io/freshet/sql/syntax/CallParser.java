@@ -173,7 +173,11 @@ final class CallParser {
         boolean distinct = !star && in.accept("distinct");
         boolean quantified = distinct || (!star && in.accept("all"));
         List<Expression> arguments = star || (!quantified && in.sees(")")) ? List.of() : expressions.list();
-        List<OrderItem> order = arguments.isEmpty() ? List.of() : queries.orderBy();
+        return new Call(name, arguments, options(star, distinct, !arguments.isEmpty()));
+    }
+
+    private CallOptions options(boolean star, boolean distinct, boolean hasArguments) {
+        List<OrderItem> order = hasArguments ? queries.orderBy() : List.of();
         in.expect(")");
         boolean withinGroup = order.isEmpty() && in.accept("within", "group");
         if (withinGroup) {
@@ -185,6 +189,6 @@ final class CallParser {
             in.expect(")");
         }
         WindowSpec over = in.accept("over") ? new WindowParser(in, expressions, queries).over() : null;
-        return new Call(name, arguments, new CallOptions(star, distinct, order, withinGroup, filter, over));
+        return new CallOptions(star, distinct, order, withinGroup, filter, over);
     }
 }

@@ -8,6 +8,7 @@ import io.freshet.sql.syntax.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Expressions that no operator splits: literals, names, CASE, calls, and anything in parentheses. */
 final class OperandParser {
@@ -30,13 +31,17 @@ final class OperandParser {
             case NUMBER -> new Expression.Numeral(in.next().text());
             case STRING -> new Expression.Text(in.next().text());
             case PARAMETER -> new Expression.Parameter(in.parameter());
-            case WORD -> word();
+            case WORD -> {
+                Expression special = keyword();
+                yield special != null ? special : named();
+            }
             case QUOTED_NAME -> named();
             case PUNCTUATION, OPERATOR, END -> parenthesized();
         };
     }
 
-    private Expression word() {
+    /** Null if the word starts a name. This has a big frame, so it isn't left on the stack under nested calls. */
+    private @Nullable Expression keyword() {
         Token word = in.peek();
         in.refuse("variadic");
         in.refuse("collation", "for");
@@ -64,8 +69,8 @@ final class OperandParser {
             case "current_timestamp", "localtimestamp", "localtime", "current_time" -> clock();
             case "current_date", "current_user", "current_role", "session_user", "user", "current_catalog" ->
                 Call.of(in.label(), List.of());
-            case "current_schema" -> in.peek(1).is("(") ? named() : Call.of(in.label(), List.of());
-            default -> named();
+            case "current_schema" -> in.peek(1).is("(") ? null : Call.of(in.label(), List.of());
+            default -> null;
         };
     }
 

@@ -8,6 +8,8 @@ import io.freshet.dataflow.operator.TreeKeys;
 import io.freshet.dataflow.operator.Workspace;
 import io.freshet.dataflow.state.SortedBag;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Takes the rows of a recursion's base and step, and gives its result, which the step reads too. What it gives in one
@@ -19,6 +21,7 @@ public abstract sealed class FixpointOperator extends Operator permits BagFixpoi
     /** Takes rows followed by their rounds. */
     final ChunkWriter output;
 
+    private final List<Operator> holding = new ArrayList<>();
     private final SortedBag agenda;
     private final SortedBag.Cursor next;
     private final ByteArrayList task = new ByteArrayList();
@@ -35,6 +38,11 @@ public abstract sealed class FixpointOperator extends Operator permits BagFixpoi
         return fixpoint.distinct() ? new SetFixpoint(fixpoint, workspace) : new BagFixpoint(fixpoint, workspace);
     }
 
+    /** Adds an operator of the step that holds changes back, after those that it reads. */
+    public final void flushEachRound(Operator operator) {
+        holding.add(operator);
+    }
+
     @Override
     public final void flush() {
         while (next.seek(TreeKeys.start(task, 0))) {
@@ -46,6 +54,7 @@ public abstract sealed class FixpointOperator extends Operator permits BagFixpoi
                 settle(round, task.elements(), Integer.BYTES, task.size() - Integer.BYTES, count);
             }
             output.flush();
+            holding.forEach(operator -> operator.unlessStopped(operator::flush));
         }
     }
 
