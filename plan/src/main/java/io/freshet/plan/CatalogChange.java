@@ -31,6 +31,13 @@ public sealed interface CatalogChange {
     record DropTable(long id) implements CatalogChange {}
 
     /**
+     * Decides the DDL that fenced a table at this {@link TableDef#generation}, and fails if that has been decided. With
+     * the DDL's changes it commits them. On its own it aborts them.
+     */
+    @Tag(19)
+    record PassFence(long table, int generation) implements CatalogChange {}
+
+    /**
      * Makes these a PostgreSQL source's tables. The views that they no longer suit take new definitions, without waiting
      * for those to fill.
      *

@@ -32,6 +32,7 @@ final class CatalogEdit {
                 case CatalogChange.CreateTable(TableDef table) -> create(table);
                 case CatalogChange.AlterTable(TableDef table) -> alter(table);
                 case CatalogChange.DropTable(long id) -> next.table(id).ifPresent(this::drop);
+                case CatalogChange.PassFence fence -> pass(fence);
                 case CatalogChange.FollowTables follow ->
                     followed(follow.source()).ifPresent(source -> follow(source, follow));
                 case CatalogChange.CreateView(ViewDef view) -> create(view);
@@ -143,7 +144,15 @@ final class CatalogEdit {
                 refuseIfAny(next.readersOf(current, place), describe(current, place));
             }
         }
-        next.add(table);
+        next.add(table.atGeneration(current.generation()));
+    }
+
+    private void pass(CatalogChange.PassFence fence) {
+        TableDef table = next.table(fence.table()).orElseThrow(() -> changedMeanwhile("a table"));
+        if (table.generation() != fence.generation()) {
+            throw changedMeanwhile("table " + table.qualifiedName());
+        }
+        next.add(table.atGeneration(table.generation() + 2));
     }
 
     private void create(ViewDef view) {

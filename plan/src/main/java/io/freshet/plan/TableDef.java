@@ -4,6 +4,7 @@ import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param backfill for each of the last columns, which were added later, its value in the rows that lack it
  * @param dropped the places of the dropped columns
  * @param upstream null in a built-in source
+ * @param generation counts the steps of DDL that can void a plan, two for each: the table's source takes the first, as a
+ *     fence, and the catalog the second, whether the DDL commits or is aborted. Earlier releases stored none, which is 0.
  */
 public record TableDef(
         long id,
@@ -28,12 +31,27 @@ public record TableDef(
         List<Integer> primaryKey,
         List<Datum> backfill,
         List<Integer> dropped,
-        @Nullable Upstream upstream) {
+        @Nullable Upstream upstream,
+        @Nullable Integer generation) {
     public TableDef {
+        generation = Objects.requireNonNullElse(generation, 0);
         columns = List.copyOf(columns);
         primaryKey = List.copyOf(primaryKey);
         backfill = List.copyOf(backfill);
         dropped = List.copyOf(dropped);
+    }
+
+    /** A table that has never been fenced. */
+    public TableDef(
+            long id,
+            String source,
+            String name,
+            List<ColumnDef> columns,
+            List<Integer> primaryKey,
+            List<Datum> backfill,
+            List<Integer> dropped,
+            @Nullable Upstream upstream) {
+        this(id, source, name, columns, primaryKey, backfill, dropped, upstream, 0);
     }
 
     /** A table that has never been altered. */
@@ -52,6 +70,24 @@ public record TableDef(
     /** How many times it has been altered. */
     public int revision() {
         return backfill.size() + dropped.size() + (upstream == null ? 0 : upstream.retypes());
+    }
+
+    @Override
+    public Integer generation() {
+        return Objects.requireNonNull(generation);
+    }
+
+    public TableDef atGeneration(int other) {
+        return new TableDef(id, source, name, columns, primaryKey, backfill, dropped, upstream, other);
+    }
+
+    /** The table as its source keeps it while DDL that started from this definition is undecided. */
+    public TableDef fenced() {
+        return atGeneration(generation() + 1);
+    }
+
+    public boolean isFenced() {
+        return generation() % 2 == 1;
     }
 
     /** What grants and views know it by, which outlasts a new copy. */
@@ -74,7 +110,7 @@ public record TableDef(
     }
 
     public TableDef with(Upstream other) {
-        return new TableDef(id, source, name, columns, primaryKey, backfill, dropped, other);
+        return new TableDef(id, source, name, columns, primaryKey, backfill, dropped, other, generation);
     }
 
     /** The places of the columns that have not been dropped. */
@@ -117,7 +153,8 @@ public record TableDef(
                 primaryKey,
                 append(backfill, valueInOldRows),
                 dropped,
-                upstream);
+                upstream,
+                generation);
     }
 
     public TableDef withoutColumn(int place) {
@@ -128,7 +165,7 @@ public record TableDef(
                 ColumnDef.of(
                         "........pg.dropped." + (place + 1) + "........",
                         columns.get(place).type()));
-        return new TableDef(id, source, name, next, primaryKey, backfill, append(dropped, place), upstream);
+        return new TableDef(id, source, name, next, primaryKey, backfill, append(dropped, place), upstream, generation);
     }
 
     /** Whether this is that revision, or was made from it. */

@@ -1,10 +1,12 @@
 package io.freshet.source;
 
+import io.freshet.core.SqlError;
 import io.freshet.core.row.RowBatch;
 import io.freshet.expr.Expr;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Write;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One step of a {@link Transaction}. */
 public sealed interface Operation {
@@ -19,8 +21,25 @@ public sealed interface Operation {
     /** Inserts whole rows that already have their columns' types, as COPY does. About a megabyte is a good batch. */
     record Load(TableDef table, RowBatch rows) implements Operation {}
 
-    /** Reads rows of a table, with the transaction's own changes. The fields are as in {@link Change}. */
-    record Read(Scan scan, byte[] parameters, long nowMicros) implements Operation {}
+    /**
+     * Reads rows of a table, with the transaction's own changes. The other fields are as in {@link Change}.
+     *
+     * @param digested whether the effect has no rows, and for its count the digest of the effect that would have had them
+     */
+    record Read(Scan scan, byte[] parameters, long nowMicros, boolean digested) implements Operation {
+        public Read(Scan scan, byte[] parameters, long nowMicros) {
+            this(scan, parameters, nowMicros, false);
+        }
+    }
+
+    /**
+     * Prepares for DDL that can void the plans of a table. From this transaction's commit on, other operations on the table
+     * wait until the source hears of a later {@link TableDef#generation}, or of a {@link Drop}.
+     *
+     * @param table as the catalog has it, without the DDL
+     * @param unlessEmpty the error if the table has a row, or null if it may
+     */
+    record Fence(TableDef table, @Nullable SqlError unlessEmpty) implements Operation {}
 
     /**
      * Empties a table that has already left the catalog. From then on, whether or not this transaction commits, other
@@ -30,7 +49,7 @@ public sealed interface Operation {
 
     /**
      * Announces a revision of a table that the catalog already has. Statements bound to earlier ones go on working, unless
-     * they insert rows without a column that it requires.
+     * they use a column that it has dropped, or insert rows without one that it requires.
      */
     record Alter(TableDef table) implements Operation {}
 

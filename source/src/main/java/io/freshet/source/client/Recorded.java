@@ -31,7 +31,7 @@ record Recorded(Operation operation, @Nullable Long digest, WriterProtocol.@Null
                         change.parameters().length + valueCount(change.write()) * BYTES_PER_VALUE;
                     case Operation.Load load -> load.rows().byteSize();
                     case Operation.Read read -> read.parameters().length;
-                    case Operation.Drop _, Operation.Alter _ -> 0;
+                    case Operation.Drop _, Operation.Alter _, Operation.Fence _ -> 0;
                 };
     }
 

@@ -29,7 +29,9 @@ final class StatementSlots {
             case Operation.Change change ->
                 step(slotOf(change.write()), change.parameters(), change.nowMicros(), null, step);
             case Operation.Read read -> {
-                Slot slot = slotOf(read.scan(), new WriterProtocol.ScanTemplate(read.scan()));
+                WriterProtocol.Template template = new WriterProtocol.ScanTemplate(read.scan(), read.digested());
+                Slot slot =
+                        read.digested() ? new Slot(WriterProtocol.NO_SLOT, template) : slotOf(read.scan(), template);
                 yield step(slot, read.parameters(), read.nowMicros(), null, step);
             }
             case Operation.Load load -> {
@@ -38,6 +40,8 @@ final class StatementSlots {
             }
             case Operation.Drop drop -> once(new WriterProtocol.DropTemplate(drop.table()), step);
             case Operation.Alter alter -> once(new WriterProtocol.AlterTemplate(alter.table()), step);
+            case Operation.Fence fence ->
+                once(new WriterProtocol.FenceTemplate(fence.table(), fence.unlessEmpty()), step);
         };
     }
 

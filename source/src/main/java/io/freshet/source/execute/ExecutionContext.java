@@ -3,16 +3,24 @@ package io.freshet.source.execute;
 import io.freshet.core.Heap;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.plan.TableDef;
 import io.freshet.source.state.Database;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What all the transactions of one leadership share.
  *
  * @param database with the changes of every transaction that has been proposed
+ * @param definitions the latest that the source knows of each table, by its id
  * @param maxTransactionBytes the most that one transaction may write, or one statement return
  */
 public record ExecutionContext(
-        Database database, RecentWrites recentWrites, IndexAdvisor advisor, long maxTransactionBytes) {
+        Database database,
+        LongFunction<@Nullable TableDef> definitions,
+        RecentWrites recentWrites,
+        IndexAdvisor advisor,
+        long maxTransactionBytes) {
 
     /** A transaction's writes spill to disk, but the rows that a statement returns wait on the heap. */
     private static final long MAX_RETURNED_BYTES = Heap.BYTES / 5;

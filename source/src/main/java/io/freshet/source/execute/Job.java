@@ -89,7 +89,8 @@ public final class Job {
         } catch (SqlException e) {
             Call call = calls.get(next);
             boolean answeredBefore = call.step().expected() != null;
-            boolean isOwnError = call.statement().isLoad() || e.state() == SqlState.UNDEFINED_TABLE;
+            boolean isOwnError =
+                    call.statement().isLoad() || call.statement().isFence() || e.state() == SqlState.UNDEFINED_TABLE;
             error = answeredBefore && !isOwnError ? CONFLICT : e.error();
         } catch (RuntimeException | StackOverflowError e) {
             // Only the workspace was written. Stopping would let one statement, sent again, stop every voter in turn.

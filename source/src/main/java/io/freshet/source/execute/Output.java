@@ -7,6 +7,7 @@ import io.freshet.core.row.Vector;
 import io.freshet.core.storage.Slice;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.source.TransactionResult;
+import io.freshet.source.wire.WriterProtocol;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -19,6 +20,7 @@ final class Output {
 
     private final ExecutionContext context;
     private final @Nullable RowExpressions returned;
+    private final boolean digested;
     private final Bindings bindings;
     private final Detour detour;
     private final Deque<RowBatch> unprojected = new ArrayDeque<>(0);
@@ -26,8 +28,16 @@ final class Output {
     private List<RowBatch> batches = List.of();
     private long count;
     private long bytes;
+    private long sumOfHashes;
 
-    Output(ExecutionContext context, @Nullable RowExpressions returned, Bindings bindings, Detour detour) {
+    /** If it is {@code digested}, it keeps only a hash of what is returned. */
+    Output(
+            ExecutionContext context,
+            @Nullable RowExpressions returned,
+            boolean digested,
+            Bindings bindings,
+            Detour detour) {
+        this.digested = digested;
         this.detour = detour;
         this.context = context;
         this.returned = returned;
@@ -59,14 +69,22 @@ final class Output {
             RowBatch rows = unprojected.getFirst();
             RowBatch projected = detour.evaluate(() -> project(returned, rows));
             unprojected.removeFirst();
-            bytes += projected.byteSize();
-            context.checkReturned(bytes);
             Allowance.renew();
-            if (batches.isEmpty()) {
-                batches = new ArrayList<>();
+            if (digested) {
+                sumOfHashes += WriterProtocol.sumOfHashes(projected);
+            } else {
+                keep(projected);
             }
-            batches.add(projected);
         }
+    }
+
+    private void keep(RowBatch projected) {
+        bytes += projected.byteSize();
+        context.checkReturned(bytes);
+        if (batches.isEmpty()) {
+            batches = new ArrayList<>();
+        }
+        batches.add(projected);
     }
 
     TransactionResult.Effect finish() {
@@ -74,7 +92,7 @@ final class Output {
             unprojected.add(pending.build());
         }
         catchUp();
-        return new TransactionResult.Effect(count, batches);
+        return new TransactionResult.Effect(digested ? WriterProtocol.digest(sumOfHashes, count) : count, batches);
     }
 
     private RowBatch project(RowExpressions expressions, RowBatch rows) {

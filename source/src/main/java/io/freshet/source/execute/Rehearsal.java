@@ -44,8 +44,8 @@ public final class Rehearsal {
 
     public static void run() {
         Database database = new Database(Database.Use.VOTER, new LogPoint(0, 0, 0));
-        ExecutionContext context =
-                new ExecutionContext(database, new RecentWrites(), new IndexAdvisor(_ -> {}), Long.MAX_VALUE);
+        ExecutionContext context = new ExecutionContext(
+                database, _ -> null, new RecentWrites(), new IndexAdvisor(_ -> {}), Long.MAX_VALUE);
         List<Statement> statements = new ArrayList<>();
         for (int round = 0; round < ROUNDS; round++) {
             List<Job.Call> calls = new ArrayList<>();

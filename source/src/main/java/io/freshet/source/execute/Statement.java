@@ -1,7 +1,6 @@
 package io.freshet.source.execute;
 
-import io.freshet.core.SqlException;
-import io.freshet.core.SqlState;
+import io.freshet.core.SqlError;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.eval.Bindings;
@@ -18,6 +17,7 @@ public final class Statement {
     private final WriterProtocol.Template template;
     private final TableShape shape;
     private @Nullable Compiled compiled;
+    private @Nullable UsedColumns used;
 
     private record Compiled(
             Function<Execution.Inputs, Execution> start,
@@ -26,14 +26,7 @@ public final class Statement {
     /** Its expressions are compiled when it first runs, where a failure has a transaction to be reported to. */
     public Statement(WriterProtocol.Template template) {
         this.template = template;
-        this.shape = new TableShape(
-                switch (template) {
-                    case WriterProtocol.WriteTemplate write -> write.write().table();
-                    case WriterProtocol.ScanTemplate scan -> scan.scan().table();
-                    case WriterProtocol.LoadTemplate load -> load.table();
-                    case WriterProtocol.DropTemplate drop -> drop.table();
-                    case WriterProtocol.AlterTemplate alter -> alter.table();
-                });
+        this.shape = new TableShape(template.table());
     }
 
     public long tableId() {
@@ -48,9 +41,20 @@ public final class Statement {
         return template instanceof WriterProtocol.DropTemplate;
     }
 
-    /** The table's new definition, if announcing it is all that this statement does. */
+    /** The table's definition, if the statement vouches that the catalog has it. */
     public @Nullable TableDef announced() {
-        return template instanceof WriterProtocol.AlterTemplate(TableDef table) ? table : null;
+        return isFence() || template instanceof WriterProtocol.AlterTemplate ? template.table() : null;
+    }
+
+    boolean isFence() {
+        return template instanceof WriterProtocol.FenceTemplate;
+    }
+
+    UsedColumns used() {
+        if (used == null) {
+            used = UsedColumns.of(template);
+        }
+        return used;
     }
 
     boolean isLoad() {
@@ -63,13 +67,14 @@ public final class Statement {
 
     /** What a run's results are gathered in. */
     Output newOutput(TableWork work, Bindings bindings, Detour detour) {
-        return new Output(work.context(), compiled().returned(), bindings, detour);
+        boolean digested = template instanceof WriterProtocol.ScanTemplate scan && scan.digested();
+        return new Output(work.context(), compiled().returned(), digested, bindings, detour);
     }
 
     Execution start(Execution.Inputs inputs) {
-        if (inputs.work().table().isRetired() && !isDrop()) {
-            throw new SqlException(
-                    SqlState.UNDEFINED_TABLE, "relation \"" + shape.definition().qualifiedName() + "\" does not exist");
+        SqlError refusal = inputs.work().admit(this);
+        if (refusal != null) {
+            throw refusal.toException();
         }
         return compiled().start().apply(inputs);
     }
@@ -82,6 +87,7 @@ public final class Statement {
                 case WriterProtocol.LoadTemplate _ -> new Compiled(NewRows::ofLoad, null);
                 case WriterProtocol.DropTemplate _ -> new Compiled(Statement::truncate, null);
                 case WriterProtocol.AlterTemplate _ -> new Compiled(_ -> _ -> true, null);
+                case WriterProtocol.FenceTemplate fence -> new Compiled(inputs -> fence(inputs, fence), null);
             };
         }
         return compiled;
@@ -128,6 +134,15 @@ public final class Statement {
 
     private static Execution deleteAll(Execution.Inputs inputs) {
         inputs.output().addCount(inputs.work().empty());
+        return _ -> true;
+    }
+
+    private static Execution fence(Execution.Inputs inputs, WriterProtocol.FenceTemplate fence) {
+        SqlError unlessEmpty = fence.unlessEmpty();
+        if (unlessEmpty != null && !inputs.work().isEmpty()) {
+            throw unlessEmpty.toException();
+        }
+        inputs.work().setFence(fence.table());
         return _ -> true;
     }
 

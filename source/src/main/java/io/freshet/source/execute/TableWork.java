@@ -2,6 +2,7 @@ package io.freshet.source.execute;
 
 import io.freshet.core.Check;
 import io.freshet.core.SqlError;
+import io.freshet.core.SqlState;
 import io.freshet.core.storage.Slice;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.plan.TableDef;
@@ -18,6 +19,12 @@ final class TableWork {
     private final Table table;
 
     private final @Nullable ReadSet reads;
+
+    /** Null unless the transaction is watched, since only then can the table be altered while it is open. */
+    private final @Nullable UsedColumns used;
+
+    private @Nullable TableDef fence;
+    private boolean drops;
     private Overlay overlay = new Overlay(false);
     private TableShape shape;
     private int narrowestInsert = Integer.MAX_VALUE;
@@ -37,6 +44,7 @@ final class TableWork {
         this.table = context.database().table(shape.definition().id());
         this.shape = shape;
         this.reads = watched ? new ReadSet() : null;
+        this.used = watched ? new UsedColumns(shape.definition()) : null;
     }
 
     ExecutionContext context() {
@@ -56,9 +64,38 @@ final class TableWork {
         shape = next;
     }
 
+    /** Notes a statement that is about to run, and says why it can't, if its table or one of its columns is gone. */
+    @Nullable
+    SqlError admit(Statement statement) {
+        drops |= statement.isDrop();
+        if (used != null) {
+            used.addAll(statement.used());
+        }
+        return refusalOf(statement.used());
+    }
+
+    /** Why the statements so far can't be committed, if DDL has voided one since it ran. */
+    @Nullable
+    SqlError refusalOfPast() {
+        return used == null ? null : refusalOf(used);
+    }
+
+    private @Nullable SqlError refusalOf(UsedColumns columns) {
+        if (table.isRetired() && !drops) {
+            return new SqlError(
+                    SqlState.UNDEFINED_TABLE, "relation \"" + shape.definition().qualifiedName() + "\" does not exist");
+        }
+        TableDef latest = context.definitions().apply(table.id());
+        return latest == null ? null : columns.refusalUnder(latest);
+    }
+
     /** Why the inserted rows can't be stored under the table's latest definition, if they lack a column that it requires. */
     @Nullable
-    SqlError refusalUnder(TableDef latest) {
+    SqlError refusalOfInserts() {
+        TableDef latest = context.definitions().apply(table.id());
+        if (latest == null) {
+            return null;
+        }
         for (int place = narrowestInsert; place < latest.columns().size(); place++) {
             if (latest.columns().get(place).notNull()
                     && latest.backfillOf(place).isNull()) {
@@ -66,6 +103,16 @@ final class TableWork {
             }
         }
         return null;
+    }
+
+    /** The definition at which the commit fences the table, if it does. */
+    @Nullable
+    TableDef fence() {
+        return fence;
+    }
+
+    void setFence(TableDef definition) {
+        fence = definition;
     }
 
     void forEachMap(Consumer<SpillingMap> visitor) {
@@ -154,13 +201,22 @@ final class TableWork {
         overlay.write(key, oldRow != null, newRow);
     }
 
+    /** Whether there is no row, which counts as reading the whole table. */
+    boolean isEmpty() {
+        observe(context.recentWrites().ofTable(table));
+        if (reads != null) {
+            reads.addEverything();
+        }
+        return rowCount() == 0;
+    }
+
     /** Deletes every row, and returns how many there were. */
     long empty() {
         observe(context.recentWrites().ofTable(table));
         if (undoable && reads != null) {
             reads.addEverything();
         }
-        long count = (overlay.hidesTable() ? 0 : table.rowCount()) + overlay.addedRows();
+        long count = rowCount();
         overlay = new Overlay(true);
         loggedRows = table.rowCount();
         loggedBytes = table.byteSize();
@@ -184,6 +240,10 @@ final class TableWork {
     /** Whether another transaction's change could alter anything that this one read or wrote. */
     boolean isTouchedBy(Slice key, @Nullable Slice oldRow, @Nullable Slice newRow) {
         return overlay.covers(key) || Check.notNull(reads, "the read set").isTouchedBy(key, oldRow, newRow);
+    }
+
+    private long rowCount() {
+        return (overlay.hidesTable() ? 0 : table.rowCount()) + overlay.addedRows();
     }
 
     private void observe(long position) {

@@ -8,7 +8,6 @@ import io.freshet.storage.SpillingMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** What one transaction has read and written so far. It stays valid only while no other commit touches any of that. */
@@ -93,16 +92,41 @@ public final class Workspace {
         }
     }
 
-    /** Why it can't be committed, if it inserted rows without a column that has since been added as NOT NULL. */
-    public @Nullable SqlError refusalUnder(LongFunction<@Nullable TableDef> latest) {
+    /**
+     * Why the transaction can't go on, if it inserted rows without a column that has since been added as NOT NULL, or
+     * if it {@code commits} and has used a table or a column that has since been dropped.
+     */
+    public @Nullable SqlError refusalAfterDdl(boolean commits) {
         for (TableWork work : tables) {
-            TableDef table = latest.apply(work.table().id());
-            SqlError refusal = table == null ? null : work.refusalUnder(table);
+            SqlError refusal = commits ? work.refusalOfPast() : null;
+            refusal = refusal == null ? work.refusalOfInserts() : refusal;
             if (refusal != null) {
                 return refusal;
             }
         }
         return null;
+    }
+
+    /** Whether any statement so far was about this table. */
+    public boolean uses(long tableId) {
+        return find(tableId) != null;
+    }
+
+    public boolean fences(long tableId) {
+        TableWork work = find(tableId);
+        return work != null && work.fence() != null;
+    }
+
+    /** The tables that its commit fences, as the catalog had them. */
+    public List<TableDef> fences() {
+        List<TableDef> fences = new ArrayList<>(0);
+        for (TableWork work : tables) {
+            TableDef fence = work.fence();
+            if (fence != null) {
+                fences.add(fence);
+            }
+        }
+        return fences;
     }
 
     /** The ids of the tables that were emptied. */

@@ -128,6 +128,7 @@ final class BigCommit {
 
     private void seal() {
         sealing = true;
+        committer.raiseFences(job.workspace(), () -> {});
         List<TransactionResult.Effect> effects = job.effects();
         proposer.seal(
                 new LogEntry.Seal(context.database().firstPiece(), List.of(submission.receipt(effects))),

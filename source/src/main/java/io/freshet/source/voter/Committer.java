@@ -2,6 +2,7 @@ package io.freshet.source.voter;
 
 import io.freshet.consensus.write.TransactionId;
 import io.freshet.core.SqlError;
+import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Slice;
 import io.freshet.plan.TableDef;
@@ -15,8 +16,6 @@ import io.freshet.source.log.Changes;
 import io.freshet.source.log.LogEntry;
 import io.freshet.source.state.Table;
 import io.freshet.storage.Storage;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,10 +27,8 @@ final class Committer {
     private final KeptWorkspaces kept;
     private final Capacity capacity;
     private final Clearance clearance;
+    private final Definitions definitions;
     private final RowBuilder changes = new RowBuilder();
-
-    /** The definitions that this leadership has proposed. */
-    private final Long2ObjectMap<TableDef> defined = new Long2ObjectOpenHashMap<>();
 
     /** Whoever may have to be committed before a change can be. */
     @FunctionalInterface
@@ -39,6 +36,10 @@ final class Committer {
         Guard NONE = _ -> true;
 
         boolean allows(Changes changes);
+
+        default boolean allowsFence(TableDef table) {
+            return true;
+        }
     }
 
     Committer(
@@ -48,7 +49,9 @@ final class Committer {
             Proposer proposer,
             Acknowledgements acknowledgements,
             KeptWorkspaces kept,
-            Clearance clearance) {
+            Clearance clearance,
+            Definitions definitions) {
+        this.definitions = definitions;
         this.clearance = clearance;
         this.context = context;
         this.proposer = proposer;
@@ -59,8 +62,7 @@ final class Committer {
 
     /** Answers a job that failed, or that has written what the source has no room for. Returns false otherwise. */
     boolean refuse(Submission submission, Job job) {
-        SqlError error = job.error() == null ? capacity.refusalOf(job.workspace(), submission.commits()) : job.error();
-        SqlError refusal = error == null ? job.workspace().refusalUnder(this::latestDefinition) : error;
+        SqlError refusal = refusalOf(submission, job);
         if (refusal != null) {
             // The refusal is the last statement's error, or the client would hear of it only with its next.
             boolean blamesLast = job.error() == null
@@ -88,6 +90,11 @@ final class Committer {
 
     /** Commits a small workspace and answers, unless the guard objects. Then it does nothing, and returns false. */
     boolean commit(Submission submission, Job job, Guard guard) {
+        for (TableDef table : job.workspace().fences()) {
+            if (!guard.allowsFence(table)) {
+                return false;
+            }
+        }
         changes.clear();
         for (NetChanges net = job.workspace().changes(); net.hasMore(); ) {
             net.nextPage((table, key, oldRow, newRow) -> Changes.append(changes, table, key, oldRow, newRow));
@@ -100,6 +107,7 @@ final class Committer {
             return false;
         }
         defineTables(job.workspace());
+        raiseFences(job.workspace(), () -> {});
         new Changes(changes.data(), 0, changes.length()).forEach(this::write);
         answerCommitted(submission, job, proposer.append(changes, submission.receipt(job.effects())));
         return true;
@@ -110,13 +118,14 @@ final class Committer {
         return clearance.check(submission, retry);
     }
 
-    /** Ends a transaction that changed nothing. It needs an entry only if its fate may be asked for. */
+    /** Ends a transaction that changed nothing. It needs an entry only if it fences a table, or its fate may be asked for. */
     void commitNothing(Submission submission, Job job) {
         TransactionId known = submission.run().known();
         Runnable answer = () -> answerCommitted(submission, job, TransactionResult.NO_POSITION);
         if (known == null) {
-            answer.run();
+            raiseFences(job.workspace(), answer);
         } else {
+            raiseFences(job.workspace(), () -> {});
             clearance.log(known, new LogEntry.EmptyCommit(submission.receipt(job.effects())), answer);
         }
     }
@@ -128,21 +137,28 @@ final class Committer {
 
     /** Logs the definitions of the tables that the workspace is the first to write. */
     void defineTables(Workspace workspace) {
-        workspace.forEachWrittenTable(this::define);
+        workspace.forEachWrittenTable(definitions::learn);
     }
 
-    /** Logs a table's definition, unless that revision or a later one has been. */
-    void define(TableDef table) {
-        TableDef known = latestDefinition(table.id());
-        if (known == null || known.revision() < table.revision()) {
-            defined.put(table.id(), table);
-            proposer.propose(new LogEntry.Define(table));
+    /** Logs the workspace's fences, in the turn in which its commit gets its place, and calls back when they are committed. */
+    void raiseFences(Workspace workspace, Runnable then) {
+        List<TableDef> fences = workspace.fences();
+        for (int i = 0; i < fences.size(); i++) {
+            definitions.fence(fences.get(i), i == fences.size() - 1 ? then : () -> {});
+        }
+        if (fences.isEmpty()) {
+            then.run();
         }
     }
 
-    private @Nullable TableDef latestDefinition(long table) {
-        TableDef proposed = defined.get(table);
-        return proposed == null ? context.database().table(table).definition() : proposed;
+    private @Nullable SqlError refusalOf(Submission submission, Job job) {
+        SqlError error = job.error() == null ? capacity.refusalOf(job.workspace(), submission.commits()) : job.error();
+        SqlError refusal = error == null ? job.workspace().refusalAfterDdl(submission.commitsWrites()) : error;
+        // Planned again, the transaction may well succeed, and clients run it again for this error.
+        return refusal != null && refusal.state() == SqlState.UNDEFINED_COLUMN && !submission.standsAlone()
+                ? new SqlError(
+                        SqlState.SERIALIZATION_FAILURE, "could not serialize access because " + refusal.message())
+                : refusal;
     }
 
     private void write(long tableId, Slice key, @Nullable Slice oldRow, @Nullable Slice newRow) {

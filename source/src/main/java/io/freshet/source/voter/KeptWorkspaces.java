@@ -34,6 +34,11 @@ final class KeptWorkspaces {
         valid.values().forEach(workspace -> workspace.forEachMap(visitor));
     }
 
+    @Nullable
+    Workspace peek(Submission.Owner transaction) {
+        return valid.get(transaction);
+    }
+
     /** Hands back the workspace, if it is still valid. */
     @Nullable
     Workspace take(Submission.Owner transaction) {

@@ -1,5 +1,6 @@
 package io.freshet.source.voter;
 
+import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
 import io.freshet.source.execute.ExecutionContext;
 import io.freshet.source.execute.Job;
@@ -30,6 +31,10 @@ final class Lane implements Committer.Guard {
     private final Proposer proposer;
     private final Committer committer;
     private final KeptWorkspaces kept;
+
+    /** Takes a request away if it must wait for a fence, which may have gone up while it was queued here. */
+    private final Predicate<Submission> heldAtFence;
+
     private final Runnable onJobEnded;
     private final Deque<Submission> queue = new ArrayDeque<>();
     /** Reads that have left the lane to others while they are on a detour. */
@@ -65,10 +70,12 @@ final class Lane implements Committer.Guard {
             return true;
         }
 
-        /** Whether others may change what it has read, at no greater cost than running its transaction again. */
+        /**
+         * Whether others may change what it has read, at no greater cost than running its transaction again. The workspace
+         * can't say whether it commits writes: a table that was emptied may have had no rows, and a rollback may bring writes back.
+         */
         boolean mayBeSpoiled() {
-            return job.onlyReadsAnImage()
-                    && !(submission.commits() && job.workspace().hasWrites());
+            return job.onlyReadsAnImage() && !submission.commitsWrites();
         }
     }
 
@@ -79,7 +86,9 @@ final class Lane implements Committer.Guard {
             Proposer proposer,
             Committer committer,
             KeptWorkspaces kept,
+            Predicate<Submission> heldAtFence,
             Runnable onJobEnded) {
+        this.heldAtFence = heldAtFence;
         this.env = env;
         this.storage = storage;
         this.context = context;
@@ -118,6 +127,15 @@ final class Lane implements Committer.Guard {
             }
         }
         return true;
+    }
+
+    /** Nothing checks a job again once it has started, so one that commits goes ahead of a fence on any of its tables. */
+    @Override
+    public boolean allowsFence(TableDef table) {
+        return current == null
+                || !current.submission.commitsWrites()
+                || !(current.submission.uses(table.id())
+                        || current.job.workspace().uses(table.id()));
     }
 
     void forget(Predicate<Submission.Owner> which) {
@@ -207,6 +225,9 @@ final class Lane implements Committer.Guard {
     }
 
     private void start(Submission submission) {
+        if (heldAtFence.test(submission)) {
+            return;
+        }
         Submission.Owner transaction = submission.transaction();
         Workspace workspace = submission.run().firstStep() == 0 ? new Workspace(context, true) : kept.take(transaction);
         if (workspace == null) {

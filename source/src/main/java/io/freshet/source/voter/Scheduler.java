@@ -50,6 +50,8 @@ final class Scheduler {
     private final Proposer proposer;
     private final KeptWorkspaces kept = new KeptWorkspaces();
     private final Clearance clearance;
+    private final Fences fences;
+    private final Definitions definitions;
     private final Committer committer;
     private final Lane lane;
     private final TimeSlice slice;
@@ -78,13 +80,15 @@ final class Scheduler {
             proposer.propose(index);
         });
         long maxTransactionBytes = env.config().get(ClusterSetting.SOURCE_TRANSACTION_BYTES);
-        this.context = new ExecutionContext(database, recentWrites, advisor, maxTransactionBytes);
+        this.fences = new Fences(env, database, this::runParked);
+        this.definitions = new Definitions(database, proposer, fences::follow);
+        this.context = new ExecutionContext(database, definitions::latest, recentWrites, advisor, maxTransactionBytes);
         this.env = env;
         this.proposer = proposer;
         this.slice = slice;
         this.clearance = new Clearance(database, proposer, this::runParked);
-        this.committer = new Committer(env, storage, context, proposer, acknowledgements, kept, clearance);
-        this.lane = new Lane(env, storage, context, proposer, committer, kept, this::runParked);
+        this.committer = new Committer(env, storage, context, proposer, acknowledgements, kept, clearance, definitions);
+        this.lane = new Lane(env, storage, context, proposer, committer, kept, this::holdAtFence, this::runParked);
     }
 
     /** Finishes the drops that an earlier primary began. */
@@ -102,12 +106,22 @@ final class Scheduler {
      */
     void free(long tableId, Runnable done) {
         Table table = context.database().table(tableId);
-        table.retire();
+        retire(table);
         // A table that was emptied through the log keeps its past, which a backup may be reading.
         if (table.rowCount() > 0) {
             table.purge();
         }
         proposer.proposeLast(table.isPurged() ? new LogEntry.Purge(tableId) : new LogEntry.Retire(tableId), done);
+    }
+
+    /** Takes a table's definition from the catalog, which lifts any fence of an earlier generation. */
+    void learn(TableDef table) {
+        definitions.learn(table);
+    }
+
+    /** See {@link Fences#watch}. */
+    Runnable watchFences(Consumer<TableDef> watcher) {
+        return fences.watch(watcher);
     }
 
     void submit(Submission submission) {
@@ -158,6 +172,7 @@ final class Scheduler {
     void stop() {
         parked.clear();
         lane.stop();
+        fences.stop();
     }
 
     private void run(Submission submission) {
@@ -174,12 +189,31 @@ final class Scheduler {
             awaitTurn();
         } else if (!submission.run().stamp().mayHaveReceipt() || !answerFromReceipt(submission)) {
             followCatalog(submission);
+            if (holdAtFence(submission)) {
+                return;
+            }
             if (submission.run().firstStep() > 0 || submission.run().then() == WriterProtocol.Then.KEEP) {
                 lane.add(submission);
             } else {
                 runAtOnce(submission);
             }
         }
+    }
+
+    /** Parks or fails a request that must wait for a fence. Returns false if there is none in its way. */
+    private boolean holdAtFence(Submission submission) {
+        Fences.Fence fence = fences.isEmpty() ? null : fences.before(submission, kept.peek(submission.transaction()));
+        if (fence == null) {
+            return false;
+        }
+        SqlError refusal = fence.await();
+        if (refusal == null) {
+            parked.add(submission);
+        } else {
+            kept.forget(submission.transaction()::equals);
+            proposer.whenAcknowledged(() -> submission.fail(List.of(), refusal));
+        }
+        return true;
     }
 
     private void runAtOnce(Submission submission) {
@@ -231,15 +265,20 @@ final class Scheduler {
         for (Job.Call call : submission.calls()) {
             TableDef announced = call.statement().announced();
             if (announced != null) {
-                committer.define(announced);
+                definitions.learn(announced);
             } else if (call.statement().isDrop()) {
-                context.database().table(call.statement().tableId()).retire();
+                retire(context.database().table(call.statement().tableId()));
                 proposer.propose(new LogEntry.Retire(call.statement().tableId()));
                 if (!proposer.hasDiskRoom()) {
                     purge(context.database().table(call.statement().tableId()));
                 }
             }
         }
+    }
+
+    private void retire(Table table) {
+        table.retire();
+        fences.lift(table.id());
     }
 
     private void purge(Table table) {

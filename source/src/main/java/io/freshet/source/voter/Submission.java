@@ -1,5 +1,6 @@
 package io.freshet.source.voter;
 
+import io.freshet.consensus.write.Stamp;
 import io.freshet.core.SqlError;
 import io.freshet.source.TransactionResult;
 import io.freshet.source.execute.Job;
@@ -30,6 +31,27 @@ record Submission(WriterSession session, WriterProtocol.Run run, List<Job.Call> 
 
     boolean commits() {
         return run.then() == WriterProtocol.Then.COMMIT;
+    }
+
+    /** Whether it commits a transaction that has asked for any write, whatever came of that. */
+    boolean commitsWrites() {
+        return run.stamp().attempt() != Stamp.Attempt.HARMLESS;
+    }
+
+    /** Whether it is a whole transaction, of which the client has been told nothing yet. */
+    boolean standsAlone() {
+        return commits() && run.firstStep() == 0 && run.steps().stream().allMatch(step -> step.expected() == null);
+    }
+
+    boolean uses(long table) {
+        return calls.stream().anyMatch(call -> call.statement().tableId() == table);
+    }
+
+    /** Whether it fences the table, or brings news of its definition. */
+    boolean defines(long table) {
+        return calls.stream()
+                .anyMatch(call ->
+                        call.statement().tableId() == table && call.statement().announced() != null);
     }
 
     /** Whether it asks for rows that the client hasn't seen. */

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Between a writer and the primary. A session lasts for one leadership at most. */
 public final class WriterProtocol {
-    public static final Protocol<Request, Reply> PROTOCOL = Protocol.of("source-writer", 3, Request.class, Reply.class);
+    public static final Protocol<Request, Reply> PROTOCOL = Protocol.of("source-writer", 4, Request.class, Reply.class);
 
     /** How many compiled statements the primary keeps for a session. */
     public static final int SLOTS = 1024;
@@ -98,13 +98,25 @@ public final class WriterProtocol {
     }
 
     /** An operation without its arguments. */
-    public sealed interface Template {}
+    public sealed interface Template {
+        TableDef table();
+    }
 
     @Tag(1)
-    public record WriteTemplate(Write write) implements Template {}
+    public record WriteTemplate(Write write) implements Template {
+        @Override
+        public TableDef table() {
+            return write.table();
+        }
+    }
 
     @Tag(2)
-    public record ScanTemplate(Operation.Scan scan) implements Template {}
+    public record ScanTemplate(Operation.Scan scan, boolean digested) implements Template {
+        @Override
+        public TableDef table() {
+            return scan.table();
+        }
+    }
 
     @Tag(3)
     public record LoadTemplate(TableDef table) implements Template {}
@@ -114,6 +126,9 @@ public final class WriterProtocol {
 
     @Tag(5)
     public record AlterTemplate(TableDef table) implements Template {}
+
+    @Tag(6)
+    public record FenceTemplate(TableDef table, @Nullable SqlError unlessEmpty) implements Template {}
 
     /** What the primary sends about a {@link Run}: any number of {@link Rows}, and then one of the others. */
     public sealed interface Reply extends LeaderWriter.Reply {}
@@ -170,10 +185,21 @@ public final class WriterProtocol {
     public static long digest(TransactionResult.Effect effect) {
         long sum = 0;
         for (RowBatch batch : effect.rows()) {
-            for (RowBatch.Cursor row = batch.cursor(); row.next(); ) {
-                sum += Hashing.hash(row.data(), row.offset(), row.length());
-            }
+            sum += sumOfHashes(batch);
         }
-        return Hashing.combine(sum, effect.count());
+        return digest(sum, effect.count());
+    }
+
+    /** The digest of an effect with this count, and with rows whose batches' {@link #sumOfHashes} add up to this. */
+    public static long digest(long sumOfHashes, long count) {
+        return Hashing.combine(sumOfHashes, count);
+    }
+
+    public static long sumOfHashes(RowBatch rows) {
+        long sum = 0;
+        for (RowBatch.Cursor row = rows.cursor(); row.next(); ) {
+            sum += Hashing.hash(row.data(), row.offset(), row.length());
+        }
+        return sum;
     }
 }
