@@ -5,6 +5,7 @@ import io.freshet.plan.Catalog;
 import io.freshet.sql.ast.Parsed;
 import io.freshet.sql.ast.Template;
 import io.freshet.sql.ast.TypeName;
+import io.freshet.sql.bind.ArgumentBinder;
 import io.freshet.sql.bind.StatementBinder;
 import io.freshet.sql.bound.Environment;
 import io.freshet.sql.bound.Prepared;
@@ -37,6 +38,11 @@ public final class Sql {
      */
     public static Prepared bind(Parsed parsed, Environment environment, List<SqlType> declared) {
         return StatementBinder.bind(parsed, environment, declared);
+    }
+
+    /** Binds a SELECT of the arguments of an EXECUTE, so that it gives each as its parameter's type. */
+    public static Prepared bindArguments(Parsed select, Environment environment, List<SqlType> types) {
+        return ArgumentBinder.bind(select, environment, types);
     }
 
     /** A type that is built in, or that a followed database defines. */

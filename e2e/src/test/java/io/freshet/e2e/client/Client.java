@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 import org.postgresql.PGConnection;
+import org.postgresql.jdbc.PgConnection;
+import org.postgresql.jdbc.PreferQueryMode;
 
 /** A JDBC connection to the shared cluster, with short ways to say what tests say most. */
 record Client(Connection jdbc) implements AutoCloseable {
@@ -19,6 +21,13 @@ record Client(Connection jdbc) implements AutoCloseable {
     static Client of(int gateway) throws SQLException {
         Client client = new Client(TestCluster.shared().connect(gateway));
         client.run("SET statement_timeout = '2min'");
+        return client;
+    }
+
+    /** Like {@link #of}, but each text is sent as one query string. */
+    static Client simple(int gateway) throws SQLException {
+        Client client = of(gateway);
+        client.jdbc.unwrap(PgConnection.class).getQueryExecutor().setPreferQueryMode(PreferQueryMode.SIMPLE);
         return client;
     }
 

@@ -25,6 +25,7 @@ class ProtocolTest {
                         List.of(DUPLICATE + "; BEGIN", "COMMIT", "ROLLBACK", "BEGIN", "BEGIN", "END"),
                         List.of(
                                 "BEGIN READ ONLY",
+                                "COMMIT AND CHAIN",
                                 DUPLICATE,
                                 "ROLLBACK AND CHAIN",
                                 "SHOW transaction_read_only",

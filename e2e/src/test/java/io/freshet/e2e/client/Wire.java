@@ -109,6 +109,20 @@ public final class Wire implements AutoCloseable {
         return this;
     }
 
+    /** Sends bytes until they end or the socket is closed. */
+    void pour(byte[] bytes) {
+        try {
+            socket.getOutputStream().write(bytes);
+        } catch (IOException _) {
+            transcript.add("closed");
+        }
+    }
+
+    /** Closes the socket without a word. */
+    void vanish() throws IOException {
+        socket.close();
+    }
+
     /** Like {@link #await}, but up to the ReadyForQuery after a row with this text. */
     Wire awaitRow(String text) throws IOException {
         do {

@@ -39,19 +39,23 @@ final class WireScripts {
         }
     }
 
-    static DynamicTest script(String name, Script script) {
-        return dynamicTest(name, () -> {
-            Properties credentials = new Properties();
-            credentials.setProperty("user", TestCluster.shared().gateway(1).user());
-            credentials.setProperty("password", TestCluster.shared().gateway(1).password());
-            String gateway = "jdbc:postgresql://" + TestCluster.shared().gateway(1) + "/freshet";
-            assertThat(String.join("\n", play(script, gateway, credentials)))
-                    .isEqualTo(String.join("\n", play(script, POSTGRES_URL, new Properties())));
-        });
+    /** A session on gateway 1. */
+    static Wire toGateway() throws SQLException, IOException {
+        Properties credentials = new Properties();
+        credentials.setProperty("user", TestCluster.shared().gateway(1).user());
+        credentials.setProperty("password", TestCluster.shared().gateway(1).password());
+        return new Wire("jdbc:postgresql://" + TestCluster.shared().gateway(1) + "/freshet", credentials);
     }
 
-    private static List<String> play(Script script, String url, Properties credentials) throws Exception {
-        try (Wire wire = new Wire(url, credentials)) {
+    static DynamicTest script(String name, Script script) {
+        return dynamicTest(
+                name,
+                () -> assertThat(String.join("\n", play(script, toGateway())))
+                        .isEqualTo(String.join("\n", play(script, new Wire(POSTGRES_URL, new Properties())))));
+    }
+
+    private static List<String> play(Script script, Wire wire) throws Exception {
+        try (wire) {
             wire.query("TRUNCATE orders.wire; INSERT INTO orders.wire VALUES (1, 'a'), (2, 'b'), (3, NULL)")
                     .await("Z");
             script.play(wire);

@@ -14,7 +14,10 @@ import io.freshet.expr.eval.Evaluator;
 import io.freshet.expr.value.ValueType;
 import io.freshet.plan.ColumnDef;
 import io.freshet.plan.TableDef;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
@@ -64,7 +67,7 @@ public final class CopyLoader {
         this.names = columns.stream().map(i -> table.columns().get(i).name()).toList();
         this.targets = new Target[table.columns().size()];
         Arrays.setAll(targets, i -> new Target(table.columns().get(i), columns.indexOf(i), zone));
-        this.reader = RecordReader.of(options, this::accept);
+        this.reader = RecordReader.of(options, this::accept, this::isRow);
         this.headerPending = options.header() != CopyOptions.Header.NONE;
     }
 
@@ -77,8 +80,11 @@ public final class CopyLoader {
     public RowBatch read(List<byte[]> pieces, boolean last) {
         try {
             for (byte[] piece : pieces) {
-                boolean utf8 = options.encoding().equals(UTF_8);
-                reader.feed(utf8 ? piece : new String(piece, options.encoding()).getBytes(UTF_8));
+                if (options.encoding().equals(UTF_8)) {
+                    reader.feed(piece);
+                } else {
+                    transcode(piece);
+                }
             }
             if (last) {
                 reader.finish();
@@ -86,6 +92,23 @@ public final class CopyLoader {
             return batch.build();
         } catch (SqlException e) {
             throw new CopyException(e.error(), place());
+        }
+    }
+
+    /** What comes before a bad byte is read first, so that the error names its line. */
+    private void transcode(byte[] piece) {
+        ByteBuffer bytes = ByteBuffer.wrap(piece);
+        CharBuffer text = CharBuffer.allocate(piece.length);
+        boolean failed =
+                options.encoding().newDecoder().decode(bytes, text, true).isError();
+        reader.feed(text.flip().toString().getBytes(UTF_8));
+        if (failed) {
+            throw new SqlError(
+                            SqlState.UNTRANSLATABLE_CHARACTER,
+                            "byte 0x" + HexFormat.of().toHexDigits(bytes.get()) + " is no character in encoding \""
+                                    + options.encoding() + "\"",
+                            "If the file is in UTF-8, leave out the option ENCODING.")
+                    .toException();
         }
     }
 
@@ -102,13 +125,26 @@ public final class CopyLoader {
             firstRecord = false;
             checkHeader(fields);
         } else {
-            checkCount(fields);
-            row.clear();
-            for (Target target : targets) {
-                value(target, fields).addTo(row);
-            }
-            batch.add(1, row);
+            batch.add(1, toRow(fields));
             firstRecord = false;
+        }
+    }
+
+    private RowBuilder toRow(Fields fields) {
+        checkCount(fields);
+        row.clear();
+        for (Target target : targets) {
+            value(target, fields).addTo(row);
+        }
+        return row;
+    }
+
+    private boolean isRow(Fields fields) {
+        try {
+            toRow(fields);
+            return true;
+        } catch (SqlException | CopyException _) {
+            return false;
         }
     }
 
@@ -198,6 +234,11 @@ public final class CopyLoader {
         List<String> expected = names.stream().map(CopyLoader::plain).toList();
         boolean reordered = found.size() == expected.size() && found.containsAll(expected);
         if (options.header() != CopyOptions.Header.MATCH && !reordered) {
+            if (emptyRows > 0) {
+                throw badFormat(
+                        "the header line is empty, and this line may be the real header or the first row",
+                        "Remove the empty lines above it. If it is data, leave out the option HEADER too.");
+            }
             return;
         }
         if (found.size() != expected.size()) {

@@ -2,13 +2,16 @@ package io.freshet.gateway.copy;
 
 import io.freshet.core.SqlException;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Reads the CSV format. As in PostgreSQL, a quote may open anywhere in a field, and spaces are data. */
 final class CsvReader extends LineReader {
+    private final Predicate<Fields> isRow;
     private boolean scanningQuoted;
 
-    CsvReader(CopyOptions options, Consumer<Fields> consumer) {
+    CsvReader(CopyOptions options, Consumer<Fields> consumer, Predicate<Fields> isRow) {
         super(options, consumer);
+        this.isRow = isRow;
     }
 
     @Override
@@ -74,6 +77,17 @@ final class CsvReader extends LineReader {
     @Override
     SqlException strayReturn() {
         return badFormat("unquoted carriage return found in data", "Quote a field that holds a carriage return.");
+    }
+
+    /** PostgreSQL takes it for the end up to version 17, and for data from 18 on. */
+    @Override
+    void checkEndMarker(int from, int to) {
+        split(from, to);
+        if (isRow.test(fields)) {
+            throw badFormat(
+                    "\\. may be a value or the end-of-copy marker",
+                    "Quote it if it is a value, and otherwise remove it.");
+        }
     }
 
     @Override

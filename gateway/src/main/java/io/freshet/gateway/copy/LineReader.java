@@ -32,6 +32,9 @@ abstract sealed class LineReader extends RecordReader permits TextReader, CsvRea
 
     abstract SqlException strayReturn();
 
+    /** Fails if the end-of-data marker in {@code buffer[from, to)} could mean something else. */
+    void checkEndMarker(int from, int to) {}
+
     /** Deals with input that follows the end-of-data marker. */
     abstract void afterEndMarker();
 
@@ -89,6 +92,7 @@ abstract sealed class LineReader extends RecordReader permits TextReader, CsvRea
     private void takeLine(int end, int next) {
         checkSize(end - start);
         if (end - start == 2 && buffer[start] == '\\' && buffer[start + 1] == '.') {
+            checkEndMarker(start, end);
             ended = true;
         } else {
             split(start, end);

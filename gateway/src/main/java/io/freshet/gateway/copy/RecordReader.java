@@ -5,6 +5,7 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Finds the records in a COPY's input, and gives each to a consumer as soon as it is whole. */
 abstract sealed class RecordReader permits LineReader, BinaryReader {
@@ -26,10 +27,11 @@ abstract sealed class RecordReader permits LineReader, BinaryReader {
         this.consumer = consumer;
     }
 
-    static RecordReader of(CopyOptions options, Consumer<Fields> consumer) {
+    /** @param isRow whether the consumer would take a record as a row */
+    static RecordReader of(CopyOptions options, Consumer<Fields> consumer, Predicate<Fields> isRow) {
         return switch (options.format()) {
             case TEXT -> new TextReader(options, consumer);
-            case CSV -> new CsvReader(options, consumer);
+            case CSV -> new CsvReader(options, consumer, isRow);
             case BINARY -> new BinaryReader(consumer);
         };
     }

@@ -3,10 +3,24 @@ package io.freshet.gateway.net;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 
 /** Moves clients' channels between loops, and deals with those that may be moving. */
 public final class Channels {
+    /** Linux's number for the state of a connection that neither end has closed. */
+    private static final int TCP_ESTABLISHED = 1;
+
     private Channels() {}
+
+    /** Whether the far end is open and has acknowledged all that it was sent. Without epoll, only whether this end is open. */
+    public static boolean hasAcknowledgedAll(Channel channel) {
+        if (channel.isOpen() && channel instanceof EpollSocketChannel socket) {
+            EpollTcpInfo connection = socket.tcpInfo();
+            return connection.state() == TCP_ESTABLISHED && connection.unacked() == 0;
+        }
+        return channel.isOpen();
+    }
 
     /**
      * Hands a channel to another loop. Call it on the channel's own. Until one of the callbacks runs, its handlers may

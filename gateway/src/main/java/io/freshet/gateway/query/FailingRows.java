@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds the rows that a view fails on to its error, for users who may read them. Finding them runs the view's query again,
@@ -171,6 +172,11 @@ public final class FailingRows {
         @Override
         public Frontier minFrontier() {
             return Frontier.EMPTY;
+        }
+
+        @Override
+        public @Nullable ReplicaReads replicaReads() {
+            return null;
         }
 
         @Override

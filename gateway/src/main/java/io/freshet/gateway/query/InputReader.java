@@ -5,15 +5,12 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.Allowance;
 import io.freshet.core.row.RowBatch;
-import io.freshet.core.row.RowBuilder;
-import io.freshet.core.row.RowReader;
 import io.freshet.expr.Datum;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
-import io.freshet.gateway.cluster.ReplicaRows;
 import io.freshet.gateway.rows.RowSource;
 import io.freshet.gateway.rows.Rows;
 import io.freshet.mirror.ViewRows;
@@ -190,37 +187,12 @@ final class InputReader {
     }
 
     private RowSource readReplica(Input.Table input, Moment moment) {
-        TableDef table = input.scan().table();
-        int width = table.columns().size();
-        RowSource rows = ReplicaRows.ofTable(
-                cluster,
-                table,
-                input.columns(),
-                moment.frontier().position(table.source()),
-                chunk -> widen(chunk, input.columns(), width),
-                "source \"" + table.source() + "\" no longer keeps this transaction's moment");
-        return Rows.filter(rows, width, input.filter(), bindings);
-    }
-
-    /** Puts the columns that were read back in their places, with NULLs between them. */
-    private static RowBatch widen(RowBatch rows, int[] columns, int width) {
-        RowBatch.Builder result = RowBatch.builder();
-        RowReader narrow = new RowReader();
-        RowBuilder wide = new RowBuilder();
-        for (RowBatch.Cursor entry = rows.cursor(); entry.next(); ) {
-            narrow.wrap(entry);
-            wide.clear();
-            for (int column = 0, next = 0; column < width; column++) {
-                if (next < columns.length && columns[next] == column) {
-                    wide.addEncoded(narrow.data(), narrow.start(next), narrow.end(next) - narrow.start(next));
-                    next++;
-                } else {
-                    wide.addNull();
-                }
-            }
-            result.add(entry.diff(), wide);
+        ReplicaScan scan = new ReplicaScan(input, bindings, moment.frontier().position(input.source()));
+        ReplicaReads earlier = scope.replicaReads();
+        if (earlier != null && cluster.catalog().followed(input.source()).isEmpty()) {
+            earlier.add(scan);
         }
-        return result.build();
+        return scan.open(cluster);
     }
 
     private RowSource compute(Input.Values input) {

@@ -17,6 +17,10 @@ public interface ReadScope {
     @Nullable
     Snapshot snapshot();
 
+    /** Where to note a read of a table at a replica, or null if no write to its source can follow. */
+    @Nullable
+    ReplicaReads replicaReads();
+
     /** Whether the transaction can write. If not, it reads tables at its snapshot too. */
     boolean writable();
 

@@ -119,7 +119,7 @@ final class Commands {
             }
             session.warn(SqlState.NO_ACTIVE_SQL_TRANSACTION, "there is no transaction in progress");
         }
-        return chain ? transactions.current().modes() : null;
+        return chain ? transactions.modes() : null;
     }
 
     private void chain(@Nullable TransactionModes modes) {

@@ -247,6 +247,7 @@ final class Connection extends SimpleChannelInboundHandler<Frontend.Request> {
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
         session.inbox.announce();
+        session.presence.watch();
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.freshet.gateway.async.Job;
 import io.freshet.gateway.async.Signal;
 import io.freshet.gateway.limit.Claim;
 import io.freshet.gateway.wire.Frontend;
+import io.freshet.gateway.wire.FrontendDecoder;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -16,7 +17,11 @@ final class Inbox {
     private static final long CAPACITY_BYTES = 2 << 20;
     private static final int MESSAGE_OVERHEAD = 64;
 
-    private final Channel channel;
+    /** Less than any receive window, and more than a few statements. */
+    private static final long BACKLOG_BYTES = 4 << 10;
+
+    final Channel channel;
+    private final FrontendDecoder decoder;
     private final Queue<Frontend.Request> waiting = new ArrayDeque<>(4);
     private final Signal arrived = new Signal();
     private final Claim memory = new Claim();
@@ -24,6 +29,7 @@ final class Inbox {
 
     Inbox(Channel channel) {
         this.channel = channel;
+        this.decoder = channel.pipeline().get(FrontendDecoder.class);
     }
 
     void add(Frontend.Request request) {
@@ -56,6 +62,11 @@ final class Inbox {
 
     void close() {
         memory.close();
+    }
+
+    /** Whether the client may have sent more than has arrived, so that its close could be waiting behind that. */
+    boolean mayHideAClose() {
+        return bytes >= BACKLOG_BYTES || decoder.hasBufferedInput();
     }
 
     boolean nextIsSync() {

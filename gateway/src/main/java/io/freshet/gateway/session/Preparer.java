@@ -12,9 +12,7 @@ import io.freshet.sql.Sql;
 import io.freshet.sql.ast.Command;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.util.function.BiFunction;
 
 /** Prepares statements, for the Parse message and for PREPARE, and works out what an EXECUTE stands for. */
 final class Preparer {
@@ -75,10 +73,12 @@ final class Preparer {
     /**
      * The invocation that an EXECUTE stands for.
      *
-     * @param select runs a query of one row, and gives its values
+     * @param select runs a query of one row, and gives its values as these types
      */
     CompletableFuture<Invocation> resolve(
-            Invocation outer, Command.Execute execute, Function<String, CompletableFuture<List<Datum>>> select) {
+            Invocation outer,
+            Command.Execute execute,
+            BiFunction<String, List<SqlType>, CompletableFuture<List<Datum>>> select) {
         PreparedStatement prepared = session.prepared.get(execute.name());
         CachedStatement statement = prepared.statement();
         List<SqlType> types = prepared.shape().parameters();
@@ -90,10 +90,7 @@ final class Preparer {
                     SqlState.SYNTAX_ERROR,
                     "wrong number of parameters for prepared statement \"" + execute.name() + "\"");
         }
-        String query = IntStream.range(0, types.size())
-                .mapToObj(i -> "CAST(" + execute.arguments().get(i) + " AS " + types.get(i) + ")")
-                .collect(Collectors.joining(", ", "SELECT ", ""));
-        return select.apply(query)
+        return select.apply("SELECT " + String.join(", ", execute.arguments()), types)
                 .thenApply(values -> new Invocation(
                         statement, types, values, prepared.shape().columns(), outer.formats(), outer.last()));
     }

@@ -30,6 +30,7 @@ final class Session {
     final Inbox inbox;
     final Output output;
     final Settings settings;
+    final Presence presence;
     final Transactions transactions;
     final Portals portals = new Portals();
     final PreparedStatements prepared;
@@ -70,7 +71,8 @@ final class Session {
         this.inbox = inbox;
         this.output = output;
         this.settings = settings;
-        this.transactions = new Transactions(cluster, user, settings, output, portals::endTransaction);
+        this.presence = new Presence(cluster.env(), inbox, inbox.channel);
+        this.transactions = new Transactions(cluster, user, settings, output, presence, portals::endTransaction);
         this.caller = new Caller(cluster, user, settings, processId, transactions::current, () -> requestMicros);
     }
 

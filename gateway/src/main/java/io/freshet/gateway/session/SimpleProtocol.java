@@ -55,26 +55,30 @@ final class SimpleProtocol {
             return parse(job, text);
         }
         return Futures.attempt(() -> Sql.template(text)
-                        .map(template -> instantiate(job, template))
+                        .map(template -> instantiate(job, text, template))
                         .orElseGet(() -> parse(job, text)))
                 .exceptionallyCompose(_ -> parse(job, text));
     }
 
-    private CompletableFuture<List<Invocation>> instantiate(Job job, Template template) {
+    private CompletableFuture<List<Invocation>> instantiate(Job job, String text, Template template) {
         session.transactions.checkNotFailed();
         Statements statements = session.server.statements();
         return statements
                 .parse(job, template.text(), template.types(), session.settings.zone())
                 .thenCompose(parsed -> statements
                         .plan(job, parsed.getFirst(), session.transactions.current(), session.settings.zone())
-                        .thenApply(planned -> {
+                        .thenCompose(planned -> {
                             List<SqlType> types = planned.shape().parameters();
+                            if (!template.isFaithful(types)) {
+                                return parse(job, text);
+                            }
                             List<Datum> values = new ArrayList<>(types.size());
                             for (int i = 0; i < types.size(); i++) {
                                 values.add(ValueType.of(types.get(i).inZone(session.settings.zone()))
                                         .parse(template.values().get(i)));
                             }
-                            return List.of(new Invocation(parsed.getFirst(), types, values, null, Formats.TEXT, true));
+                            return CompletableFuture.completedFuture(List.of(
+                                    new Invocation(parsed.getFirst(), types, values, null, Formats.TEXT, true)));
                         }));
     }
 

@@ -72,10 +72,14 @@ final class SourceChanges {
 
     private CompletableFuture<Catalog> commit(Job job, PostgresSources.Outcome outcome) {
         outcome.notices().forEach(session::notice);
-        return Definitions.changeCatalog(session.cluster, job, outcome.changes(), null)
-                .thenApply(catalog -> {
+        return session.presence
+                .pass(
+                        job,
+                        () -> Definitions.changeCatalog(session.cluster, job, outcome.changes(), null)
+                                .thenApply(_ -> Done.DONE))
+                .thenApply(_ -> {
                     job.markCommitted();
-                    return catalog;
+                    return session.cluster.catalog();
                 });
     }
 

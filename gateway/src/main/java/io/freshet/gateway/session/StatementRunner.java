@@ -1,6 +1,7 @@
 package io.freshet.gateway.session;
 
 import io.freshet.expr.Datum;
+import io.freshet.expr.SqlType;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
@@ -14,6 +15,7 @@ import io.freshet.gateway.wire.Backend;
 import io.freshet.gateway.wire.Formats;
 import io.freshet.gateway.wire.RowEncoder;
 import io.freshet.plan.ColumnDef;
+import io.freshet.plan.TableDef;
 import io.freshet.sql.ast.Command;
 import io.freshet.sql.bound.Bound;
 import java.util.ArrayList;
@@ -50,7 +52,7 @@ final class StatementRunner {
         CachedStatement statement = invocation.statement();
         session.checkRunnable(statement);
         if (statement.syntax() instanceof Command.Execute execute) {
-            return preparer.resolve(invocation, execute, text -> selectRow(job, text))
+            return preparer.resolve(invocation, execute, (text, types) -> selectRow(job, text, types))
                     .thenCompose(inner -> start(job, inner));
         }
         if (statement.syntax() instanceof Command command) {
@@ -74,12 +76,12 @@ final class StatementRunner {
                         : CompletableFuture.completedFuture(result));
     }
 
-    /** The values of a query that gives exactly one row. */
-    private CompletableFuture<List<Datum>> selectRow(Job job, String text) {
+    /** The values of a query that gives exactly one row, as these types. */
+    private CompletableFuture<List<Datum>> selectRow(Job job, String text, List<SqlType> types) {
         List<Datum> values = new ArrayList<>();
         return session.server
                 .statements()
-                .parse(job, text, List.of(), session.settings.zone())
+                .parseArguments(job, text, types, session.settings.zone())
                 .thenCompose(parsed -> planAndRun(
                         job, new Invocation(parsed.getFirst(), List.of(), List.of(), null, Formats.TEXT, false)))
                 .thenCompose(result -> {
@@ -131,9 +133,13 @@ final class StatementRunner {
 
     private CompletableFuture<Result> run(Job job, Planned planned, Bindings bindings) {
         return switch (planned.prepared().statement()) {
-            case Bound.Modify modify -> writes.modify(job, modify, bindings);
-            case Bound.ModifyEach modify -> writes.modifyEach(job, modify, planned, bindings);
-            case Bound.CopyIn copy -> CompletableFuture.completedFuture(writes.copyIn(job, copy));
+            case Bound.Modify modify ->
+                beforeWriting(job, modify.writes().getFirst().table())
+                        .thenCompose(_ -> writes.modify(job, modify, bindings));
+            case Bound.ModifyEach modify ->
+                beforeWriting(job, modify.write().table())
+                        .thenCompose(_ -> writes.modifyEach(job, modify, planned, bindings));
+            case Bound.CopyIn copy -> beforeWriting(job, copy.table()).thenApply(_ -> writes.copyIn(job, copy));
             case Bound.Define define -> CompletableFuture.completedFuture(writes.define(define));
             case Bound.ManageSource manage -> new SourceChanges(session).run(job, manage, planned.catalog());
             case Bound.Rows rows -> reads.rows(job, rows, planned, bindings).thenApply(result -> result);
@@ -141,6 +147,10 @@ final class StatementRunner {
             case Bound.CopyOut copy -> reads.copyOut(job, copy, planned, bindings);
             case Bound.DeclareCursor cursor -> reads.declare(job, cursor, planned, bindings);
         };
+    }
+
+    private CompletableFuture<Done> beforeWriting(Job job, TableDef table) {
+        return session.transactions.current().checkEarlierReads(job, table.source());
     }
 
     /** Sends up to {@code limit} rows, and then says whether the statement is complete or suspended. */

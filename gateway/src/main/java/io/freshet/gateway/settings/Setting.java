@@ -86,7 +86,7 @@ public enum Setting {
         return sqlName;
     }
 
-    String initial() {
+    public String initial() {
         return initial;
     }
 

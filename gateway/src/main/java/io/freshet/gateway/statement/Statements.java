@@ -41,11 +41,18 @@ public final class Statements {
     private final long capacityBytes;
     private long weight;
 
-    /** Each time zone has its own entry, or sessions in two would keep replacing each other's plans. */
+    /**
+     * Each time zone has its own entry, or sessions in two would keep replacing each other's plans.
+     *
+     * @param assigned if the text selects the arguments of an EXECUTE, the types of their parameters
+     */
     record Key(
-            String text, List<SqlType> declared, @Nullable String zone) {
+            String text,
+            List<SqlType> declared,
+            List<SqlType> assigned,
+            @Nullable String zone) {
         long weight() {
-            return Sql.memoryFor(text) + (long) Long.BYTES * declared.size() + ENTRY_BYTES;
+            return Sql.memoryFor(text) + (long) Long.BYTES * (declared.size() + assigned.size()) + ENTRY_BYTES;
         }
     }
 
@@ -65,13 +72,23 @@ public final class Statements {
     /** The statements of a text. */
     public CompletableFuture<List<CachedStatement>> parse(
             Job job, String text, List<SqlType> declared, @Nullable String zone) {
+        return parse(job, new Key(text, declared, List.of(), zone));
+    }
+
+    /** A SELECT whose results are converted as arguments for parameters of these types. */
+    public CompletableFuture<List<CachedStatement>> parseArguments(
+            Job job, String text, List<SqlType> types, @Nullable String zone) {
+        return parse(job, new Key(text, List.of(), types, zone));
+    }
+
+    private CompletableFuture<List<CachedStatement>> parse(Job job, Key key) {
+        String text = key.text;
         if (text.length() > MAX_TEXT_CHARACTERS) {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "a query of " + text.length() + " characters is over the limit of " + MAX_TEXT_CHARACTERS
                             + ": use COPY for bulk data");
         }
-        Key key = new Key(text, declared, zone);
         if (text.length() > LIGHT_TEXT_CHARACTERS) {
             return job.offload(() -> {
                 job.memory().add(Sql.memoryFor(text));
@@ -142,7 +159,9 @@ public final class Statements {
             Planned planned = Planned.of(
                     catalog,
                     zone,
-                    Sql.bind(statement.parsed, environment, statement.key.declared),
+                    statement.key.assigned.isEmpty()
+                            ? Sql.bind(statement.parsed, environment, statement.key.declared)
+                            : Sql.bindArguments(statement.parsed, environment, statement.key.assigned),
                     transaction::isStored);
             // A short text can hold big constants, which the cache doesn't weigh.
             job.memory().add(Allowance.spent());

@@ -9,7 +9,7 @@ import java.util.List;
 final class Savepoints {
     private static final int MAX_SAVEPOINTS = 10_000;
 
-    private record Savepoint(String name, Runnable undo) {}
+    private record Savepoint(String name, Runnable onEnd, Runnable undo) {}
 
     private final List<Savepoint> oldestFirst = new ArrayList<>(0);
 
@@ -17,24 +17,28 @@ final class Savepoints {
         return oldestFirst.isEmpty();
     }
 
-    void add(String name, Runnable undo) {
+    /** Sets one. {@code onEnd} runs on a release and on a rollback, and {@code undo} only on a rollback. */
+    void add(String name, Runnable onEnd, Runnable undo) {
         if (oldestFirst.size() == MAX_SAVEPOINTS) {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
                     "a transaction may have " + MAX_SAVEPOINTS + " savepoints: release those that it no longer needs");
         }
-        oldestFirst.add(new Savepoint(name, undo));
+        oldestFirst.add(new Savepoint(name, onEnd, undo));
     }
 
     /** Forgets the savepoint and all later ones. */
     void release(String name) {
-        oldestFirst.subList(find(name), oldestFirst.size()).clear();
+        int place = find(name);
+        oldestFirst.get(place).onEnd.run();
+        oldestFirst.subList(place, oldestFirst.size()).clear();
     }
 
-    /** Undoes all that followed the savepoint, which stays. */
-    void rollBackTo(String name) {
+    /** Forgets all later savepoints, and gives what undoes all that followed this one. */
+    Runnable backTo(String name) {
         oldestFirst.subList(find(name) + 1, oldestFirst.size()).clear();
-        oldestFirst.getLast().undo.run();
+        oldestFirst.getLast().onEnd.run();
+        return oldestFirst.getLast().undo;
     }
 
     private int find(String name) {

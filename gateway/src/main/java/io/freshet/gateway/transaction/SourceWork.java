@@ -12,6 +12,7 @@ import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.limit.Claim;
 import io.freshet.gateway.limit.Pace;
 import io.freshet.gateway.net.Output;
+import io.freshet.gateway.query.ReplicaReads;
 import io.freshet.source.Operation;
 import io.freshet.source.TransactionResult;
 import io.freshet.source.TransactionResult.Effect;
@@ -19,10 +20,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What one transaction does at the sources' primaries: writes to one of them, and reads of any. */
@@ -35,6 +39,11 @@ public final class SourceWork {
     private final Output output;
     private final Map<String, io.freshet.source.Transaction> open = new TreeMap<>();
     private @Nullable String target;
+
+    /** The sources that the transaction's DDL has been prepared at. */
+    private final Set<String> prepared = new TreeSet<>();
+
+    private @Nullable ReplicaReads replicaReads;
 
     private List<Operation> queued = new ArrayList<>();
     private List<Reply> replies = new ArrayList<>();
@@ -137,6 +146,38 @@ public final class SourceWork {
         return call(job, source, operations, false).thenApply(SourceWork::effects);
     }
 
+    ReplicaReads replicaReads() {
+        if (replicaReads == null) {
+            replicaReads = new ReplicaReads(cluster);
+        }
+        return replicaReads;
+    }
+
+    /** Fails with 40001 unless what was read of a source at its replicas still holds. Nothing may be queued. */
+    CompletableFuture<Done> checkReplicaReads(Job job, String source) {
+        return replicaReads == null
+                ? Futures.done()
+                : replicaReads.check(job, source, reads -> execute(job, source, reads));
+    }
+
+    /** Runs what DDL needs of each source, after all that was read there. It commits with the transaction's writes. */
+    CompletableFuture<Done> prepare(Job job, Map<String, List<Operation>> bySource) {
+        return inTurn(settle(job), new TreeSet<>(bySource.keySet()), source -> {
+            prepared.add(source);
+            return (source.equals(target) ? Futures.done() : checkReplicaReads(job, source))
+                    .thenCompose(_ -> execute(job, source, bySource.getOrDefault(source, List.of())));
+        });
+    }
+
+    private static CompletableFuture<Done> inTurn(
+            CompletableFuture<Done> start, Set<String> sources, Function<String, CompletableFuture<?>> step) {
+        CompletableFuture<Done> all = start;
+        for (String source : sources) {
+            all = all.thenCompose(done -> step.apply(source).thenApply(_ -> done));
+        }
+        return all;
+    }
+
     /** Runs operations as a transaction of their own. */
     static CompletableFuture<List<Effect>> executeAlone(
             Cluster cluster, Job job, String source, List<Operation> operations) {
@@ -150,6 +191,19 @@ public final class SourceWork {
      * @param id what the commit is logged under, if anything
      */
     CompletableFuture<Long> commit(Job job, boolean implicit, @Nullable TransactionId id) {
+        if (prepared.isEmpty()) {
+            return commitTarget(job, implicit, id);
+        }
+        return inTurn(
+                        Futures.done(),
+                        prepared,
+                        source -> source.equals(target)
+                                ? Futures.done()
+                                : call(job, source, List.of(), true).thenApply(SourceWork::effects))
+                .thenCompose(_ -> commitTarget(job, implicit, id));
+    }
+
+    private CompletableFuture<Long> commitTarget(Job job, boolean implicit, @Nullable TransactionId id) {
         if (target == null) {
             return CompletableFuture.completedFuture(TransactionResult.NO_POSITION);
         }
@@ -211,6 +265,9 @@ public final class SourceWork {
         open.values().forEach(io.freshet.source.Transaction::abandon);
         open.clear();
         histories.close();
+        if (replicaReads != null) {
+            replicaReads.close();
+        }
     }
 
     private String written() {

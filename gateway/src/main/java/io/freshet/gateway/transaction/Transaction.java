@@ -15,6 +15,7 @@ import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.cluster.TransactionIds.Standing;
 import io.freshet.gateway.net.Output;
 import io.freshet.gateway.query.ReadScope;
+import io.freshet.gateway.query.ReplicaReads;
 import io.freshet.gateway.query.Snapshot;
 import io.freshet.gateway.settings.Setting;
 import io.freshet.gateway.settings.Settings;
@@ -101,12 +102,16 @@ public final class Transaction implements ReadScope {
     public void setModes(TransactionModes modes) {
         String level = modes.isolation() == null ? isolation : modes.isolation();
         boolean frozen = modes.readOnly() == null ? readOnly : modes.readOnly();
-        if (statements > 0 && (!level.equals(isolation) || (readOnly && !frozen))) {
+        if ((statements > 0 || !savepoints.isEmpty()) && (!level.equals(isolation) || (readOnly && !frozen))) {
             throw new SqlException(
-                    SqlState.ACTIVE_SQL_TRANSACTION, "a transaction's modes must be set before any query");
+                    SqlState.ACTIVE_SQL_TRANSACTION, "a transaction's modes must be set before any query or savepoint");
         }
-        isolation = level;
-        readOnly = frozen;
+        adopt(new TransactionModes(level, frozen));
+    }
+
+    private void adopt(TransactionModes modes) {
+        isolation = Check.notNull(modes.isolation(), "the isolation level");
+        readOnly = Boolean.TRUE.equals(modes.readOnly());
         showModes();
     }
 
@@ -145,6 +150,11 @@ public final class Transaction implements ReadScope {
         }
     }
 
+    /** Has the primary vouch for what was read of a source at its replicas. Call it before writing to that source. */
+    public CompletableFuture<Done> checkEarlierReads(Job job, String source) {
+        return readOnly || sources.target() != null ? Futures.done() : sources.checkReplicaReads(job, source);
+    }
+
     /** Gets ready to write to a table, if this transaction may. */
     public SourceWork write(TableDef table, String command) {
         checkWritable(command);
@@ -171,8 +181,9 @@ public final class Transaction implements ReadScope {
         if (definitions == null) {
             definitions = new Definitions(cluster);
         }
-        definitions.add(changes);
+        // Listed first, so that a rollback to a savepoint also undoes a statement that fails half way.
         defined.add(changes);
+        definitions.add(changes);
     }
 
     /** The catalog and a source can't commit as one. Rows of a new table are safe: without the table nobody sees them. */
@@ -200,6 +211,12 @@ public final class Transaction implements ReadScope {
     }
 
     @Override
+    public @Nullable ReplicaReads replicaReads() {
+        // A rollback to a savepoint can make it writable again.
+        return isSingleStatement() || (readOnly && savepoints.isEmpty()) ? null : sources.replicaReads();
+    }
+
+    @Override
     public boolean writable() {
         return !readOnly;
     }
@@ -218,11 +235,16 @@ public final class Transaction implements ReadScope {
                         effects.stream().map(TransactionResult.Effect::rows).toList());
     }
 
-    /** What takes the transaction back to where it stands now. It may be run more than once. */
+    /** What brings back the modes that it has now. */
+    Runnable undoModes() {
+        TransactionModes before = modes();
+        return () -> adopt(before);
+    }
+
+    /** What takes the transaction's work back to where it stands now. It may be run more than once. */
     Runnable undo() {
         Map<String, Long> marks = sources.mark();
         int statementsDefined = defined.size();
-        boolean wasReadOnly = readOnly;
         boolean hadWritten = wroteExistingTable;
         return () -> {
             sources.rollBackTo(marks);
@@ -234,9 +256,11 @@ public final class Transaction implements ReadScope {
                 kept.forEach(this::define);
             }
             wroteExistingTable = hadWritten;
-            readOnly = wasReadOnly;
-            showModes();
         };
+    }
+
+    boolean mayChangeAnything() {
+        return sources.target() != null || definitions != null;
     }
 
     SourceWork sources() {
@@ -246,7 +270,8 @@ public final class Transaction implements ReadScope {
     /** The last log that it commits to records its id. That is the controller's, unless it only writes rows. */
     CompletableFuture<Done> commit(Job job) {
         String source = definitions == null ? sources.target() : null;
-        return sources.commit(job, !explicit, source == null ? null : id)
+        return (definitions == null ? Futures.done() : definitions.prepare(job, sources))
+                .thenCompose(_ -> sources.commit(job, !explicit, source == null ? null : id))
                 .thenCompose(position -> {
                     if (position != TransactionResult.NO_POSITION) {
                         settings.record(

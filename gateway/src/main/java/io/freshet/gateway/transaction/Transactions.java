@@ -10,6 +10,7 @@ import io.freshet.gateway.cluster.Cluster;
 import io.freshet.gateway.net.Output;
 import io.freshet.gateway.settings.Settings;
 import io.freshet.gateway.wire.Backend.TransactionStatus;
+import io.freshet.sql.ast.Command.TransactionModes;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -31,16 +32,22 @@ public final class Transactions {
     private final User user;
     private final Settings settings;
     private final Output output;
+    private final CommitGuard guard;
     private final Consumer<Boolean> onEnd;
     private @Nullable Transaction current;
     private boolean failed;
 
+    /** The modes of a block that has failed and lost its work. */
+    private @Nullable TransactionModes lostModes;
+
     /** Starts outside any transaction. When one ends, {@code onEnd} is told whether it committed. */
-    public Transactions(Cluster cluster, User user, Settings settings, Output output, Consumer<Boolean> onEnd) {
+    public Transactions(
+            Cluster cluster, User user, Settings settings, Output output, CommitGuard guard, Consumer<Boolean> onEnd) {
         this.cluster = cluster;
         this.user = user;
         this.settings = settings;
         this.output = output;
+        this.guard = guard;
         this.onEnd = onEnd;
     }
 
@@ -66,6 +73,11 @@ public final class Transactions {
 
     public boolean inBlock() {
         return status() != TransactionStatus.IDLE;
+    }
+
+    /** The open block's modes, even if it has failed. */
+    public TransactionModes modes() {
+        return lostModes != null ? lostModes : current().modes();
     }
 
     public void checkNotFailed() {
@@ -120,11 +132,14 @@ public final class Transactions {
         if (committing == null) {
             return Futures.done();
         }
-        return Futures.attempt(() -> committing.commit(job)).whenComplete((_, failure) -> {
-            if (failure == null || !committing.sources().statementFailed()) {
-                end(failure == null);
-            }
-        });
+        return Futures.attempt(() -> committing.mayChangeAnything()
+                        ? guard.pass(job, () -> committing.commit(job))
+                        : committing.commit(job))
+                .whenComplete((_, failure) -> {
+                    if (failure == null || !committing.sources().statementFailed()) {
+                        end(failure == null);
+                    }
+                });
     }
 
     /** Runs a statement. One that stands alone must never conflict, so it is committed here, and run again if it does. */
@@ -132,17 +147,24 @@ public final class Transactions {
         if (!current().isSingleStatement()) {
             return statement.get();
         }
-        return Futures.attempt(statement)
-                .thenCompose(result -> commit(job).thenApply(_ -> result))
-                .exceptionallyCompose(failure -> {
-                    if (!Futures.hasState(failure, SqlState.SERIALIZATION_FAILURE)) {
-                        return CompletableFuture.failedFuture(failure);
-                    }
-                    rollback();
-                    current().startStatement(true);
-                    return job.sleep(Duration.ofMillis(cluster.env().random().nextInt(5)))
-                            .thenCompose(_ -> withoutConflict(job, statement));
-                });
+        // The commands before it, such as SET, are not run again.
+        TransactionModes modes = current().modes();
+        Runnable restoreSettings = settings.undo();
+        CompletableFuture<T> outcome = new CompletableFuture<>();
+        return Futures.repeat(() -> Futures.attempt(statement)
+                        .thenCompose(result -> commit(job).thenApply(_ -> !outcome.complete(result)))
+                        .exceptionallyCompose(failure -> {
+                            if (!Futures.hasState(failure, SqlState.SERIALIZATION_FAILURE)) {
+                                return CompletableFuture.failedFuture(failure);
+                            }
+                            rollback();
+                            current().setModes(modes);
+                            current().startStatement(true);
+                            restoreSettings.run();
+                            return Futures.againAfter(job.sleep(
+                                    Duration.ofMillis(cluster.env().random().nextInt(5))));
+                        }))
+                .thenCompose(_ -> outcome);
     }
 
     public void rollback() {
@@ -154,7 +176,7 @@ public final class Transactions {
         Savepoints savepoints = savepoints("SAVEPOINT");
         Runnable undoWork = current().undo();
         Runnable undoSettings = settings.undo();
-        savepoints.add(name, () -> {
+        savepoints.add(name, current().undoModes(), () -> {
             undoWork.run();
             undoSettings.run();
             undoSession.run();
@@ -166,7 +188,14 @@ public final class Transactions {
     }
 
     public void rollBackTo(String savepoint) {
-        savepoints("ROLLBACK TO SAVEPOINT").rollBackTo(savepoint);
+        Runnable undo = savepoints("ROLLBACK TO SAVEPOINT").backTo(savepoint);
+        try {
+            undo.run();
+        } catch (RuntimeException e) {
+            // What is half restored must never commit, as it could after a rollback to another savepoint.
+            loseWork();
+            throw e;
+        }
         failed = false;
     }
 
@@ -182,15 +211,21 @@ public final class Transactions {
     public void abort() {
         if (current != null && !current.savepoints.isEmpty()) {
             failed = true;
-            return;
+        } else {
+            loseWork();
         }
-        boolean block = inBlock();
+    }
+
+    private void loseWork() {
+        TransactionModes modes = inBlock() ? modes() : null;
         end(false);
-        failed = block;
+        failed = modes != null;
+        lostModes = modes;
     }
 
     private void end(boolean committed) {
         failed = false;
+        lostModes = null;
         if (current != null) {
             current.close();
             current = null;

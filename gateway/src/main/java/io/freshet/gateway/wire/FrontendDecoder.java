@@ -41,7 +41,7 @@ public final class FrontendDecoder extends ByteToMessageDecoder {
 
     /** Whether bytes have arrived that are not yet part of a message. */
     public boolean hasBufferedInput() {
-        return actualReadableBytes() > 0;
+        return actualReadableBytes() > 0 || copyBytesLeft > 0 || refusedBytesLeft > 0;
     }
 
     @Override

@@ -82,6 +82,29 @@ class CopyLoaderTest {
         assertThatThrownBy(() -> load("FORMAT csv", "é,1".getBytes(ISO_8859_1))).hasMessageContaining("UTF8");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {",\nbolt,1\nnut,2\n", "\nbolt,1\n", " \r\nbolt,1\r\n"})
+    void neverTakesARowForTheHeaderOfAFileWhoseHeaderIsEmpty(String data) {
+        assertThat(failure("FORMAT csv, HEADER", data)).hasMessageContaining("header line is empty");
+    }
+
+    @Test
+    void refusesAByteThatTheEncodingLacks() {
+        CopyException failure = failure("FORMAT csv, ENCODING 'WIN1252'", "bolt,1\nÁlvaro,2\n");
+        assertThat(failure.error().state()).isEqualTo(SqlState.UNTRANSLATABLE_CHARACTER);
+        assertThat(failure.place()).isEqualTo("COPY parts, line 2");
+    }
+
+    @Test
+    void anEndMarkerThatCouldBeARowIsRefused() {
+        byte[] data = "1\n\\.\n".getBytes(UTF_8);
+        TableDef texts = new TableDef(2, "s", "texts", List.of(ColumnDef.of("name", SqlType.TEXT)), List.of(0));
+        assertThatThrownBy(() -> Copies.load(texts, "FORMAT csv", data, 1)).hasMessageContaining("may be a value");
+        TableDef numbers = new TableDef(3, "s", "numbers", List.of(ColumnDef.of("n", SqlType.INT4)), List.of(0));
+        assertThat(Copies.text(numbers, Copies.load(numbers, "FORMAT csv", data, 1)))
+                .isEqualTo("1\n");
+    }
+
     @Test
     void takesDefaultsAndOtherEncodings() {
         assertThat(load("DEFAULT 'd', ENCODING 'latin1'", "é\td".getBytes(ISO_8859_1)))

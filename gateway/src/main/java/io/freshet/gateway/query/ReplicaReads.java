@@ -1,0 +1,121 @@
+package io.freshet.gateway.query;
+
+import io.freshet.core.Hashing;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+import io.freshet.core.row.RowBatch;
+import io.freshet.gateway.async.Done;
+import io.freshet.gateway.async.Futures;
+import io.freshet.gateway.async.Job;
+import io.freshet.gateway.cluster.Cluster;
+import io.freshet.gateway.limit.Claim;
+import io.freshet.gateway.rows.RowCursor;
+import io.freshet.source.Operation;
+import io.freshet.source.TransactionResult.Effect;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * What a transaction has read of tables at replicas, where no conflict is noticed. Before its first write to a source,
+ * each of those reads is repeated at the primary, which from then on watches it like any other. It must give the same rows.
+ */
+public final class ReplicaReads implements AutoCloseable {
+    private static final int BYTES_PER_SCAN = 1024;
+
+    private final Cluster cluster;
+    private final Set<ReplicaScan> scans = new LinkedHashSet<>();
+    private final Claim memory = new Claim();
+    private long bytes;
+
+    /** The sources of reads that there was no room to remember. */
+    private final Set<String> forgotten = new HashSet<>();
+
+    public ReplicaReads(Cluster cluster) {
+        this.cluster = cluster;
+    }
+
+    void add(ReplicaScan scan) {
+        if (scans.contains(scan)) {
+            return;
+        }
+        long wanted = bytes + BYTES_PER_SCAN + Constants.encode(scan.bindings()).length;
+        if (memory.tryResize(wanted)) {
+            bytes = wanted;
+            scans.add(scan);
+        } else {
+            forgotten.add(scan.input().source());
+        }
+    }
+
+    /**
+     * Fails with 40001 unless every read of the source still holds.
+     *
+     * @param primary runs operations there, as part of the transaction
+     */
+    public CompletableFuture<Done> check(
+            Job job, String source, Function<List<Operation>, CompletableFuture<List<Effect>>> primary) {
+        if (forgotten.contains(source)) {
+            throw conflict("the gateway had no room to remember what was read of source \"" + source + "\"");
+        }
+        Iterator<ReplicaScan> left = scans.stream()
+                .filter(scan -> scan.input().source().equals(source))
+                .toList()
+                .iterator();
+        return Futures.repeat(() -> {
+            if (!left.hasNext()) {
+                return Futures.stop();
+            }
+            ReplicaScan scan = left.next();
+            return primary.apply(List.of(scan.atPrimary()))
+                    .thenCompose(effects -> digestAtReplica(job, scan).thenApply(then -> {
+                        if (then != digest(effects.getFirst())) {
+                            throw conflict("table "
+                                    + scan.input().scan().table().qualifiedName() + " has changed since it was read");
+                        }
+                        return true;
+                    }));
+        });
+    }
+
+    private static long digest(Effect effect) {
+        long sum = 0;
+        for (RowBatch batch : effect.rows()) {
+            for (RowBatch.Cursor row = batch.cursor(); row.next(); ) {
+                sum += Hashing.hash(row.data(), row.offset(), row.length());
+            }
+        }
+        return Hashing.combine(sum, effect.count());
+    }
+
+    /** The rows are read again, since most transactions never write, and a query may stop before the last row. */
+    private CompletableFuture<Long> digestAtReplica(Job job, ReplicaScan scan) {
+        RowCursor cursor = new RowCursor(scan.outputs(cluster));
+        int width = scan.input().scan().outputs().size();
+        long[] sum = {0};
+        CompletableFuture<Long> counted = cursor.read(
+                job,
+                RowCursor.ALL,
+                row -> sum[0] += Hashing.hash(row.data(), row.start(0), row.start(width) - row.start(0)),
+                Futures::done);
+        return Futures.andFinally(counted, cursor::close)
+                .thenApply(count -> Hashing.combine(sum[0], count))
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        Futures.hasState(failure, SqlState.SNAPSHOT_TOO_OLD)
+                                ? conflict(Futures.toError(failure).message())
+                                : failure));
+    }
+
+    private static SqlException conflict(String reason) {
+        return new SqlException(SqlState.SERIALIZATION_FAILURE, "could not serialize access: " + reason);
+    }
+
+    @Override
+    public void close() {
+        memory.close();
+    }
+}

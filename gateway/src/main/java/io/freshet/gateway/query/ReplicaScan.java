@@ -1,0 +1,69 @@
+package io.freshet.gateway.query;
+
+import io.freshet.core.row.RowBatch;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.core.row.RowReader;
+import io.freshet.expr.eval.Bindings;
+import io.freshet.expr.eval.Evaluator;
+import io.freshet.gateway.cluster.Cluster;
+import io.freshet.gateway.cluster.ReplicaRows;
+import io.freshet.gateway.rows.RowSource;
+import io.freshet.gateway.rows.Rows;
+import io.freshet.plan.TableDef;
+import io.freshet.source.Operation;
+import java.util.List;
+
+/** A read of a table as it was at a position, which its source's replicas answer. */
+record ReplicaScan(Input.Table input, Bindings bindings, long position) {
+    /** The rows that pass the filter. */
+    RowSource open(Cluster cluster) {
+        TableDef table = input.scan().table();
+        RowSource rows = ReplicaRows.ofTable(
+                cluster,
+                table,
+                input.columns(),
+                position,
+                this::widen,
+                "source \"" + table.source() + "\" no longer keeps this transaction's moment");
+        return Rows.filter(rows, width(), input.filter(), bindings);
+    }
+
+    /** The same read at the primary, as it is now. */
+    Operation atPrimary() {
+        return new Operation.Read(input.scan(), Constants.encode(bindings), bindings.nowMicros());
+    }
+
+    /** The rows that {@link #atPrimary} would have given at the position. */
+    RowSource outputs(Cluster cluster) {
+        List<Evaluator> outputs =
+                input.scan().outputs().stream().map(Evaluator::compile).toList();
+        return Rows.project(open(cluster), width(), outputs, bindings);
+    }
+
+    private int width() {
+        return input.scan().table().columns().size();
+    }
+
+    /** Puts the columns that were read back in their places, with NULLs between them. */
+    private RowBatch widen(RowBatch rows) {
+        int[] columns = input.columns();
+        int width = width();
+        RowBatch.Builder result = RowBatch.builder();
+        RowReader narrow = new RowReader();
+        RowBuilder wide = new RowBuilder();
+        for (RowBatch.Cursor entry = rows.cursor(); entry.next(); ) {
+            narrow.wrap(entry);
+            wide.clear();
+            for (int column = 0, next = 0; column < width; column++) {
+                if (next < columns.length && columns[next] == column) {
+                    wide.addEncoded(narrow.data(), narrow.start(next), narrow.end(next) - narrow.start(next));
+                    next++;
+                } else {
+                    wide.addNull();
+                }
+            }
+            result.add(entry.diff(), wide);
+        }
+        return result.build();
+    }
+}
