@@ -163,7 +163,8 @@ final class CatalogEdit {
         requireTables(view);
         // A view that it reads may have been replaced since it was bound.
         Plan plan = Rebinding.of(view, next.views::require);
-        next.views.put(plan.equals(view.plan()) ? view : view.withPlan(view.id(), plan, next.sourcesOf(plan)));
+        ViewDef bound = plan.equals(view.plan()) ? view : view.withPlan(view.id(), plan, next.sourcesOf(plan));
+        next.views.put(bound.reading(next.views::require));
     }
 
     private void create(IndexDef index) {

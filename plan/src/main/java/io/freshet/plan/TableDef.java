@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param upstream null in a built-in source
  * @param generation counts the steps of DDL that can void a plan, two for each: the table's source takes the first, as a
  *     fence, and the catalog the second, whether the DDL commits or is aborted. Earlier releases stored none, which is 0.
+ * @param keyName the name of the primary key's constraint, or null for the default
  */
 public record TableDef(
         long id,
@@ -32,7 +33,8 @@ public record TableDef(
         List<Datum> backfill,
         List<Integer> dropped,
         @Nullable Upstream upstream,
-        @Nullable Integer generation) {
+        @Nullable Integer generation,
+        @Nullable String keyName) {
     public TableDef {
         generation = Objects.requireNonNullElse(generation, 0);
         columns = List.copyOf(columns);
@@ -51,7 +53,7 @@ public record TableDef(
             List<Datum> backfill,
             List<Integer> dropped,
             @Nullable Upstream upstream) {
-        this(id, source, name, columns, primaryKey, backfill, dropped, upstream, 0);
+        this(id, source, name, columns, primaryKey, backfill, dropped, upstream, 0, null);
     }
 
     /** A table that has never been altered. */
@@ -61,6 +63,15 @@ public record TableDef(
 
     public String qualifiedName() {
         return source + "." + name;
+    }
+
+    /** The name of the primary key's constraint. */
+    public String keyConstraint() {
+        return keyName == null ? name + "_pkey" : keyName;
+    }
+
+    public TableDef withKeyName(String constraint) {
+        return new TableDef(id, source, name, columns, primaryKey, backfill, dropped, upstream, generation, constraint);
     }
 
     public List<SqlType> types() {
@@ -78,7 +89,7 @@ public record TableDef(
     }
 
     public TableDef atGeneration(int other) {
-        return new TableDef(id, source, name, columns, primaryKey, backfill, dropped, upstream, other);
+        return new TableDef(id, source, name, columns, primaryKey, backfill, dropped, upstream, other, keyName);
     }
 
     /** The table as its source keeps it while DDL that started from this definition is undecided. */
@@ -110,7 +121,7 @@ public record TableDef(
     }
 
     public TableDef with(Upstream other) {
-        return new TableDef(id, source, name, columns, primaryKey, backfill, dropped, other, generation);
+        return new TableDef(id, source, name, columns, primaryKey, backfill, dropped, other, generation, keyName);
     }
 
     /** The places of the columns that have not been dropped. */
@@ -154,7 +165,8 @@ public record TableDef(
                 append(backfill, valueInOldRows),
                 dropped,
                 upstream,
-                generation);
+                generation,
+                keyName);
     }
 
     public TableDef withoutColumn(int place) {
@@ -165,7 +177,8 @@ public record TableDef(
                 ColumnDef.of(
                         "........pg.dropped." + (place + 1) + "........",
                         columns.get(place).type()));
-        return new TableDef(id, source, name, next, primaryKey, backfill, append(dropped, place), upstream, generation);
+        return new TableDef(
+                id, source, name, next, primaryKey, backfill, append(dropped, place), upstream, generation, keyName);
     }
 
     /** Whether this is that revision, or was made from it. */

@@ -9,8 +9,11 @@ import io.freshet.source.wire.WriterProtocol;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Others commit beside a long read, but not beside one that a commit of writes runs again as its last step. */
 class LongReadsTest {
@@ -25,26 +28,35 @@ class LongReadsTest {
         source.load("orders", 1, 100_000, id -> new long[] {id, id});
     }
 
-    @Test
-    void aDeleteOfNoRowsDoesNotDeleteALaterOne() {
+    /** From before the read starts until after it has ended. */
+    static IntStream delaysInMillis() {
+        return IntStream.of(0, 1, 2, 3, 4, 6, 9, 14);
+    }
+
+    @ParameterizedTest
+    @MethodSource("delaysInMillis")
+    void aDeleteOfNoRowsDoesNotDeleteALaterOne(int delay) {
         Transaction consumer = source.writer.begin();
         assertThat(count(source.execute(consumer, "DELETE FROM s.queue"))).isZero();
         source.execute(consumer, LONG_READ);
 
-        assertThat(commitBeside(consumer, "INSERT INTO s.queue VALUES (1, 1)")).containsExactly("ok", "ok");
+        assertThat(commitBeside(consumer, delay, "INSERT INTO s.queue VALUES (1, 1)"))
+                .isIn(List.of("ok", "ok"), List.of("40001", "ok"));
         assertThat(source.select("SELECT * FROM s.queue")).containsExactly("1,1");
     }
 
-    @Test
-    void writesThatARolledBackTruncateHidAreStillGuarded() {
+    @ParameterizedTest
+    @MethodSource("delaysInMillis")
+    void writesThatARolledBackTruncateHidAreStillGuarded(int delay) {
         Transaction first = source.writer.begin();
         source.execute(first, "INSERT INTO s.queue VALUES (1, 1)");
         long mark = first.mark();
         source.execute(first, "TRUNCATE s.queue", LONG_READ);
         assertThat(first.rollBackTo(mark)).isTrue();
 
-        assertThat(commitBeside(first, "INSERT INTO s.queue VALUES (1, 2)")).containsExactly("ok", "23505");
-        assertThat(source.select("SELECT * FROM s.queue")).containsExactly("1,1");
+        List<String> states = commitBeside(first, delay, "INSERT INTO s.queue VALUES (1, 2)");
+        assertThat(states).isIn(List.of("ok", "23505"), List.of("40001", "ok"));
+        assertThat(source.select("SELECT * FROM s.queue")).containsExactly("1," + (states.indexOf("ok") + 1));
     }
 
     @Test
@@ -61,13 +73,13 @@ class LongReadsTest {
         assertThat(state(source.commit(transaction, "DELETE FROM s.queue"))).isEqualTo("40001");
     }
 
-    /** Makes the transaction's commit run its steps again, and sends the statement while it does. Gives both their states. */
-    private List<String> commitBeside(Transaction transaction, String statement) {
+    /** Makes the transaction's commit run its steps again, and sends the statement soon after. Gives both their states. */
+    private List<String> commitBeside(Transaction transaction, int delayMillis, String statement) {
         List<TransactionResult> own = new ArrayList<>();
         // The read takes hundreds of turns.
         source.sim.setEventSpacing(Duration.ofNanos(50_000));
         transaction.commit(List.of(), own::add);
-        source.sim.runFor(Duration.ofMillis(5));
+        source.sim.runFor(Duration.ofMillis(delayMillis));
         TransactionResult other = source.commit(statement);
         source.sim.runUntil(() -> !own.isEmpty());
         return List.of(state(own.getFirst()), state(other));

@@ -99,7 +99,7 @@ record Relation(
                     table.visibleColumns(),
                     null,
                     RoleCatalog.accessList(caller, table.relation()),
-                    key.isEmpty() ? List.of() : List.of(new Index(oid + 1, table.name() + "_pkey", true, key))));
+                    key.isEmpty() ? List.of() : List.of(new Index(oid + 1, table.keyConstraint(), true, key))));
         }
         for (ViewDef view : caller.user().views(catalog)) {
             List<ColumnDef> columns = view.columns().stream()

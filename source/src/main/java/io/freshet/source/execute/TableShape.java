@@ -78,7 +78,7 @@ final class TableShape {
                 .collect(Collectors.joining(", "));
         return new SqlError(
                 SqlState.UNIQUE_VIOLATION,
-                "duplicate key value violates unique constraint \"" + definition.name() + "_pkey\"",
+                "duplicate key value violates unique constraint \"" + definition.keyConstraint() + "\"",
                 "Key (" + names + ")=(" + show(row, definition.primaryKey()) + ") already exists.");
     }
 

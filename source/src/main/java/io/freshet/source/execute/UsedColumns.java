@@ -63,7 +63,7 @@ final class UsedColumns {
 
     private void add(Write write) {
         switch (write) {
-            case Write.Insert insert -> insert.table().visiblePlaces().forEach(places::set);
+            case Write.Insert insert -> insert.given().forEach(places::set);
             case Write.Upsert upsert -> {
                 add(upsert.insert());
                 add(upsert.assignments(), upsert.where());
