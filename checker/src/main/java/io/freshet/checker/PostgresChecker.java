@@ -8,6 +8,7 @@ import io.freshet.checker.client.PostgresSource;
 import io.freshet.checker.cluster.Cluster;
 import io.freshet.checker.cluster.Gateway;
 import io.freshet.checker.cluster.Pause;
+import io.freshet.checker.fault.Faults;
 import io.freshet.checker.fault.PostgresFaults;
 import io.freshet.checker.fault.Stage;
 import io.freshet.checker.judge.Judge;
@@ -72,6 +73,9 @@ public final class PostgresChecker implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, SQLException {
+        names = names.stream()
+                .flatMap(name -> name.contains("*") ? Faults.matching(name).stream() : Stream.of(name))
+                .toList();
         Path run = (folder == null ? Files.createTempDirectory("checker") : Files.createDirectories(folder))
                 .toAbsolutePath();
         List<String> options =

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -110,6 +111,15 @@ public final class Cluster implements AutoCloseable {
                 file().path("settings").path("source.retention_seconds").asInt(900));
     }
 
+    /** A setting as the cluster file has it, or else empty. */
+    public String setting(String name) throws IOException {
+        return file().path("settings").path(name).asText("");
+    }
+
+    public Path folder() {
+        return folder;
+    }
+
     public Status status() throws IOException {
         return new Status(JSON.readTree(freshet(List.of("status", "--json"), List.of())));
     }
@@ -158,6 +168,13 @@ public final class Cluster implements AutoCloseable {
 
     public void backUp(Path backup) throws IOException {
         freshet(List.of("backup", "--to", backup.toString()), List.of());
+    }
+
+    /** Begins a backup, and leaves its process to the caller. */
+    public Process beginBackup(Path backup) throws IOException {
+        return new ProcessBuilder(line(List.of("backup", "--to", backup.toString()), List.of()))
+                .redirectErrorStream(true)
+                .start();
     }
 
     public void restoreStores(Path backup) throws IOException {
@@ -266,21 +283,26 @@ public final class Cluster implements AutoCloseable {
     }
 
     private static void signal(String name, List<Node> nodes) throws IOException {
+        signal(name, nodes.stream().filter(Node::runsHere).mapToLong(Node::pid).toArray());
+    }
+
+    public static void signal(String name, long... pids) throws IOException {
         List<String> line = new ArrayList<>(List.of("sh", "-c", "kill -" + name + " \"$@\"", "sh"));
-        if (line.addAll(nodes.stream()
-                .filter(Node::runsHere)
-                .map(node -> Long.toString(node.pid()))
-                .toList())) {
+        if (line.addAll(LongStream.of(pids).mapToObj(Long::toString).toList())) {
             run(line);
         }
     }
 
     private String freshet(List<String> words, List<String> more) throws IOException {
+        return run(line(words, more));
+    }
+
+    private List<String> line(List<String> words, List<String> more) {
         List<String> line = new ArrayList<>(List.of(command.toString()));
         line.addAll(words);
         line.addAll(more);
         line.addAll(List.of("--dir", folder.toString()));
-        return run(line);
+        return line;
     }
 
     private static String run(List<String> line) throws IOException {

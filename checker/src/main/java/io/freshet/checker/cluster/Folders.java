@@ -58,6 +58,12 @@ public final class Folders {
         }
     }
 
+    /** Gives a folder the files of another, in place of its own. */
+    public static void replace(Path folder, Path other) throws IOException {
+        empty(folder);
+        copy(other, folder);
+    }
+
     /** Cuts the end off the file that was written last, and leaves rubbish in its place. */
     public static String tear(Path folder, RandomGenerator random) throws IOException {
         Optional<File> newest = files(folder).stream()

@@ -14,6 +14,15 @@ public record Status(JsonNode json) {
         return nodes().stream().filter(test).toList();
     }
 
+    /** The names of the capture nodes that say that they decode a source. */
+    public List<String> decodersOf(String source) {
+        return json.path("nodes")
+                .valueStream()
+                .filter(node -> node.path("detail").asText().matches(".*decoding.* " + source + "\\b.*"))
+                .map(node -> node.path("name").asText())
+                .toList();
+    }
+
     /** The names of a view's workers, the lease's holder first. */
     public List<String> workersOf(String view) {
         return json.path("views")

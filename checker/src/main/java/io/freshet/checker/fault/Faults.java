@@ -3,6 +3,7 @@ package io.freshet.checker.fault;
 import io.freshet.checker.client.Alterer;
 import io.freshet.checker.client.Replacer;
 import io.freshet.checker.fault.NodeFault.During;
+import io.freshet.checker.trial.Trials;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -102,6 +103,7 @@ public final class Faults {
         all.put("restore-stores", new Entry(Restores::stores, 90));
         all.put("stuck-subscribers", new Entry(Scripts::stuckSubscribers, 60));
         all.put("huge-transaction", new Entry(Scripts::hugeTransaction, 90));
+        Trials.all().forEach((name, trial) -> all.put(name, new Entry(trial, 0)));
         return all;
     }
 

@@ -31,7 +31,7 @@ public record Limits(List<String> stalledViews, List<String> stalledWrites, List
     /** One node fails, and nobody should notice much. */
     static final Limits ONE_NODE = new Limits(List.of(), List.of(), List.of());
     /** More than one failure at once: the cluster need only come back. */
-    static final Limits NONE = new Limits(View.SOURCES, View.SOURCES, List.of());
+    public static final Limits NONE = new Limits(View.SOURCES, View.SOURCES, List.of());
 
     /** Any view may stall, but writes go on. */
     static final Limits VIEWS_STALL = new Limits(View.SOURCES, List.of(), List.of());

@@ -78,13 +78,7 @@ public record PostgresFaults(PostgresSource lagging, PostgresSource cutOff, Post
 
     /** Kills the capture node that decodes a source. */
     private Limits killDecoder(Stage stage) throws IOException {
-        List<String> names = stage.status()
-                .json()
-                .path("nodes")
-                .valueStream()
-                .filter(node -> node.path("detail").asText().matches(".*decoding.* " + promoted.name() + "\\b.*"))
-                .map(node -> node.path("name").asText())
-                .toList();
+        List<String> names = stage.status().decodersOf(promoted.name());
         List<Node> decoders = stage.status().nodes(node -> names.contains(node.name()));
         if (decoders.size() != 1) {
             stage.notDealt("status shows these decoders: " + names);

@@ -38,16 +38,16 @@ public record Stage(
      */
     public record Setting(Cluster cluster, Verdict verdict, Path scratch, boolean hasLumen, boolean isByClock) {}
 
-    Cluster cluster() {
+    public Cluster cluster() {
         return setting.cluster();
     }
 
-    void say(String event) {
+    public void say(String event) {
         setting.verdict().announce("  " + event);
     }
 
     /** Announces a blow, just before it falls. */
-    void strike(String what, List<Node> nodes) {
+    public void strike(String what, List<Node> nodes) {
         if (clients != null) {
             nodes.forEach(node -> clients.gateways().strike(node.name()));
         }
@@ -55,7 +55,7 @@ public record Stage(
     }
 
     /** Says that this fault has not happened as it is meant to, so that it can't pass. */
-    void notDealt(String why) {
+    public void notDealt(String why) {
         say("NOT DEALT: " + why);
         setting.verdict().tally().miss();
     }
@@ -98,7 +98,7 @@ public record Stage(
         return errand;
     }
 
-    <T> T anyOf(List<T> choices) {
+    public <T> T anyOf(List<T> choices) {
         return choices.get(random.nextInt(choices.size()));
     }
 
