@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /** A subscription's server-sent events. */
 final class EventFeed implements Feed {
@@ -49,7 +50,9 @@ final class EventFeed implements Feed {
                 case "lag" -> {
                     meter.toldWhy(
                             Meter.Route.HTTP_EVENT, data.path("waiting_for").asText());
-                    lags.add(new Lag(data.path("lag_ms").asLong(), listeningSince, System.nanoTime()));
+                    JsonNode lag = data.path("lag_ms");
+                    OptionalLong millis = lag.isNull() ? OptionalLong.empty() : OptionalLong.of(lag.asLong());
+                    lags.add(new Lag(millis, listeningSince, System.nanoTime()));
                 }
                 case "error" -> throw Http.error(data);
                 default -> {

@@ -6,6 +6,7 @@ import io.freshet.checker.model.View;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** An open subscription. */
@@ -13,8 +14,12 @@ interface Feed extends AutoCloseable {
     /** A closed frontier, the changes that led to it, and the lags that were reported since the last. */
     record Update(Frontier frontier, Rows changes, List<Lag> lags) {}
 
-    /** A notice of lag, and the monotonic times between which it was sent. */
-    record Lag(long millis, long notBefore, long notAfter) {}
+    /**
+     * A notice of lag, and the monotonic times between which it was sent.
+     *
+     * @param millis empty if the gateway says that it can't know
+     */
+    record Lag(OptionalLong millis, long notBefore, long notAfter) {}
 
     /** What to subscribe to. */
     record Request(

@@ -13,15 +13,18 @@ import java.sql.Statement;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 
 /** A subscription's lines, from COPY or from a cursor. */
 final class SqlFeed implements Feed {
-    private static final Pattern NOTICE = Pattern.compile("(\\d+) ms behind(.*)", Pattern.DOTALL);
+    private static final Pattern NOTICE =
+            Pattern.compile("(?:(\\d+) ms behind|behind by an unknown time)(.*)", Pattern.DOTALL);
 
     private interface Lines {
         /** The next line. Notices of lag that came before it are added to the list. */
@@ -87,7 +90,10 @@ final class SqlFeed implements Feed {
             }
             meter.toldWhy(Meter.Route.SQL_NOTICE, notice.group(2).replaceFirst(".*waiting for: ", ""));
             long notBefore = now - (texts.size() - lags.size()) * Subscriber.SILENCE.toNanos();
-            lags.add(new Lag(Long.parseLong(notice.group(1)), notBefore, now));
+            OptionalLong millis = Stream.ofNullable(notice.group(1))
+                    .mapToLong(Long::parseLong)
+                    .findAny();
+            lags.add(new Lag(millis, notBefore, now));
         }
         return lags;
     }

@@ -103,7 +103,11 @@ public final class Subscriber extends Client implements Meter.Waiter {
         try (Feed feed = open()) {
             do {
                 Feed.Update update = feed.next();
-                if (isServed && style == Style.PROBE) {
+                if (isServed
+                        && update.lags().stream().anyMatch(lag -> lag.millis().isEmpty())) {
+                    context.verdict()
+                            .broken(Promise.TRUE_LAG, label() + " has a frontier, and is told that its lag is unknown");
+                } else if (isServed && style == Style.PROBE) {
                     passOnLags(update);
                 }
                 received(update, least);
@@ -147,7 +151,14 @@ public final class Subscriber extends Client implements Meter.Waiter {
         for (int i = 0; i < update.lags().size(); i++) {
             Feed.Lag lag = update.lags().get(i);
             ReportedLag report = new ReportedLag(
-                    label(), by, view.name(), frontier, frontier, lag.millis(), lag.notBefore(), lag.notAfter());
+                    label(),
+                    by,
+                    view.name(),
+                    frontier,
+                    frontier,
+                    lag.millis().orElseThrow(),
+                    lag.notBefore(),
+                    lag.notAfter());
             if (i == update.lags().size() - 1 && !update.frontier().equals(frontier)) {
                 lagsOfLaterFrontiers.add(report);
             } else {

@@ -53,8 +53,7 @@ public record Gateway(String name, String host, int sqlPort, int httpPort, Strin
         request.setConnectTimeout((int) silence.toMillis());
         request.setReadTimeout((int) silence.toMillis());
         request.setRequestProperty(
-                "Authorization",
-                "Basic " + Base64.getEncoder().encodeToString((user + ":" + secret).getBytes(UTF_8)));
+                "Authorization", "Basic " + Base64.getEncoder().encodeToString((user + ":" + secret).getBytes(UTF_8)));
         return request;
     }
 

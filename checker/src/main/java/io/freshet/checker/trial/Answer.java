@@ -17,7 +17,9 @@ record Answer(List<String> rows, String state, String message) {
 
     static Answer of(SQLException error) {
         return new Answer(
-                List.of(), Objects.requireNonNullElse(error.getSQLState(), "08000"), String.valueOf(error.getMessage()));
+                List.of(),
+                Objects.requireNonNullElse(error.getSQLState(), "08000"),
+                String.valueOf(error.getMessage()));
     }
 
     boolean isOk() {

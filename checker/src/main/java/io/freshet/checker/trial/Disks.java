@@ -68,8 +68,8 @@ final class Disks {
 
     /** A bit flips in the live manifest of a source's follower and a store's, which then checkpoint, restart and lead. */
     static void rot(Scene main) throws IOException {
-        Scene scene = main.beside(
-                "--sources=a", "--set=storage.memory_bytes=2MB", "--set=consensus.checkpoint_bytes=1MB");
+        Scene scene =
+                main.beside("--sources=a", "--set=storage.memory_bytes=2MB", "--set=consensus.checkpoint_bytes=1MB");
         String table = scene.table("a", "rotting", "id int PRIMARY KEY, pad text");
         String view = scene.view("rotting", "SELECT id, pad FROM " + table);
         Session writer = scene.session(0);
@@ -100,7 +100,8 @@ final class Disks {
         }
         List<String> count = List.of(Integer.toString(ROTTEN_ROWS));
         Session reader = scene.session(1);
-        scene.checkRows(Promise.SAVED_ONCE, "the count of " + table, count, reader.persist("SELECT count(*) FROM " + table));
+        scene.checkRows(
+                Promise.SAVED_ONCE, "the count of " + table, count, reader.persist("SELECT count(*) FROM " + table));
         scene.checkRows(Promise.EXACT, "the count of " + view, count, reader.persist("SELECT count(*) FROM " + view));
     }
 
@@ -119,7 +120,9 @@ final class Disks {
             writer.persist(insert.formatted(id));
             if (id == 10) {
                 Pause.seconds(1);
-                scene.kill(voters.stream().filter(node -> node.name().endsWith("-3")).toList());
+                scene.kill(voters.stream()
+                        .filter(node -> node.name().endsWith("-3"))
+                        .toList());
             }
         }
         String last = writer.readOwnWrites();
@@ -143,7 +146,9 @@ final class Disks {
         isForward(scene, view, Frontier.parse(last));
         Answer inTable = writer.attempt("SELECT id FROM " + table);
         Answer inView = writer.attemptAll(
-                "SET freshet.min_frontier = '" + String.join("", writer.attempt("SHOW freshet.last_commit").rows()) + "'",
+                "SET freshet.min_frontier = '"
+                        + String.join(
+                                "", writer.attempt("SHOW freshet.last_commit").rows()) + "'",
                 "SELECT id FROM " + view);
         scene.stage.say("the table has %s, and the view %s".formatted(inTable, inView));
         if (isWritable && inTable.isOk() && inView.isOk()) {
@@ -153,9 +158,10 @@ final class Disks {
 
     /** Checks the frontier that the second gateway gives a view, if it gives any. */
     private static boolean isForward(Scene scene, String view, Frontier seen) {
-        Answer shown = scene.session(scene.gateways.get(1), BRIEF)
-                .attemptAll("SELECT FROM " + view, "SHOW freshet.frontier");
-        boolean isForward = !shown.isOk() || Frontier.parse(shown.rows().getFirst()).covers(seen);
+        Answer shown =
+                scene.session(scene.gateways.get(1), BRIEF).attemptAll("SELECT FROM " + view, "SHOW freshet.frontier");
+        boolean isForward =
+                !shown.isOk() || Frontier.parse(shown.rows().getFirst()).covers(seen);
         scene.check(Promise.FORWARD, isForward, "%s was at %s, and is now at %s".formatted(view, seen, shown));
         return isForward;
     }

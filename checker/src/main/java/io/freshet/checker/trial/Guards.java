@@ -37,15 +37,24 @@ final class Guards {
                 "CREATE USER %1$s PASSWORD '%2$s'; GRANT SELECT ON %3$s TO %1$s".formatted(user, MARK, shown));
         scene.tidy("DROP USER IF EXISTS " + user);
 
-        Probes.expect(scene, Promise.PRIVILEGES, scene.session(gateway, Map.of("user", user, "password", MARK + "!")), "SELECT 1", "28P01");
+        Probes.expect(
+                scene,
+                Promise.PRIVILEGES,
+                scene.session(gateway, Map.of("user", user, "password", MARK + "!")),
+                "SELECT 1",
+                "28P01");
         for (String path : List.of("/", "/metrics", "/views/" + shown, "/views/" + shown + "/changes")) {
             HttpURLConnection request = gateway.request(path, Session.PATIENCE, user, MARK + "!");
             int status = request.getResponseCode();
             request.disconnect();
-            scene.check(Promise.PRIVILEGES, status == HttpURLConnection.HTTP_UNAUTHORIZED, path + " answers a wrong password with " + status);
+            scene.check(
+                    Promise.PRIVILEGES,
+                    status == HttpURLConnection.HTTP_UNAUTHORIZED,
+                    path + " answers a wrong password with " + status);
         }
         for (String file : List.of("url", "cluster.json")) {
-            String mode = PosixFilePermissions.toString(Files.getPosixFilePermissions(scene.cluster.folder().resolve(file)));
+            String mode = PosixFilePermissions.toString(
+                    Files.getPosixFilePermissions(scene.cluster.folder().resolve(file)));
             scene.check(Promise.PRIVILEGES, mode.endsWith("------"), file + " has the mode " + mode);
         }
 
@@ -62,14 +71,20 @@ final class Guards {
             Probes.expect(scene, Promise.PRIVILEGES, role, text, "42501");
         }
         admin.require(
-                "DROP MATERIALIZED VIEW " + shown, "CREATE MATERIALIZED VIEW %s AS SELECT word FROM %s".formatted(shown, table));
+                "DROP MATERIALIZED VIEW " + shown,
+                "CREATE MATERIALIZED VIEW %s AS SELECT word FROM %s".formatted(shown, table));
         Probes.expect(scene, Promise.PRIVILEGES, role, "SELECT * FROM " + shown, "42501");
 
-        for (String text : List.of("SELECT * FROM " + hidden, "SELECT '%s'::int", "%s", "INSERT INTO " + table + " VALUES (1, '%s')")) {
+        for (String text : List.of(
+                "SELECT * FROM " + hidden, "SELECT '%s'::int", "%s", "INSERT INTO " + table + " VALUES (1, '%s')")) {
             admin.attempt(text.formatted(MARK));
         }
         sendRubbish(scene, gateway);
-        scene.checkRows(Promise.GUARDED, "after malformed input, the table", List.of(MARK), scene.session(0).require("SELECT word FROM " + table));
+        scene.checkRows(
+                Promise.GUARDED,
+                "after malformed input, the table",
+                List.of(MARK),
+                scene.session(0).require("SELECT word FROM " + table));
         checkStreamEnds(scene, gateway, user, shown);
         checkLogs(scene, List.of(MARK, gateway.password(), "SET balance"));
     }

@@ -37,8 +37,7 @@ final class Impatience {
                 wires.add(wire);
                 scene.session(scene.gateways.get(1), wire.properties())
                         .require(
-                                "INSERT INTO %s VALUES (%d, '')".formatted(table, length),
-                                set(table, length, "first"));
+                                "INSERT INTO %s VALUES (%d, '')".formatted(table, length), set(table, length, "first"));
             }
             Scene.Action giveUp = () -> {
                 Pause.seconds(1);
@@ -91,8 +90,8 @@ final class Impatience {
 
     /** Says whether the fetch timed out. */
     private static boolean fetchSlowly(Scene scene, Session session, Wire wire, String view) {
-        List<String> lines = new ArrayList<>(session.require(
-                "DECLARE c CURSOR FOR SUBSCRIBE " + view, "FETCH 1 FROM c"));
+        List<String> lines =
+                new ArrayList<>(session.require("DECLARE c CURSOR FOR SUBSCRIBE " + view, "FETCH 1 FROM c"));
         session.require("SET statement_timeout = '4s'");
         wire.readNothingUntil(Instant.now().plusSeconds(6));
         Answer slow = session.attempt("FETCH %d FROM c".formatted(VIEW_ROWS * 3 / 4));

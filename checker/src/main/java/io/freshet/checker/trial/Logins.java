@@ -83,7 +83,8 @@ final class Logins {
     private List<String> enrol() {
         List<String> users = WITHDRAWALS.stream().map(_ -> Scene.unique("user")).toList();
         for (String user : users) {
-            admin.require("CREATE USER %1$s PASSWORD '%2$s'; GRANT ALL ON %3$s TO %1$s".formatted(user, PASSWORD, table));
+            admin.require(
+                    "CREATE USER %1$s PASSWORD '%2$s'; GRANT ALL ON %3$s TO %1$s".formatted(user, PASSWORD, table));
             scene.tidy("DROP USER IF EXISTS " + user);
             as(user).persist("SELECT FROM " + table);
         }

@@ -71,7 +71,10 @@ final class Migrations {
             scene.tidy("DROP TABLE IF EXISTS " + String.join(", ", contested, filled, undone));
             String create = "CREATE TABLE %s (" + COLUMNS + ")";
             session.require(
-                    "BEGIN", create.formatted(contested), create.formatted(filled), "INSERT INTO " + filled + " VALUES (1)");
+                    "BEGIN",
+                    create.formatted(contested),
+                    create.formatted(filled),
+                    "INSERT INTO " + filled + " VALUES (1)");
             for (int i = 0; i < depth; i++) {
                 session.require("SAVEPOINT s" + i);
             }
@@ -135,8 +138,10 @@ final class Migrations {
         String remade = scene.table(SOURCE, "remade", COLUMNS);
         String altered = scene.table(SOURCE, "altered", COLUMNS);
         Map<String, String> remakes = Map.of(
-                remade, "DROP TABLE %1$s; CREATE TABLE %1$s (%2$s)".formatted(remade, COLUMNS),
-                altered, "ALTER TABLE " + altered + " DROP COLUMN x, ADD COLUMN x bigint");
+                remade,
+                "DROP TABLE %1$s; CREATE TABLE %1$s (%2$s)".formatted(remade, COLUMNS),
+                altered,
+                "ALTER TABLE " + altered + " DROP COLUMN x, ADD COLUMN x bigint");
         List<String> tables = List.of(remade, altered);
         Session writer = scene.session(scene.gateways.get(1), BRIEF);
         tables.forEach(table -> writer.persist("INSERT INTO " + table + " VALUES (1, 1) ON CONFLICT DO NOTHING"));

@@ -35,7 +35,9 @@ final class Network {
         ObjectNode file = (ObjectNode) JSON.readTree(
                 Files.readString(model.folder().resolve("cluster.json")).replace("127.0.0.1", address));
         try (Cluster cluster = Cluster.join(
-                scene.scratch("exposed"), save(scene, file.put("allow_faults", false)).resolve("cluster.json"), address)) {
+                scene.scratch("exposed"),
+                save(scene, file.put("allow_faults", false)).resolve("cluster.json"),
+                address)) {
             Gateway gateway = cluster.gateways().getFirst();
             scene.session(gateway, Map.of("sslmode", "require")).persist("SELECT 1");
             Answer plain = scene.session(gateway, Map.of("sslmode", "disable")).attempt("SELECT 1");
@@ -49,10 +51,15 @@ final class Network {
                     .filter(node -> node.role().equals("replica"))
                     .findFirst()
                     .orElseThrow(() -> new Unreached("no replica answers"));
-            scene.check(Promise.GUARDED, !scene.tryTo(() -> believer.lag(replica, 1)), "a fault was dealt where none is allowed");
+            scene.check(
+                    Promise.GUARDED,
+                    !scene.tryTo(() -> believer.lag(replica, 1)),
+                    "a fault was dealt where none is allowed");
 
             String secret = file.path("secret").asText();
-            Cluster stranger = Cluster.on(save(scene, file.put("secret", new StringBuilder(secret).reverse().toString())));
+            Cluster stranger = Cluster.on(save(
+                    scene,
+                    file.put("secret", new StringBuilder(secret).reverse().toString())));
             scene.check(Promise.GUARDED, stranger.status().nodes(Node::up).isEmpty(), "nodes answer a wrong secret");
         }
     }

@@ -30,12 +30,15 @@ final class Probes {
             }
             admin.require("UPDATE " + table + " SET parts = 0");
             admin.readOwnWrites();
-            Storm.over(scene, List.of(
-                    node -> node.leader() && node.role().equals("controller"),
-                    node -> node.role().equals("worker"),
-                    node -> node.leader() && node.role().equals("store")));
+            Storm.over(
+                    scene,
+                    List.of(
+                            node -> node.leader() && node.role().equals("controller"),
+                            node -> node.role().equals("worker"),
+                            node -> node.leader() && node.role().equals("store")));
         }
-        scene.checkRows(Promise.EXACT, "a failing view's neighbour", List.of("0"), admin.persist("SELECT * FROM " + neighbour));
+        scene.checkRows(
+                Promise.EXACT, "a failing view's neighbour", List.of("0"), admin.persist("SELECT * FROM " + neighbour));
         expect(scene, Promise.EXACT, admin, "SELECT * FROM " + failing, "22012");
         admin.require("UPDATE " + table + " SET parts = 3");
         admin.readOwnWrites();
@@ -48,13 +51,18 @@ final class Probes {
         admin.require(
                 "DROP MATERIALIZED VIEW " + neighbour,
                 "CREATE MATERIALIZED VIEW %s AS SELECT parts + 1 AS parts FROM %s".formatted(neighbour, table));
-        scene.checkRows(Promise.CATALOG, "a new view", List.of("4"), scene.session(1).require("SELECT * FROM " + neighbour));
+        scene.checkRows(
+                Promise.CATALOG, "a new view", List.of("4"), scene.session(1).require("SELECT * FROM " + neighbour));
         Scene.await(Duration.ofSeconds(10), () -> {
             Answer answer = subscriber.attempt("FETCH 100 FROM c");
-            scene.check(Promise.CATALOG, answer.isOk() || answer.state().equals("42P01"), "a drop ends a subscription with " + answer);
+            scene.check(
+                    Promise.CATALOG,
+                    answer.isOk() || answer.state().equals("42P01"),
+                    "a drop ends a subscription with " + answer);
             return !answer.isOk();
         });
-        String resume = "DECLARE c CURSOR FOR SUBSCRIBE %s AFTER '%s'; FETCH 1 FROM c".formatted(neighbour, line.substring(0, line.indexOf('\t')));
+        String resume = "DECLARE c CURSOR FOR SUBSCRIBE %s AFTER '%s'; FETCH 1 FROM c"
+                .formatted(neighbour, line.substring(0, line.indexOf('\t')));
         expect(scene, Promise.RESUMABLE, scene.session(1), resume, "72000");
     }
 
@@ -68,9 +76,15 @@ final class Probes {
         try (Loops loops = new Loops()) {
             Session writer = scene.session(1);
             SplittableRandom writes = scene.stage.random().split();
-            loops.add(5, () -> writer.attempt("UPDATE %s SET x = nullif((x + 31) %% 97, 0) WHERE id %% 100 = %d".formatted(table, writes.nextInt(100))));
-            loops.add(1500, () -> admin.attemptAll(
-                    "DROP INDEX IF EXISTS " + view + "_x", "CREATE INDEX %1$s_x ON %1$s (x DESC)".formatted(view)));
+            loops.add(
+                    5,
+                    () -> writer.attempt("UPDATE %s SET x = nullif((x + 31) %% 97, 0) WHERE id %% 100 = %d"
+                            .formatted(table, writes.nextInt(100))));
+            loops.add(
+                    1500,
+                    () -> admin.attemptAll(
+                            "DROP INDEX IF EXISTS " + view + "_x",
+                            "CREATE INDEX %1$s_x ON %1$s (x DESC)".formatted(view)));
             for (int gateway = 0; gateway < 2; gateway++) {
                 Session reader = scene.session(gateway);
                 SplittableRandom random = scene.stage.random().split();
@@ -100,13 +114,24 @@ final class Probes {
         Session session = scene.session(0);
         String first = "INSERT INTO " + table + " VALUES (1, ''); ";
         expect(scene, Promise.GUARDED, session, first + "INSERT INTO " + second + " VALUES (1)", "0A000");
-        expect(scene, Promise.GUARDED, session, first + "INSERT INTO " + table + " VALUES (2, repeat('x', 17000000))", "54000");
+        expect(
+                scene,
+                Promise.GUARDED,
+                session,
+                first + "INSERT INTO " + table + " VALUES (2, repeat('x', 17000000))",
+                "54000");
         expect(scene, Promise.GUARDED, session, first + "SELECT length(repeat('x', 70000000))", "54000");
         expect(scene, Promise.GUARDED, session, first + "SELECT '" + "x".repeat(17_000_000) + "'", "54000");
-        expect(scene, Promise.GUARDED, session, first + "SELECT " + "(".repeat(100_000) + 1 + ")".repeat(100_000), "54001");
+        expect(
+                scene,
+                Promise.GUARDED,
+                session,
+                first + "SELECT " + "(".repeat(100_000) + 1 + ")".repeat(100_000),
+                "54001");
         expect(scene, Promise.GUARDED, session, "BEGIN; " + "SAVEPOINT s; ".repeat(10_001), "54000");
         session.require("ROLLBACK");
-        scene.checkRows(Promise.ATOMIC, "after the refusals, " + table, List.of(), session.require("SELECT id FROM " + table));
+        scene.checkRows(
+                Promise.ATOMIC, "after the refusals, " + table, List.of(), session.require("SELECT id FROM " + table));
     }
 
     static void expect(Scene scene, Promise promise, Session session, String text, String state) {

@@ -153,7 +153,10 @@ final class Scene implements AutoCloseable {
             }
             kill(leaders);
             cluster.start(leaders);
-            await(Duration.ofSeconds(5), () -> nodes(node -> !node.ready() && node.group().equals(voter.group())).isEmpty());
+            await(
+                    Duration.ofSeconds(5),
+                    () -> nodes(node -> !node.ready() && node.group().equals(voter.group()))
+                            .isEmpty());
             return false;
         });
         require(isLeader, voter.name() + " was never elected");

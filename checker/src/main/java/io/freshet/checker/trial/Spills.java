@@ -68,7 +68,8 @@ final class Spills {
         Scene.require(backingUp.onExit().join().exitValue() == 0, "the backup failed");
         checkNewReplica(scene, replicas, table, count);
         Storm.over(scene, List.of(node -> node.leader() && node.source().equals(SOURCE)));
-        scene.checkRows(Promise.SAVED_ONCE, "the count of " + table, count, writer.persist("SELECT count(*) FROM " + table));
+        scene.checkRows(
+                Promise.SAVED_ONCE, "the count of " + table, count, writer.persist("SELECT count(*) FROM " + table));
         scene.cluster.down();
         checkRestored(main, backup, table, rows);
     }
@@ -104,7 +105,10 @@ final class Spills {
         slow.require("SET freshet.min_frontier = '" + writer.readOwnWrites() + "'");
         for (Session session : List.of(writer, slow)) {
             scene.checkRows(
-                    Promise.EXACT, view + ", to " + session + ",", ids(rows + more), session.persist("SELECT id FROM " + view));
+                    Promise.EXACT,
+                    view + ", to " + session + ",",
+                    ids(rows + more),
+                    session.persist("SELECT id FROM " + view));
         }
     }
 
@@ -145,7 +149,8 @@ final class Spills {
     private static Process holdBackup(Scene scene, Path backup) throws IOException {
         Process process = scene.cluster.beginBackup(backup);
         scene.afterwards(process::destroyForcibly);
-        while (Folders.files(backup).stream().noneMatch(file -> file.getName().startsWith(SOURCE) && file.length() > 20_000)) {
+        while (Folders.files(backup).stream()
+                .noneMatch(file -> file.getName().startsWith(SOURCE) && file.length() > 20_000)) {
             Scene.require(process.isAlive(), "the backup ended before it could be held up");
             Pause.millis(1);
         }
@@ -157,7 +162,8 @@ final class Spills {
         Path folder = scene.scratch("restored");
         try (Cluster restored = Cluster.restore(backup, folder, scene.sparePort())) {
             Session heir = scene.session(restored.gateways().getFirst(), Map.of());
-            scene.checkRows(Promise.RESTORED, "the backup of " + table, ids(rows), heir.persist("SELECT id FROM " + table));
+            scene.checkRows(
+                    Promise.RESTORED, "the backup of " + table, ids(rows), heir.persist("SELECT id FROM " + table));
         }
         Folders.delete(backup);
         Folders.delete(folder);

@@ -38,7 +38,8 @@ final class Transactions {
         Tickets tickets = new Tickets();
         try (Loops loops = new Loops()) {
             for (int i = 0; i < TELLERS; i++) {
-                Teller teller = new Teller(scene.session(i % 2), scene.stage.random().split(), accounts, notes, tickets);
+                Teller teller =
+                        new Teller(scene.session(i % 2), scene.stage.random().split(), accounts, notes, tickets);
                 String read = reads.get(i % reads.size());
                 loops.add(20, () -> teller.deposit(read));
             }
@@ -91,8 +92,8 @@ final class Transactions {
         String scanned = scene.table(SOURCE, "scanned", "id int PRIMARY KEY, note text");
         Session consumer = scene.session(0);
         Session producer = scene.session(1);
-        producer.require(
-                "INSERT INTO %s SELECT g, 'order ' || g FROM generate_series(1, %d) g".formatted(scanned, SCANNED_ROWS));
+        producer.require("INSERT INTO %s SELECT g, 'order ' || g FROM generate_series(1, %d) g"
+                .formatted(scanned, SCANNED_ROWS));
         List<String> changes = List.of(
                 "DELETE FROM " + queue,
                 "DELETE FROM " + queue + " WHERE ticket > 0",
@@ -126,7 +127,8 @@ final class Transactions {
         String stamps = scene.table(SOURCE, "stamps", "ticket bigint PRIMARY KEY, who text, n bigint");
         Session admin = scene.session(0);
         admin.require("INSERT INTO " + counters + " VALUES (1, 0)");
-        String stamp = "SET app.who = '%1$s'; INSERT INTO " + stamps + " SELECT %1$s, current_setting('app.who'), n FROM " + counters;
+        String stamp = "SET app.who = '%1$s'; INSERT INTO " + stamps
+                + " SELECT %1$s, current_setting('app.who'), n FROM " + counters;
         Tickets tickets = new Tickets();
         try (Loops loops = new Loops()) {
             for (int gateway = 0; gateway < 2; gateway++) {
@@ -138,7 +140,8 @@ final class Transactions {
                     stamper.attempt("SET app.who = 'nobody'");
                     Answer answer = stamper.attempt(stamp.formatted(ticket));
                     tickets.answered(ticket, answer);
-                    scene.check(Promise.SERIALIZABLE, !answer.state().equals("40001"), "one query string got " + answer);
+                    scene.check(
+                            Promise.SERIALIZABLE, !answer.state().equals("40001"), "one query string got " + answer);
                 });
             }
             Storm.around(scene, SOURCE);

@@ -86,15 +86,17 @@ final class UpstreamChanges {
         List<String> tables = new ArrayList<>();
         for (int i = 0; i < changes.size(); i++) {
             tables.add(upstream.name + ".changed" + i);
-            admin.require("CREATE TABLE %1$s (id int PRIMARY KEY, x int); INSERT INTO %1$s SELECT g, g * 7 FROM generate_series(1, 99) g"
-                    .formatted(tables.getLast()));
+            admin.require(
+                    "CREATE TABLE %1$s (id int PRIMARY KEY, x int); INSERT INTO %1$s SELECT g, g * 7 FROM generate_series(1, 99) g"
+                            .formatted(tables.getLast()));
         }
         upstream.follow();
         // Views that are made together share a group, and so a fate.
         List<String> views = tables.stream().map(_ -> Scene.unique("migrated")).toList();
         List<String> statements = new ArrayList<>();
         for (int i = 0; i < tables.size(); i++) {
-            statements.add("CREATE MATERIALIZED VIEW %s AS SELECT id, x FROM %s".formatted(views.get(i), tables.get(i)));
+            statements.add(
+                    "CREATE MATERIALIZED VIEW %s AS SELECT id, x FROM %s".formatted(views.get(i), tables.get(i)));
         }
         String create = String.join("; ", statements);
         upstream.viewsWith(create, 40, "SELECT count(*), sum(x) FROM " + upstream.calm + " WHERE id %% 40 = %d");
@@ -112,7 +114,10 @@ final class UpstreamChanges {
         for (int i = 0; i < changes.size() - 1; i++) {
             String when = "after " + changes.get(i).formatted(tables.get(i));
             Answer answer = upstream.ask("SELECT * FROM " + views.get(i), Session.PATIENCE);
-            scene.check(Promise.FOLLOWED, answer.isOk() || answer.state().equals("55000"), when + ", its view answers " + answer);
+            scene.check(
+                    Promise.FOLLOWED,
+                    answer.isOk() || answer.state().equals("55000"),
+                    when + ", its view answers " + answer);
             upstream.compare(when, "SELECT id, x FROM " + tables.get(i), answer);
         }
     }

@@ -38,7 +38,9 @@ final class UpstreamFaults {
                 },
                 () -> Storm.over(
                         scene,
-                        List.of(decoder(scene, upstream), node -> node.leader() && node.role().equals("controller"))));
+                        List.of(
+                                decoder(scene, upstream),
+                                node -> node.leader() && node.role().equals("controller"))));
         for (int i = 0; i < faults.size(); i++) {
             try (Loops _ = upstream.keepWriting()) {
                 Pause.seconds(1);
@@ -52,9 +54,11 @@ final class UpstreamFaults {
         Guards.checkLogs(scene, List.of(PostgresCluster.PASSWORD));
         scene.check(
                 Promise.GUARDED,
-                admin.persist("SELECT * FROM freshet.sources").stream().noneMatch(row -> row.contains(PostgresCluster.PASSWORD)),
+                admin.persist("SELECT * FROM freshet.sources").stream()
+                        .noneMatch(row -> row.contains(PostgresCluster.PASSWORD)),
                 "freshet.sources shows a password");
-        admin.require("ALTER SOURCE " + upstream.name + " REMOVE HOLD" + owner, "DROP SOURCE " + upstream.name + " CASCADE");
+        admin.require(
+                "ALTER SOURCE " + upstream.name + " REMOVE HOLD" + owner, "DROP SOURCE " + upstream.name + " CASCADE");
         for (PostgresServer server : List.of(primary, standby)) {
             Session session = upstream.session(server);
             String left = """
@@ -138,7 +142,10 @@ final class UpstreamFaults {
         upstream.write(upstream.session());
         upstream.session().require("SELECT pg_logical_emit_message(true, 'pad', repeat('x', 40000000))");
         upstream.servers.heal();
-        scene.check(Promise.FOLLOWED, awaitStop(upstream), "commits were erased, and the source is " + upstream.column("state"));
+        scene.check(
+                Promise.FOLLOWED,
+                awaitStop(upstream),
+                "commits were erased, and the source is " + upstream.column("state"));
         Answer still = scene.session(1).attemptAll("SET statement_timeout = '5s'", "SELECT * FROM " + view);
         if (still.isOk()) {
             scene.checkRows(Promise.FOLLOWED, "the view of a source that has stopped", taken, still.rows());
@@ -171,7 +178,8 @@ final class UpstreamFaults {
         return node -> names.contains(node.name());
     }
 
-    private static void checkStopsOrIsRight(Scene scene, Upstream upstream, String view, String when) throws IOException {
+    private static void checkStopsOrIsRight(Scene scene, Upstream upstream, String view, String when)
+            throws IOException {
         boolean isDecided = Scene.await(Session.PATIENCE.multipliedBy(2), () -> {
             Answer answer = upstream.ask("SELECT * FROM " + view, BRIEFLY);
             upstream.compare(when, "SELECT id, x FROM " + upstream.calm, answer);
