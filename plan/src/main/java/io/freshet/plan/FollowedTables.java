@@ -2,14 +2,20 @@ package io.freshet.plan;
 
 import io.freshet.core.Check;
 import io.freshet.core.Frontier;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
+import io.freshet.expr.function.AggregateParts;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -27,12 +33,32 @@ public final class FollowedTables {
         return catalog;
     }
 
-    /** Whether a plan must be bound again, because a table that it reads itself is no longer as it was. */
+    /** Whether a view's plan must be bound again, because a table that it reads itself is no longer as it was. */
     public boolean isStale(Plan plan) {
         return plan.find(Plan.TableScan.class).stream().anyMatch(scan -> isChanged(scan.table()))
-                && ColumnUse.ofScans(plan).entrySet().stream()
-                        .anyMatch(use -> use.getKey() instanceof Plan.TableScan(TableDef bound)
-                                && isStale(bound, use.getValue().stream()));
+                && (usesAlteredRows(plan, this::isChanged)
+                        || ColumnUse.ofScans(plan).entrySet().stream()
+                                .anyMatch(use -> use.getKey() instanceof Plan.TableScan(TableDef bound)
+                                        && isStale(bound, use.getValue().stream())));
+    }
+
+    /**
+     * Whether a statement's text may mean something else now than when it was bound to this table. Unlike a view, it does
+     * not follow renamings, and its {@code *} gains columns.
+     */
+    public boolean isAltered(TableDef bound) {
+        return isChanged(bound)
+                && catalog.table(bound.id())
+                        .filter(now -> now.name().equals(bound.name())
+                                && now.columns().equals(bound.columns())
+                                && now.dropped().equals(bound.dropped())
+                                && now.heirs().equals(bound.heirs()))
+                        .isEmpty();
+    }
+
+    /** Whether a plan may use the whole rows of a table, of any source, that has other columns now. */
+    public boolean usesAlteredRows(Plan plan) {
+        return usesAlteredRows(plan, _ -> true);
     }
 
     /** Whether a scan of these places no longer means what it did. */
@@ -58,7 +84,12 @@ public final class FollowedTables {
     }
 
     public boolean isReadyAt(TableDef bound, Frontier frontier) {
-        Upstream upstream = catalog.table(bound.id()).orElse(bound).upstream();
+        TableDef now = catalog.table(bound.id()).orElse(null);
+        if (now == null) {
+            // Only a retired definition still reads it, and the replicas may never have had it.
+            return catalog.followed(bound.source()).isEmpty();
+        }
+        Upstream upstream = now.upstream();
         return upstream == null
                 || upstream.readyAt() <= (frontier.has(bound.source()) ? frontier.position(bound.source()) : 0);
     }
@@ -97,6 +128,29 @@ public final class FollowedTables {
 
     private Stream<ViewDef> inputsOf(ViewDef view) {
         return view.plan().find(Plan.ViewScan.class).stream().flatMap(scan -> catalog.view(scan.viewId()).stream());
+    }
+
+    private boolean usesAlteredRows(Plan plan, Predicate<TableDef> among) {
+        return plan.find(Plan.TableScan.class).stream()
+                        .map(Plan.TableScan::table)
+                        .filter(among)
+                        .anyMatch(bound -> catalog.table(bound.id())
+                                .filter(now -> !now.visibleColumns().equals(bound.visibleColumns()))
+                                .isPresent())
+                && usesWholeRows(plan);
+    }
+
+    private static boolean usesWholeRows(Plan plan) {
+        Set<String> called = new HashSet<>();
+        plan.mapExpressions(whole -> {
+            Exprs.forEach(whole, expr -> {
+                if (expr instanceof Expr.Call call) {
+                    called.add(call.name());
+                }
+            });
+            return whole;
+        });
+        return called.contains(AggregateParts.JSON_ROW) || called.contains(AggregateParts.ROW_BYTES);
     }
 
     private boolean isChanged(TableDef bound) {
