@@ -6,7 +6,6 @@ import io.freshet.postgres.log.Standing;
 import io.freshet.postgres.server.CodePage;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Slot;
-import io.freshet.runtime.disk.Disk;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -56,7 +55,7 @@ public final class ChangeStream implements AutoCloseable {
      *
      * @param session opened for replication; the stream closes it
      */
-    public ChangeStream(Session session, Slot slot, String publication, Job job, Disk disk) throws SQLException {
+    public ChangeStream(Session session, Slot slot, String publication, Job job) throws SQLException {
         this.session = session;
         this.outbox = job.outbox();
         this.log = job.log();
@@ -67,19 +66,19 @@ public final class ChangeStream implements AutoCloseable {
             session.execute("SET client_encoding = 'SQL_ASCII'");
         }
         session.setTimeout(SILENCE);
+        // A server that streams a transaction before it ends may not say that one of its savepoints was rolled back.
         this.copy = session.copies()
-                .copyDual(
-                        "START_REPLICATION SLOT %s LOGICAL %s (proto_version '2', streaming 'on', publication_names %s)"
-                                .formatted(
-                                        slot.name(),
-                                        Session.lsn(job.overlap().start()),
-                                        Session.literal(Session.identifier(publication))));
+                .copyDual("START_REPLICATION SLOT %s LOGICAL %s (proto_version '1', publication_names %s)"
+                        .formatted(
+                                slot.name(),
+                                Session.lsn(job.overlap().start()),
+                                Session.literal(Session.identifier(publication))));
         this.thread = Thread.ofPlatform()
                 .daemon()
                 .name(Thread.currentThread().getName() + "-decode")
                 .start(() -> {
-                    try (Decoder decoder = new Decoder(job, disk, this::awaitRoom, codePage)) {
-                        read(decoder);
+                    try {
+                        read(new Decoder(job, this::awaitRoom, codePage));
                     } catch (SQLException | InterruptedException | RuntimeException e) {
                         failure = e;
                     }
@@ -116,7 +115,7 @@ public final class ChangeStream implements AutoCloseable {
         CopyFrames frames = new CopyFrames(session, copy);
         while (true) {
             long askedAt = System.nanoTime();
-            byte[] frame = frames.nextMessage(DATA_HEADER_BYTES + decoder.changeHeaderBytes());
+            byte[] frame = frames.nextMessage(DATA_HEADER_BYTES + Decoder.CHANGE_HEADER_BYTES);
             if (frame == null) {
                 throw new SQLException("the server ended the stream");
             }

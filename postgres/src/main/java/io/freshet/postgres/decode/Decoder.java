@@ -5,7 +5,6 @@ import io.freshet.core.row.RowBuilder;
 import io.freshet.postgres.log.Mark;
 import io.freshet.postgres.log.Standing;
 import io.freshet.postgres.server.CodePage;
-import io.freshet.runtime.disk.Disk;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
@@ -14,8 +13,11 @@ import java.sql.SQLException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Reads version 2 of {@code pgoutput}'s protocol, and puts each committed transaction into the outbox. */
-final class Decoder implements AutoCloseable, Senders.Findings {
+/** Reads version 1 of {@code pgoutput}'s protocol, and puts each committed transaction into the outbox. */
+final class Decoder implements Senders.Findings {
+    /** What comes before a change's tuples: its type and its relation. */
+    static final int CHANGE_HEADER_BYTES = 1 + Integer.BYTES;
+
     private static final int PIECE_BYTES = 128 << 10;
 
     /** Waits until the outbox has room, and no look at the catalog is outstanding. */
@@ -26,7 +28,7 @@ final class Decoder implements AutoCloseable, Senders.Findings {
     private final Senders senders;
     private final Overlap overlap;
     private final Outbox outbox;
-    private final Spools spools;
+
     private final Room room;
     private final @Nullable CodePage codePage;
     private final Supplier<Standing> log;
@@ -38,27 +40,20 @@ final class Decoder implements AutoCloseable, Senders.Findings {
     private boolean inPieces;
     /** Whether the log has passed this transaction, which is then only compared. */
     private boolean taken;
-    /** Whether it has a change at all. An empty one is sent only if it happens to be streamed. */
-    private boolean changed;
 
     private int xid;
     private long commitStart;
     /** The most that the rows can come to which the log will add to these edits. */
     private long oldRowBytes;
 
-    Decoder(ChangeStream.Job job, Disk disk, Room room, @Nullable CodePage codePage) {
+    Decoder(ChangeStream.Job job, Room room, @Nullable CodePage codePage) {
         this.codePage = codePage;
         this.log = job.log();
         this.outbox = job.outbox();
         this.overlap = job.overlap();
         this.senders = new Senders(outbox, this, codePage == null ? StandardCharsets.UTF_8 : codePage.charset());
-        this.spools = new Spools(disk);
-        this.room = room;
-    }
 
-    /** How many bytes of a change come before its tuples: its type, its transaction if that is streamed, and its relation. */
-    int changeHeaderBytes() {
-        return 1 + (spools.isOpen() ? 2 : 1) * Integer.BYTES;
+        this.room = room;
     }
 
     /** The server has sent every transaction that committed up to here, unless it is in the middle of one. */
@@ -75,19 +70,18 @@ final class Decoder implements AutoCloseable, Senders.Findings {
         switch (type) {
             case 'B' -> begin(message.getInt(at + 2 * Long.BYTES), message.getLong(at));
             case 'C' -> commit(message);
-            case 'S' -> spools.open(message.getInt());
-            case 'E' -> spools.pause();
-            case 'A' -> spools.rollBack(message.getInt(), message.getInt());
-            case 'c' -> {
-                begin(message.getInt(), message.getLong(at + Integer.BYTES + 1));
-                spools.replay(xid, this::onContent);
-                commit(message);
+            case 'R' -> {
+                outbox.add(new Outbox.Description(xid), 0);
+                senders.describe(message, commitStart);
             }
-            case 'R', 'I', 'U', 'D', 'T' -> {
-                if (spools.isOpen()) {
-                    spools.add(type, message);
-                } else {
-                    onContent(type, message, false);
+            case 'I', 'U', 'D' -> {
+                if (!taken) {
+                    onChange(type, message);
+                }
+            }
+            case 'T' -> {
+                if (!taken) {
+                    onTruncate(message);
                 }
             }
             default -> {} // Types and origins say nothing that is needed.
@@ -114,11 +108,6 @@ final class Decoder implements AutoCloseable, Senders.Findings {
         }
     }
 
-    @Override
-    public void close() {
-        spools.close();
-    }
-
     private void begin(int transaction, long itsCommitStart) {
         inTransaction = true;
         xid = transaction;
@@ -135,9 +124,7 @@ final class Decoder implements AutoCloseable, Senders.Findings {
                 "the server sent the commit at %d after position %d",
                 end,
                 outbox.decoded());
-        if (!changed) {
-            outbox.reach(end);
-        } else if (taken) {
+        if (taken) {
             overlap.meet(mark);
         } else if (inPieces) {
             finishPiece();
@@ -152,26 +139,6 @@ final class Decoder implements AutoCloseable, Senders.Findings {
         oldRowBytes = 0;
         inTransaction = false;
         inPieces = false;
-        changed = false;
-    }
-
-    private void onContent(byte type, ByteBuffer message, boolean rolledBack)
-            throws SQLException, InterruptedException {
-        if (type == 'R') {
-            // The server counts a description as sent even if its subtransaction is rolled back.
-            outbox.add(new Outbox.Description(xid), 0);
-            senders.describe(message, commitStart);
-            return;
-        }
-        changed |= !rolledBack;
-        if (rolledBack || taken) {
-            return;
-        }
-        if (type == 'T') {
-            onTruncate(message);
-        } else {
-            onChange(type, message);
-        }
     }
 
     private void onChange(byte type, ByteBuffer message) throws SQLException, InterruptedException {

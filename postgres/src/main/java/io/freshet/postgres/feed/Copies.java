@@ -36,6 +36,8 @@ final class Copies implements AutoCloseable {
     private static final Duration FIRST_REST = Duration.ofMillis(50);
     private static final Duration LONGEST_REST = Duration.ofMinutes(1);
     private static final String NO_FREE_SLOT = "53400";
+    /** Where an earlier release kept transactions that had not ended. */
+    private static final String EARLIER_SPOOLS = "spool";
 
     /** After this many setbacks a table's copy no longer gives way to DDL, or it might never end. */
     private static final int MOST_YIELDS = 8;
@@ -62,7 +64,9 @@ final class Copies implements AutoCloseable {
         this.bench = bench;
         this.server = server;
         Disk disk = bench.env().disk();
-        disk.list(Backlog.FOLDER).forEach(left -> disk.delete(Backlog.FOLDER + "/" + left));
+        for (String folder : List.of(Backlog.FOLDER, EARLIER_SPOOLS)) {
+            disk.list(folder).forEach(left -> disk.delete(folder + "/" + left));
+        }
     }
 
     boolean isEmpty() {

@@ -79,7 +79,7 @@ final class Follower {
         bench.slot().release(control);
         ChangeStream.Job job = new ChangeStream.Job(overlap, bench.outbox(), bench.log()::standing);
         try (ChangeStream stream = new ChangeStream(
-                reading, bench.slot(), source.publication(), job, bench.env().disk())) {
+                reading, bench.slot(), source.publication(), job)) {
             // A stream silently starts at its slot if that is ahead. Now that it has the slot, nobody else can move it.
             Slot.State slot = bench.slot()
                     .state(control)
