@@ -5,10 +5,14 @@ import io.freshet.postgres.log.Standing;
 import io.freshet.runtime.disk.Disk;
 import io.freshet.runtime.disk.DiskFile;
 import io.freshet.source.log.Changes;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.UUID;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The edits that are decoded for a table while it is being copied. They wait in a file, and those that the copy's snapshot
@@ -17,16 +21,18 @@ import org.jspecify.annotations.Nullable;
 final class Backlog implements AutoCloseable {
     static final String FOLDER = "backlog";
 
+    private static final Logger LOG = LoggerFactory.getLogger(Backlog.class);
     private static final int BLOCK_BYTES = 128 << 10;
+
+    private record Block(long position, int length, long checksum) {}
 
     private final Disk disk;
     private final String path = FOLDER + "/" + UUID.randomUUID();
-    private final IntArrayList blocks = new IntArrayList();
+    private final Queue<Block> blocks = new ArrayDeque<>();
     private final RowBuilder block = new RowBuilder();
     private @Nullable DiskFile file;
     private long written;
-    private int drainedBlocks;
-    private long drainedBytes;
+    private long lastAdded = -1;
     private long lastDoubt = -1;
 
     Backlog(Disk disk) {
@@ -35,11 +41,12 @@ final class Backlog implements AutoCloseable {
 
     /** @param committed any position within the commit's record, from its first byte to its last */
     synchronized void add(long committed, Changes edit) {
+        lastAdded = committed;
         Changes.append(block, committed, edit.key(), edit.oldRow(), edit.newRow());
         if (block.length() >= BLOCK_BYTES) {
             file = file == null ? disk.open(path) : file;
             file.write(written, ByteBuffer.wrap(block.data(), 0, block.length()));
-            blocks.add(block.length());
+            blocks.add(new Block(written, block.length(), checksum(block.data(), block.length())));
             written += block.length();
             block.clear();
         }
@@ -50,15 +57,22 @@ final class Backlog implements AutoCloseable {
         lastDoubt = Math.max(lastDoubt, committed);
     }
 
-    /** Whether the edits are all that has happened since a snapshot at this position. */
     synchronized boolean isCompleteSince(long position) {
         return lastDoubt < position;
     }
 
-    /** Logs the edits that were committed after the position, but for the last few unless {@code wholly}. */
-    void drain(long tableId, long position, boolean wholly, LogWriter log) throws InterruptedException {
+    /**
+     * Logs the edits that were committed after the position, but for the last few unless {@code wholly}.
+     *
+     * @return whether edits say all that has happened since a snapshot at that position
+     */
+    boolean drain(long tableId, long position, boolean wholly, LogWriter log) throws InterruptedException {
         RowBuilder edits = new RowBuilder();
-        for (byte[] next = next(wholly); next != null; next = next(wholly)) {
+        while (isCompleteSince(position)) {
+            byte[] next = next(wholly);
+            if (next == null) {
+                break;
+            }
             long oldRowBytes = 0;
             for (Changes edit = Changes.of(next); edit.next(); ) {
                 // Where its table's id would be, an edit here has its commit's position.
@@ -76,6 +90,7 @@ final class Backlog implements AutoCloseable {
             log.fill(tableId, edits.toBytes());
             edits.clear();
         }
+        return isCompleteSince(position);
     }
 
     @Override
@@ -87,16 +102,29 @@ final class Backlog implements AutoCloseable {
         }
     }
 
-    private synchronized byte @Nullable [] next(boolean wholly) {
-        if (file != null && drainedBlocks < blocks.size()) {
-            byte[] edits = file.read(drainedBytes, blocks.getInt(drainedBlocks++));
-            drainedBytes += edits.length;
-            return edits;
+    /** The next edits. If the disk has spoiled them, all are given up, and only a later snapshot will do. */
+    synchronized byte @Nullable [] next(boolean wholly) {
+        if (file != null && !blocks.isEmpty()) {
+            Block next = blocks.remove();
+            byte[] edits = file.read(next.position(), next.length());
+            if (edits.length == next.length() && checksum(edits, edits.length) == next.checksum()) {
+                return edits;
+            }
+            LOG.warn("The disk has damaged {}, so its table will be copied again", path);
+            doubt(lastAdded);
+            blocks.clear();
+            block.clear();
         }
         byte[] rest = wholly && block.length() > 0 ? block.toBytes() : null;
         if (wholly) {
             block.clear();
         }
         return rest;
+    }
+
+    private static long checksum(byte[] bytes, int length) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes, 0, length);
+        return crc.getValue();
     }
 }

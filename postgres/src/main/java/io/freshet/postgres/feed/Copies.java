@@ -167,8 +167,7 @@ final class Copies implements AutoCloseable {
         end(job);
         for (long id : idsOf(job)) {
             Backlog backlog = Check.notNull(backlogs.get(id), "the backlog");
-            if (backlog.isCompleteSince(job.position())) {
-                backlog.drain(id, job.position(), true, bench.log());
+            if (backlog.drain(id, job.position(), true, bench.log())) {
                 whole.add(id);
             } else {
                 empty(Check.notNull(tables.get(id), "the table"));
