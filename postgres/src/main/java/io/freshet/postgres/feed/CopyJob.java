@@ -147,7 +147,7 @@ final class CopyJob implements AutoCloseable {
         }
         slotTurn.acquire();
         try (Session exporter = sessions.openForReplication(server, Duration.ZERO)) {
-            export = new Export(bench, sessions, server, bench.hastener().create(() -> Slot.createTemporary(exporter)));
+            export = new Export(bench, sessions, server, () -> Slot.createTemporary(exporter));
             prepared = export.prepare(tables);
             Slot.dropTemporary(exporter);
         } finally {

@@ -24,15 +24,17 @@ final class Export implements AutoCloseable {
     private final Workbench bench;
     private final Sessions sessions;
     private final SourceDef.Server server;
-    private final Slot.Start start;
+    private final PruneWatch pruning;
+ private final Slot.Start start;
     private final List<Session> copying = new ArrayList<>();
 
-    /** The session that made the slot must stay idle until {@link #prepare} has returned. */
-    Export(Workbench bench, Sessions sessions, SourceDef.Server server, Slot.Start start) throws SQLException {
+    /** Makes the slot. The session that does must then stay idle until {@link #prepare} has returned. */
+    Export(Workbench bench, Sessions sessions, SourceDef.Server server, Hastener.Creation creation) throws SQLException, InterruptedException {
         this.bench = bench;
         this.sessions = sessions;
         this.server = server;
-        this.start = start;
+        this.pruning = new PruneWatch(sessions.open(server, Duration.ZERO));
+        this.start = pruning.create(() -> bench.hastener().create(creation));
         enter();
     }
 
@@ -81,9 +83,9 @@ final class Export implements AutoCloseable {
                     }))
                     .toList();
             for (int left = working.size(); left > 0; left--) {
-                ended.take().get();
-            }
-            close();
+                ended.take().get(); }
+ pruning.check();
+ close();
         } catch (ExecutionException e) {
             bench.checkRoom();
             throw e.getCause() instanceof SQLException failure
@@ -99,6 +101,7 @@ final class Export implements AutoCloseable {
     @Override
     public void close() {
         copying.forEach(Session::close);
+ pruning.close();
     }
 
     private void enter() throws SQLException {

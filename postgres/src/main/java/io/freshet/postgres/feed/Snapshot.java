@@ -54,7 +54,7 @@ final class Snapshot {
                         bench,
                         sessions,
                         server,
-                        bench.hastener().create(() -> bench.slot().create(exporter, true)))) {
+                        () -> bench.slot().create(exporter, true))) {
             long position = export.position();
             checkAhead(position, log.standing().head());
             Layout layout = Publication.describeWithin(
