@@ -20,6 +20,16 @@ public final class TableCopier {
     private static final long RANGE_PAGES = 2048;
     private static final long SESSION_PAGES = 128;
 
+    /**
+     * A query can name a table only by its name, and no lock keeps a schema from being renamed. So the query itself checks
+     * which table it has found, by the type of its rows. The outer join gives it a row to check if that table has none.
+     */
+    @SuppressWarnings("InlineFormatString") // Long queries read better with names.
+    private static final String COPY = """
+            COPY (SELECT %1$s FROM (SELECT) one LEFT JOIN %2$s t ON %3$s WHERE CASE
+                WHEN pg_typeof(CASE WHEN false THEN t.* END) = (SELECT reltype FROM pg_class WHERE oid = %4$d) THEN t.tableoid IS NOT NULL
+                ELSE ('another table has taken the name ' || pg_typeof(CASE WHEN false THEN t.* END))::boolean END) TO STDOUT%5$s""";
+
     /** Takes rows of one table as inserts, from any thread. It may block. */
     public interface Sink {
         void accept(long tableId, byte[] edits) throws SQLException, InterruptedException;
@@ -81,12 +91,33 @@ public final class TableCopier {
         return (int) (100 * copiedWeight.get() / Math.max(1, totalWeight));
     }
 
-    /** Copies ranges until none is left. Each thread that calls it needs a session of its own, in the snapshot. */
+    /** Copies ranges until none is left, in the session that has locked the tables. */
     public void work(Session session, Sink sink) throws SQLException, InterruptedException {
         for (Range range = ranges.poll(); range != null; range = ranges.poll()) {
             copy(session, range, sink);
-            copiedWeight.addAndGet(range.weight());
         }
+    }
+
+    /**
+     * Takes ranges off that session, in another of the same snapshot. It stops rather than wait for a lock, since it would
+     * wait behind DDL that waits for the first session. It holds its own lock before it takes a range, so that one may end.
+     */
+    public void help(Session session, Sink sink) throws SQLException, InterruptedException {
+        for (Range range = ranges.peek(); range != null; range = ranges.peek()) {
+            try {
+                session.execute(lockOf(range.table()) + " NOWAIT");
+            } catch (SQLException e) {
+                return;
+            }
+            if (ranges.remove(range)) {
+                copy(session, range, sink);
+            }
+        }
+    }
+
+    /** The statement that keeps a table from being truncated or altered. */
+    public static String lockOf(Followed table) {
+        return "LOCK TABLE " + table.published().from() + " IN ACCESS SHARE MODE";
     }
 
     /** A query reads the partitions that there are now, whatever its snapshot, and no lock of ours keeps one from being attached. */
@@ -117,12 +148,12 @@ public final class TableCopier {
         List<String> names = range.table().columnNames();
         Layout.Table published = range.table().published();
         CopyOut lines = session.copies()
-                .copyOut("COPY (SELECT %s FROM %s WHERE %s) TO STDOUT%s"
-                        .formatted(
-                                names.stream().map(Session::identifier).collect(Collectors.joining(", ")),
-                                published.from(),
-                                range.condition(),
-                                CodePage.of(session.encoding()) == null ? "" : " (ENCODING 'SQL_ASCII')"));
+                .copyOut(COPY.formatted(
+                        names.stream().map(Session::identifier).collect(Collectors.joining(", ")),
+                        published.from(),
+                        range.condition(),
+                        published.oid(),
+                        CodePage.of(session.encoding()) == null ? "" : " (ENCODING 'SQL_ASCII')"));
         EditEncoder encoder = new EditEncoder(range.table().table(), names);
         RowBuilder edits = new RowBuilder();
         long gathered = 0;
@@ -139,5 +170,6 @@ public final class TableCopier {
         }
         sink.accept(range.table().id(), edits.toBytes());
         rows.addAndGet(gathered);
+        copiedWeight.addAndGet(range.weight());
     }
 }

@@ -25,11 +25,12 @@ final class Export implements AutoCloseable {
     private final Sessions sessions;
     private final SourceDef.Server server;
     private final PruneWatch pruning;
- private final Slot.Start start;
+    private final Slot.Start start;
     private final List<Session> copying = new ArrayList<>();
 
     /** Makes the slot. The session that does must then stay idle until {@link #prepare} has returned. */
-    Export(Workbench bench, Sessions sessions, SourceDef.Server server, Hastener.Creation creation) throws SQLException, InterruptedException {
+    Export(Workbench bench, Sessions sessions, SourceDef.Server server, Hastener.Creation creation)
+            throws SQLException, InterruptedException {
         this.bench = bench;
         this.sessions = sessions;
         this.server = server;
@@ -52,7 +53,7 @@ final class Export implements AutoCloseable {
      */
     TableCopier prepare(List<Followed> tables) throws SQLException {
         for (Followed table : tables) {
-            session().execute("LOCK TABLE " + table.published().from() + " IN ACCESS SHARE MODE");
+            session().execute(TableCopier.lockOf(table));
         }
         TableCopier copier = new TableCopier(tables, session());
         long wanted =
@@ -71,21 +72,29 @@ final class Export implements AutoCloseable {
                 .factory());
         try {
             CompletionService<Boolean> ended = new ExecutorCompletionService<>(threads);
+            TableCopier.Sink bounded = (table, edits) -> {
+                if (bench.shortage().get() != null) {
+                    throw new SQLException("out of room");
+                }
+                sink.accept(table, edits);
+            };
             List<Future<Boolean>> working = copying.stream()
                     .map(session -> ended.submit(() -> {
-                        copier.work(session, (table, edits) -> {
-                            if (bench.shortage().get() != null) {
-                                throw new SQLException("out of memory");
-                            }
-                            sink.accept(table, edits);
-                        });
+                        if (session.equals(session())) {
+                            copier.work(session, bounded);
+                        } else {
+                            copier.help(session, bounded);
+                        }
+                        // An idle session's locks could keep DDL waiting, and another session behind that.
+                        session.execute("ROLLBACK");
                         return true;
                     }))
                     .toList();
             for (int left = working.size(); left > 0; left--) {
-                ended.take().get(); }
- pruning.check();
- close();
+                ended.take().get();
+            }
+            pruning.check();
+            close();
         } catch (ExecutionException e) {
             bench.checkRoom();
             throw e.getCause() instanceof SQLException failure
@@ -101,7 +110,7 @@ final class Export implements AutoCloseable {
     @Override
     public void close() {
         copying.forEach(Session::close);
- pruning.close();
+        pruning.close();
     }
 
     private void enter() throws SQLException {
