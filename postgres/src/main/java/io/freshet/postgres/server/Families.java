@@ -64,7 +64,7 @@ final class Families {
     Node senderOf(Node leaf) {
         return header.viaRoot()
                 ? ancestry(leaf).reversed().stream()
-                        .filter(this::isListed)
+                        .filter(this::isNamed)
                         .findFirst()
                         .orElse(leaf)
                 : leaf;
@@ -87,10 +87,10 @@ final class Families {
 
     private Stream<Node> tablesIn(Node node) {
         List<Node> leaves = leavesOf(node);
+        // The changes of the partitions that are published may all come under this one's name.
         boolean whole = isListed(node)
-                || (!leaves.isEmpty()
-                        && leaves.stream()
-                                .allMatch(leaf -> ancestry(leaf).stream().anyMatch(this::isListed)));
+                || (header.viaRoot() && isNamed(node) && leaves.stream().anyMatch(this::isPublished))
+                || (!leaves.isEmpty() && leaves.stream().allMatch(this::isPublished));
         return whole ? Stream.of(node) : partitionsOf(node).flatMap(this::tablesIn);
     }
 
@@ -98,10 +98,20 @@ final class Families {
         return table.isPartitioned() ? children.getOrDefault(table.oid(), List.of()).stream() : Stream.empty();
     }
 
-    /** In a publication of all tables, an entry is an exception. */
+    private boolean isPublished(Node leaf) {
+        return ancestry(leaf).stream().anyMatch(node -> isListed(node) || (isNamed(node) && leaf.logged()));
+    }
+
     private boolean isListed(Node node) {
-        return node.logged()
-                && !node.kind().equals("f")
+        return node.logged() && isNamed(node);
+    }
+
+    /**
+     * Whether the publication takes it in, or would if it were logged. Before version 18 a partitioned table may be unlogged,
+     * and still stand for partitions that are not. In a publication of all tables, an entry is an exception.
+     */
+    private boolean isNamed(Node node) {
+        return !node.kind().equals("f")
                 && (header.allTables()
                         ? ancestry(node).getLast().entry() == null
                         : node.entry() != null || node.inSchema() != null);
