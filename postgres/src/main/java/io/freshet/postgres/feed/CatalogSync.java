@@ -1,6 +1,7 @@
 package io.freshet.postgres.feed;
 
 import io.freshet.controller.client.ControllerClient;
+import io.freshet.core.Frontier;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.plan.Catalog;
@@ -37,6 +38,16 @@ record CatalogSync(SourceDef source, ControllerClient controller) {
         } catch (ExecutionException e) {
             throw stallFor(e);
         }
+    }
+
+    /** The furthest position of the source that any view may have reached, or 0. */
+    long shown() throws Stall, InterruptedException {
+        if (!controller.isConnected()) {
+            throw Stall.waiting("the controller can't be reached");
+        }
+        confirm();
+        Frontier heads = controller.heads();
+        return heads.has(source.name()) ? heads.position(source.name()) : 0;
     }
 
     /** The catalog as this node last heard of it. */

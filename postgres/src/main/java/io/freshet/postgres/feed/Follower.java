@@ -112,8 +112,11 @@ final class Follower {
 
     private @Nullable String reasonForSnapshot(Layout layout) {
         Ledger ledger = Ledger.of(bench.log().standing()).orElse(null);
-        if (ledger == null) {
-            return "an earlier release kept too little to prove its copy right";
+        if (ledger == null || ledger.isSuspect()) {
+            return "an earlier release took its copy, which may be wrong";
+        }
+        if (ledger.revision() < bench.catalog().latest().revisionOf(source)) {
+            return "the capture nodes have forgotten changes to its tables";
         }
         // The slot may hold changes from a time when the publication did not exist, which the server refuses to decode.
         return ledger.stamp().equals(layout.stamp()) ? null : "the publication itself was altered";

@@ -8,6 +8,7 @@ import io.freshet.postgres.log.Standing;
 import io.freshet.postgres.server.Layout;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which of the log's tables stands for each published one, and what the server's catalog last said of it. It is kept in the
@@ -15,9 +16,21 @@ import java.util.Optional;
  *
  * @param revision rises whenever the tables' definitions change
  * @param stamp the publication's
+ * @param edition which rules the copies were taken by; the first releases left none
  */
-record Ledger(long revision, String stamp, List<Followed> tables) {
+record Ledger(
+        long revision,
+        String stamp,
+        List<Followed> tables,
+        @Nullable Integer edition) {
+    /** Raise it to have every copy taken again, after a fix of something that could make one wrong. */
+    private static final Integer EDITION = 1;
+
     private static final Codec<Ledger> CODEC = Codec.of(Ledger.class);
+
+    Ledger(long revision, String stamp, List<Followed> tables) {
+        this(revision, stamp, tables, EDITION);
+    }
 
     /** The log's, unless it has none yet, or was written by a release that kept less evidence. */
     static Optional<Ledger> of(Standing log) {
@@ -25,6 +38,11 @@ record Ledger(long revision, String stamp, List<Followed> tables) {
         return origin == null || origin.ledger() == null
                 ? Optional.empty()
                 : Optional.of(CODEC.decode(origin.ledger()));
+    }
+
+    /** Whether a release took these copies that may have got them wrong. */
+    boolean isSuspect() {
+        return !EDITION.equals(edition);
     }
 
     byte[] encode() {
@@ -41,7 +59,7 @@ record Ledger(long revision, String stamp, List<Followed> tables) {
 
     Ledger with(List<Followed> others) {
         boolean same = others.stream().map(Followed::table).toList().equals(definitions());
-        return new Ledger(revision + (same ? 0 : 1), stamp, others);
+        return new Ledger(revision + (same ? 0 : 1), stamp, others, edition);
     }
 
     /** The position that the log must reach before every table that has been copied can be read. */

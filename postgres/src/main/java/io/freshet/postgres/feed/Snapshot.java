@@ -1,5 +1,6 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.postgres.log.Intake;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
@@ -46,6 +47,14 @@ final class Snapshot {
     void take(Session control, CatalogWatch watch) throws SQLException, Stall, InterruptedException {
         // No slot may be made for a source that has been dropped.
         Catalog catalog = bench.catalog().confirm();
+        long shown = bench.catalog().shown();
+        Optional<Ledger> last = Ledger.of(log.standing());
+        boolean forgetful = log.standing().head() < shown
+                || last.map(Ledger::revision).orElse(0L) < catalog.revisionOf(bench.source());
+        if (forgetful) {
+            forgetTables();
+        }
+        boolean renewed = forgetful || (before != null && last.map(Ledger::isSuspect).orElse(true));
         bench.progress()
                 .accept(Progress.snapshotting(
                         server, title + " waits for the transactions that were running to end", null));
@@ -56,11 +65,11 @@ final class Snapshot {
                         server,
                         () -> bench.slot().create(exporter, true))) {
             long position = export.position();
-            checkAhead(position, log.standing().head());
+            checkAhead(position, Math.max(shown, log.standing().head()));
             Layout layout = Publication.describeWithin(
                             export.session(), bench.source().publication())
                     .layout();
-            Ledger ledger = ledgerFor(layout, position, catalog);
+            Ledger ledger = ledgerFor(layout, position, catalog, renewed);
             TableCopier copier = export.prepare(ledger.tables());
             if (!Set.copyOf(watch.refresh(true).tables()).containsAll(layout.tables())) {
                 throw Stall.waiting("the tables were altered as " + title + " began");
@@ -76,16 +85,32 @@ final class Snapshot {
         }
     }
 
-    /** Every table that can keep its id does, so that its views go on and take only the difference. */
-    private Ledger ledgerFor(Layout layout, long position, Catalog catalog) {
+    /**
+     * The log has lost its end, or all of itself, so views hold rows that its tables never had. None may read on in those.
+     */
+    private void forgetTables() throws InterruptedException {
+        if (before != null) {
+            log.append(new Command.Invalidate("the capture nodes have forgotten what views have shown"));
+        }
+        for (TableDef table : log.read(Intake::definitions)) {
+            log.append(new Command.Forget(table.id()));
+        }
+    }
+
+    /**
+     * Every table that can keep its id does, so that its views go on and take only the difference.
+     *
+     * @param renewed whether none can, because the difference from the log's rows may not be that from the views'
+     */
+    private Ledger ledgerFor(Layout layout, long position, Catalog catalog, boolean renewed) {
         SourceDef source = bench.source();
         Optional<Ledger> last = Ledger.of(log.standing());
         Schema schema = last.isPresent() && before != null && before.resyncs() == source.resyncs()
                 ? Schema.byIdentity(source, last.get().tables())
                 : Schema.byName(source, last.map(Ledger::definitions).orElse(catalog.tablesOf(source.name())));
-        List<Followed> tables = schema.follow(layout, position, Optional::of).stream()
+        List<Followed> tables = schema.follow(layout, position, table -> renewed ? Optional.empty() : Optional.of(table)).stream()
                 .map(table -> table.with(table.upstream()
-                        .copied(before == null ? 0 : Math.min(table.upstream().copiedAt(), position))))
+                        .copied(before == null && !renewed ? 0 : Math.min(table.upstream().copiedAt(), position))))
                 .toList();
         return new Ledger(
                 Math.max(catalog.revisionOf(source), last.map(Ledger::revision).orElse(0L)) + 1,
