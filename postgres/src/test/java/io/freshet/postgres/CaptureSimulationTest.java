@@ -13,6 +13,7 @@ import io.freshet.core.Moment;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowReader;
 import io.freshet.plan.CatalogChange;
+import io.freshet.postgres.probe.FirstReadings;
 import io.freshet.postgres.probe.PostgresProbe;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
@@ -104,7 +105,8 @@ class CaptureSimulationTest {
                                     loop,
                                     source,
                                     (server, onOpen, onBroken) -> new ModelLine(
-                                            loop, clusters.get(source.name()), server, flaw, onOpen, onBroken))));
+                                            loop, clusters.get(source.name()), server, flaw, onOpen, onBroken),
+                                    new FirstReadings())));
             client = sim.tool("client");
             controller = new ControllerClient(client, _ -> {});
             await(controller.changeCatalog(changes));

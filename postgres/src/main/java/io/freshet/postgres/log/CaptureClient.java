@@ -43,9 +43,15 @@ public final class CaptureClient {
     }
 
     /** Asks for a verdict, which comes exactly once: when the log has come that far, or the leader is lost. */
-    public void judge(Timeline timeline, long first, Visibility visibility, long second, Consumer<Verdict> callback) {
+    public void judge(
+            Timeline timeline,
+            long first,
+            long othersFirst,
+            Visibility visibility,
+            long second,
+            Consumer<Verdict> callback) {
         long id = nextId++;
-        if (link.send(new CaptureProtocol.Readings(id, timeline, first, visibility, second))) {
+        if (link.send(new CaptureProtocol.Readings(id, timeline, first, othersFirst, visibility, second))) {
             judging.put(id, callback);
         } else {
             env.execute(() -> callback.accept(new Verdict.Moved()));

@@ -41,11 +41,12 @@ public final class CaptureProtocol {
      * Asks for a verdict on an attempt. The primary has flushed its log as far as both readings.
      *
      * @param first the end of the primary's log in round one
+     * @param othersFirst the furthest such reading of any other source of the same database, or 0
      * @param visibility what had ended in round two
      * @param second the end of its log after that
      */
     @Tag(1)
-    public record Readings(long id, Timeline timeline, long first, Visibility visibility, long second)
+    public record Readings(long id, Timeline timeline, long first, long othersFirst, Visibility visibility, long second)
             implements Request {}
 
     @Tag(2)

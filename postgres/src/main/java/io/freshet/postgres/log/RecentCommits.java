@@ -31,10 +31,11 @@ final class RecentCommits {
         }
     }
 
-    /** Whether a commit in {@code (after, upto]} had ended. */
-    boolean anyEnded(long after, long upto, Visibility visibility) {
+    /** Whether a commit in {@code (after, upto]} had ended, or is at or before {@code shared}. */
+    boolean anyCounts(long after, long upto, long shared, Visibility visibility) {
         for (int i = positions.size() - 1; i >= 0 && positions.getLong(i) > after; i--) {
-            if (positions.getLong(i) <= upto && visibility.hadEnded(xids.getInt(i))) {
+            if (positions.getLong(i) <= upto
+                    && (positions.getLong(i) <= shared || visibility.hadEnded(xids.getInt(i)))) {
                 return true;
             }
         }

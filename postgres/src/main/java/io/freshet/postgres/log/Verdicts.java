@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Judges the probe's pairs of readings against the log. The first reading was real at the instant between the rounds if
- * no later commit had ended by the second, and no promotion had happened: see {@code journal/postgres-moments.md}.
+ * no later commit had ended by the second or was within another source's first, and no promotion had happened: see {@code journal/postgres-moments.md}.
  */
 final class Verdicts {
     private record Question(long ticket, CaptureProtocol.Readings readings, Link<CaptureProtocol.Reply> link) {}
@@ -91,7 +91,7 @@ final class Verdicts {
             return new Verdict.Moved();
         }
         return readings.first() < knownAfter
-                        || recent.anyEnded(readings.first(), readings.second(), readings.visibility())
+                        || recent.anyCounts(readings.first(), readings.second(), readings.othersFirst(), readings.visibility())
                 ? new Verdict.MovedTo(readings.second())
                 : new Verdict.Stood();
     }

@@ -50,6 +50,8 @@ public final class PostgresProbe implements SourceProbe {
 
     private final Env env;
     private final String source;
+    private final long sourceId;
+    private final FirstReadings firstReadings;
     private final Line.Factory lines;
     private final CaptureClient capture;
     private final Timer ticker;
@@ -65,9 +67,11 @@ public final class PostgresProbe implements SourceProbe {
     private long stayArmedUntilNanos;
     private int holdsMissed;
 
-    public PostgresProbe(Env env, SourceDef source, Line.Factory lines) {
+    public PostgresProbe(Env env, SourceDef source, Line.Factory lines, FirstReadings firstReadings) {
         this.env = env;
         this.source = source.name();
+        this.sourceId = source.id();
+        this.firstReadings = firstReadings;
         this.lines = lines;
         this.capture = new CaptureClient(env, source, this::followPrimary);
         this.ticker = env.every(TICK, this::tick);
@@ -145,6 +149,7 @@ public final class PostgresProbe implements SourceProbe {
     @Override
     public void close() {
         ticker.cancel();
+        firstReadings.forget(sourceId);
         capture.close();
         if (primary != null) {
             primary.line.close();
@@ -266,6 +271,7 @@ public final class PostgresProbe implements SourceProbe {
         private boolean held;
         private boolean over;
         private long position;
+        private long othersFirst;
         private long secondReadingsBefore;
         private long judgingSinceNanos;
 
@@ -286,6 +292,7 @@ public final class PostgresProbe implements SourceProbe {
                 }
                 if (!over) {
                     position = first.inserted();
+                    firstReadings.note(sourceId, on.server, Check.notNull(on.timeline, "the timeline"), position);
                     held = first.held();
                     secondReadingsBefore = on.secondReadings;
                     expiry = held ? env.schedule(Collections.min(List.of(hold, LONGEST_HOLD)), this::release) : null;
@@ -302,6 +309,7 @@ public final class PostgresProbe implements SourceProbe {
                 return;
             }
             mayHold = false;
+            othersFirst = firstReadings.ofOthers(sourceId);
             on.reading.add(this);
             on.line.readSecond(on.timed(second -> onSecond(on, second)));
         }
@@ -356,7 +364,7 @@ public final class PostgresProbe implements SourceProbe {
             lastJudged = second.visibility();
             judgingSinceNanos = env.nanoTime();
             judgedAtNanos = judgingSinceNanos;
-            capture.judge(timeline, position, second.visibility(), second.inserted(), judged -> {
+            capture.judge(timeline, position, othersFirst, second.visibility(), second.inserted(), judged -> {
                 judging.remove(this);
                 if (judged instanceof Verdict.MovedTo) {
                     movedAtNanos = env.nanoTime();

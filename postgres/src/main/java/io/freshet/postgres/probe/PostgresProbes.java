@@ -10,10 +10,15 @@ public final class PostgresProbes implements ControllerNode.FollowedProbes {
     /** Enough to have the code compiled. Until it is, two readings are too far apart to agree. */
     private static final int REHEARSED_PAIRS = 400;
 
+    private final FirstReadings firstReadings = new FirstReadings();
+
     @Override
     public SourceProbe connect(Env env, SourceDef source) {
         return new PostgresProbe(
-                env, source, (server, onOpen, onBroken) -> new JdbcLine(env, source, server, onOpen, onBroken));
+                env,
+                source,
+                (server, onOpen, onBroken) -> new JdbcLine(env, source, server, onOpen, onBroken),
+                firstReadings);
     }
 
     /** Loading the driver, and a first login, take a second on a busy machine. */
