@@ -9,10 +9,8 @@ import io.freshet.postgres.server.Slot;
 import io.freshet.postgres.server.WalFiles;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -69,8 +67,9 @@ final class Continuity {
     List<Long> newlySeen(Origin origin, long head) throws Stall {
         Survey survey = bench.servers().within(RECENTLY);
         List<Sighting> unseen = survey.answering().stream()
-                .filter(seen ->
-                        !origin.hasSeen(seen.startedAt()) && seen.timeline().equals(origin.timeline()))
+                .filter(seen -> !origin.hasSeen(seen.startedAt())
+                        && seen.timeline().equals(origin.timeline())
+                        && !seen.history().isRivalOf(origin.history()))
                 .toList();
         for (Sighting seen : unseen) {
             if (seen.equals(survey.primary()) && searched.add(seen.startedAt()) && mayShowLastCommit(seen)) {
@@ -111,7 +110,7 @@ final class Continuity {
             }
             WalFiles.Finding finding = mark == null
                     ? WalFiles.Finding.UNKNOWN
-                    : new WalFiles(session, timelineAt(seen, mark.start())).find(mark);
+                    : new WalFiles(session, seen.history().numberAt(mark.start())).find(mark);
             if (finding == WalFiles.Finding.ABSENT) {
                 throw Survey.erased(bench.source(), log);
             }
@@ -124,13 +123,5 @@ final class Continuity {
     private static boolean hasLaterSlot(Sighting seen, Standing log) {
         Slot.State slot = seen.slot();
         return slot != null && slot.confirmed() >= log.lastDecoded();
-    }
-
-    private static int timelineAt(Sighting seen, long position) {
-        return seen.forks().entrySet().stream()
-                .filter(fork -> fork.getValue() > position)
-                .map(Map.Entry::getKey)
-                .min(Comparator.naturalOrder())
-                .orElse(seen.timeline().number());
     }
 }

@@ -78,8 +78,7 @@ final class Follower {
         Session reading = sessions.openForReplication(server, TIMEOUT);
         bench.slot().release(control);
         ChangeStream.Job job = new ChangeStream.Job(overlap, bench.outbox(), bench.log()::standing);
-        try (ChangeStream stream = new ChangeStream(
-                reading, bench.slot(), source.publication(), job)) {
+        try (ChangeStream stream = new ChangeStream(reading, bench.slot(), source.publication(), job)) {
             // A stream silently starts at its slot if that is ahead. Now that it has the slot, nobody else can move it.
             Slot.State slot = bench.slot()
                     .state(control)
@@ -90,7 +89,7 @@ final class Follower {
             }
             while (!overlap.await(POLL)) {
                 Pump.check(stream, source);
-                if (!bench.servers().within(TIMEOUT).survives(keeper.origin().timeline(), log.head())) {
+                if (!bench.servers().within(TIMEOUT).survives(keeper.origin().history(), log.head())) {
                     return "its history has forked";
                 }
             }

@@ -1,17 +1,17 @@
 package io.freshet.postgres.feed;
 
 import io.freshet.plan.SourceDef;
+import io.freshet.postgres.log.History;
 import io.freshet.postgres.log.Timeline;
+import io.freshet.postgres.server.Histories;
 import io.freshet.postgres.server.Hold;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Slot;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Watches one server, on a thread of its own, so that a silent one holds nothing else up. */
@@ -82,30 +82,19 @@ final class Lookout {
         }
     }
 
-    /** Where the server's history left each earlier timeline. */
-    static Map<Integer, Long> forks(Session session, Timeline timeline) throws SQLException {
-        String history = timeline.number() == 1
-                ? ""
-                : session.one("TIMELINE_HISTORY " + timeline.number(), row -> row.getString(2));
-        return history.lines()
-                .map(line -> line.strip().split("\\s+", -1))
-                .filter(words -> words.length > 1 && !words[0].startsWith("#"))
-                .collect(Collectors.toMap(words -> Integer.parseInt(words[0]), words -> Session.parseLsn(words[1])));
-    }
-
     private Sighting look(Session session, @Nullable Sighting last) throws SQLException {
         long askedAt = System.nanoTime();
         Timeline timeline = session.timeline();
-        Map<Integer, Long> forks =
-                last != null && last.timeline().equals(timeline) ? last.forks() : forks(session, timeline);
+        History history = last != null && last.timeline().equals(timeline)
+                ? last.history()
+                : new Histories(sessions, server).read(session, timeline);
         Slot.State state = slot.state(session).orElse(null);
         Sighting seen = session.one(
                 "SELECT pg_is_in_recovery(), " + Session.POSITION + ", " + hold.isInstalled()
                         + ", current_setting('synchronous_standby_names') LIKE '%*%', " + Session.STARTED_AT,
                 row -> new Sighting(
                         server,
-                        timeline,
-                        forks,
+                        history,
                         row.getBoolean(1),
                         row.getLong(2),
                         state,

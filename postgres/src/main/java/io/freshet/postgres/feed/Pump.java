@@ -1,5 +1,7 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.postgres.log.History;
+import io.freshet.postgres.server.Histories;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.decode.ChangeStream;
@@ -260,12 +262,13 @@ final class Pump {
     }
 
     private boolean continuesHistory(Timeline now, Outbox.Batch batch) throws SQLException, InterruptedException {
-        Timeline logged = keeper.origin().timeline();
-        if (!now.equals(logged)) {
-            if (!now.isAfter(logged) || Lookout.forks(control, now).getOrDefault(logged.number(), -1L) < appended) {
+        History logged = keeper.origin().history();
+        if (!now.equals(logged.timeline())) {
+            History later = new Histories(pending.sessions(), server).read(control, now);
+            if (later.shares(logged) < appended) {
                 return false;
             }
-            keeper.moveTo(now);
+            keeper.moveTo(later);
         }
         if (batch.ticket() > witnessed) {
             // Another standby may be the one that is promoted.
@@ -274,7 +277,7 @@ final class Pump {
                     .toList();
             bench.servers().askAgain(others, OTHERS_PATIENCE);
         }
-        return bench.servers().within(RECENTLY).survives(now, batch.upto());
+        return bench.servers().within(RECENTLY).survives(keeper.origin().history(), batch.upto());
     }
 
     private @Nullable String reasonToLeave() {
@@ -283,7 +286,7 @@ final class Pump {
             return log.invalid();
         }
         Survey survey = bench.servers().within(RECENTLY);
-        return survey.survives(keeper.origin().timeline(), appended)
+        return survey.survives(keeper.origin().history(), appended)
                 ? choice.reasonToLeave(survey, log.head(), keeper.origin().describedAt())
                 : "its history has forked";
     }

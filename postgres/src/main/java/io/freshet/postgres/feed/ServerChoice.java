@@ -25,6 +25,9 @@ final class ServerChoice {
         if (own != null && !own.standby() && own.takesAnyStandby()) {
             return own + " would take Freshet for a synchronous standby";
         }
+        if (own != null && survey.isStranded(own)) {
+            return own + " does not follow the new primary";
+        }
         Sighting best = survey.withSlot(head)
                 .filter(seen -> seen.standby() && !seen.server().equals(server))
                 .findFirst()

@@ -1,9 +1,9 @@
 package io.freshet.postgres.feed;
 
 import io.freshet.plan.SourceDef;
+import io.freshet.postgres.log.History;
 import io.freshet.postgres.log.Origin;
 import io.freshet.postgres.log.Standing;
-import io.freshet.postgres.log.Timeline;
 import io.freshet.postgres.server.Hold;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Slot;
@@ -90,7 +90,7 @@ final class Servers {
             }
         }
         Origin origin = log.get().origin();
-        Timeline logged = origin != null && origin.resyncs() == source.resyncs() ? origin.timeline() : null;
-        return new Survey(source, answering, silences, Survey.primaryOf(heard, logged));
+        History logged = origin != null && origin.resyncs() == source.resyncs() ? origin.history() : null;
+        return Survey.of(source, answering, heard, silences, logged);
     }
 }

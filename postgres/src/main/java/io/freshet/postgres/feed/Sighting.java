@@ -1,15 +1,14 @@
 package io.freshet.postgres.feed;
 
 import io.freshet.plan.SourceDef;
+import io.freshet.postgres.log.History;
 import io.freshet.postgres.log.Timeline;
 import io.freshet.postgres.server.Slot;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What one server said of itself.
  *
- * @param forks for each earlier timeline in its history, where it left that
  * @param position how far it has replayed, or flushed if it is a primary
  * @param takesAnyStandby whether it would count a reader of its slot as a synchronous standby
  * @param startedAt tells this run of the server from any other
@@ -17,8 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Sighting(
         SourceDef.Server server,
-        Timeline timeline,
-        Map<Integer, Long> forks,
+        History history,
         boolean standby,
         long position,
         Slot.@Nullable State slot,
@@ -27,12 +25,8 @@ record Sighting(
         long startedAt,
         long atNanos) {
 
-    /** How far this server's history is that timeline's too. */
-    long shares(Timeline other) {
-        if (timeline.systemId() != other.systemId()) {
-            return -1;
-        }
-        return timeline.equals(other) ? Long.MAX_VALUE : forks.getOrDefault(other.number(), -1L);
+    Timeline timeline() {
+        return history.timeline();
     }
 
     /** Whether its slot can continue a log that has come this far. */

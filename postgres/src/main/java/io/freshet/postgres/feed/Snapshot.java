@@ -1,5 +1,7 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.postgres.log.History;
+import io.freshet.postgres.server.Histories;
 import io.freshet.postgres.log.Intake;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.SourceDef;
@@ -77,9 +79,8 @@ final class Snapshot {
             bench.progress().accept(Progress.snapshotting(server, title, copier));
             log.define(ledger.definitions());
             load(export, copier, ledger);
-            log.append(new Command.Replace(
-                    position,
-                    new Origin(control.timeline(), bench.source().resyncs(), position, ledger.encode())
+            History history = new Histories(sessions, server).read(control, control.timeline());
+ log.append(new Command.Replace( position, new Origin(history.timeline(), bench.source().resyncs(), position, ledger.encode()).on(history)
                             .seeing(List.of(control.startedAt()))));
             log.flush();
         }

@@ -1,6 +1,7 @@
 package io.freshet.postgres.feed;
 
 import io.freshet.plan.SourceDef;
+import io.freshet.postgres.log.History;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.Slot;
@@ -44,10 +45,11 @@ final class SpareSlots {
     void keep(Supplier<SourceDef.@Nullable Server> streaming, LongSupplier head) throws InterruptedException {
         for (int round = 0; ; round++) {
             Thread.sleep(PERIOD);
-            for (Sighting seen : servers.within(PERIOD).answering()) {
+            Survey survey = servers.within(PERIOD);
+            for (Sighting seen : survey.answering()) {
                 SourceDef.Server read = streaming.get();
                 try {
-                    if (read != null && !read.equals(seen.server())) {
+                    if (read != null && !read.equals(seen.server()) && mayTouch(survey, seen, head.getAsLong())) {
                         keep(seen, head.getAsLong(), round % PERIODS_BETWEEN_ADVANCES == 0);
                     }
                 } catch (SQLException e) {
@@ -60,6 +62,17 @@ final class SpareSlots {
                 }
             }
         }
+    }
+
+    /**
+     * A slot that is moved past a commit stands for proof that its server has that commit. And a primary's is the only way
+     * on until the log has followed its promotion.
+     */
+    private static boolean mayTouch(Survey survey, Sighting seen, long head) {
+        History logged = survey.logged();
+        return seen.standby()
+                ? survey.continues(seen, head)
+                : logged != null && !seen.timeline().isAfter(logged.timeline());
     }
 
     private void keep(Sighting seen, long head, boolean advance) throws SQLException, InterruptedException {

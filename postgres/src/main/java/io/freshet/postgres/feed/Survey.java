@@ -1,9 +1,9 @@
 package io.freshet.postgres.feed;
 
 import io.freshet.plan.SourceDef;
+import io.freshet.postgres.log.History;
 import io.freshet.postgres.log.Origin;
 import io.freshet.postgres.log.Standing;
-import io.freshet.postgres.log.Timeline;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -15,23 +15,34 @@ import org.jspecify.annotations.Nullable;
  * @param answering in the order in which the source lists them
  * @param silences why each of the others was not heard
  * @param primary the last primary heard of that no promotion is known to have deposed, whether or not it answers
+ * @param logged the history that the log follows, unless its next snapshot may be of any
  */
 record Survey(
         SourceDef source,
         List<Sighting> answering,
         List<String> silences,
-        @Nullable Sighting primary) {
+        @Nullable Sighting primary,
+        @Nullable History logged) {
     /** @param snapshotReason why the log can't be continued from this server, or null if it can */
     record Choice(Sighting from, @Nullable String snapshotReason) {}
 
-    /** Of the last that was heard from each server, the primary's. */
-    static @Nullable Sighting primaryOf(List<Sighting> latest, @Nullable Timeline logged) {
-        return latest.stream()
-                .filter(seen -> !seen.standby() && (logged == null || !logged.isAfter(seen.timeline())))
+    /** @param heard the last word of each server, whether or not it answers now */
+    static Survey of(
+            SourceDef source,
+            List<Sighting> answering,
+            List<Sighting> heard,
+            List<String> silences,
+            @Nullable History logged) {
+        // Of two standbys that were both promoted, the one that has been followed stays the primary while it answers.
+        Sighting primary = heard.stream()
                 .filter(seen ->
-                        latest.stream().noneMatch(other -> other.timeline().isAfter(seen.timeline())))
-                .max(Comparator.comparingLong(Sighting::atNanos))
+                        !seen.standby() && (logged == null || !logged.timeline().isAfter(seen.timeline())))
+                .filter(seen ->
+                        heard.stream().noneMatch(other -> other.timeline().isAfter(seen.timeline())))
+                .max(Comparator.comparing((Sighting seen) -> answering.contains(seen) && !isRival(seen, logged))
+                        .thenComparingLong(Sighting::atNanos))
                 .orElse(null);
+        return new Survey(source, answering, silences, primary, logged);
     }
 
     /**
@@ -50,7 +61,7 @@ record Survey(
         if (log.stop() != null) {
             throw Stall.stopped(log.stop());
         }
-        long kept = keptOf(log, origin.timeline());
+        long kept = keptOf(log, origin.history());
         if (kept < log.head()) {
             return new Choice(forSnapshot(), "a failover took the server's log back, though no commit was lost");
         }
@@ -64,6 +75,11 @@ record Survey(
         if (patient && !silences.isEmpty()) {
             throw Stall.waiting(String.join(", and ", silences));
         }
+        for (Sighting seen : answering) {
+            if (patient && isStranded(seen) && seen.hasSlotFor(log.head())) {
+                throw Stall.waiting(seen + " has yet to follow the new primary");
+            }
+        }
         return new Choice(past(known, forSnapshot()), "its replication slot is lost");
     }
 
@@ -72,21 +88,35 @@ record Survey(
         return candidates().filter(seen -> seen.hasSlotFor(head));
     }
 
-    /** Whether a log that comes this far on this timeline would still be part of the primary's history. */
-    boolean survives(Timeline timeline, long position) {
-        return primary == null || timeline.isAfter(primary.timeline()) || primary.shares(timeline) >= position;
+    /** Whether a log that comes this far in this history would still be part of the primary's. */
+    boolean survives(History history, long position) {
+        return primary == null
+                || history.timeline().isAfter(primary.timeline())
+                || primary.history().shares(history) >= position;
+    }
+
+    /** Whether a standby has not followed the latest promotion, which it may never do. */
+    boolean isStranded(Sighting seen) {
+        return seen.standby() && primary != null && primary.timeline().isAfter(seen.timeline());
+    }
+
+    /** Whether the server has, or will have, all that the log has taken up to here. */
+    boolean continues(Sighting seen, long head) {
+        return logged != null && seen.history().shares(logged) >= head;
     }
 
     /** How much of the log's history the servers have kept. */
-    private long keptOf(Standing log, Timeline logged) throws Stall {
+    private long keptOf(Standing log, History followed) throws Stall {
         long kept = Long.MAX_VALUE;
         for (Sighting seen : answering) {
-            if (seen.timeline().systemId() != logged.systemId()) {
+            if (seen.timeline().systemId() != followed.timeline().systemId()) {
                 throw Stall.stopped(seen.server() + " is now another PostgreSQL cluster. To follow that one, run "
                         + resync(source));
             }
-            if (seen.timeline().isAfter(logged) || isPrimary(seen)) {
-                kept = Math.min(kept, Math.min(seen.shares(logged), seen.standby() ? Long.MAX_VALUE : seen.position()));
+            if (seen.timeline().isAfter(followed.timeline()) || isPrimary(seen)) {
+                kept = Math.min(
+                        kept,
+                        Math.min(seen.history().shares(followed), seen.standby() ? Long.MAX_VALUE : seen.position()));
             }
         }
         if (kept < log.lastCommit()) {
@@ -126,10 +156,20 @@ record Survey(
 
     private Stream<Sighting> candidates() {
         return answering.stream()
-                .filter(seen -> seen.standby() ? survives(seen.timeline(), seen.position()) : isPrimary(seen))
+                .filter(seen -> seen.standby() ? follows(seen) : isPrimary(seen))
                 .sorted(Comparator.comparing(Sighting::standby)
                         .thenComparingLong(Sighting::position)
                         .reversed());
+    }
+
+    private boolean follows(Sighting standby) {
+        return primary == null
+                ? !isRival(standby, logged)
+                : !isStranded(standby) && survives(standby.history(), standby.position());
+    }
+
+    private static boolean isRival(Sighting seen, @Nullable History logged) {
+        return logged != null && seen.history().isRivalOf(logged);
     }
 
     private boolean isPrimary(Sighting seen) {

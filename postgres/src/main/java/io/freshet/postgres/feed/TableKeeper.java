@@ -5,9 +5,9 @@ import io.freshet.plan.Catalog;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.decode.Outbox;
 import io.freshet.postgres.log.Command;
+import io.freshet.postgres.log.History;
 import io.freshet.postgres.log.Origin;
 import io.freshet.postgres.log.Standing;
-import io.freshet.postgres.log.Timeline;
 import io.freshet.postgres.server.Layout;
 import io.freshet.postgres.server.Session;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -118,8 +118,8 @@ final class TableKeeper {
     }
 
     /** The server has been promoted, and its history continues the log's. */
-    void moveTo(Timeline timeline) throws InterruptedException {
-        origin = origin.on(timeline);
+    void moveTo(History later) throws InterruptedException {
+        origin = origin.on(later);
         log.append(new Command.Follow(origin));
     }
 

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *     the description before and this one, so no earlier position is taken for a moment.
  * @param ledger the published tables and their copies; only the feeder reads it
  * @param runs the latest runs of servers that were seen with the log's history, each known by when it started
+ * @param promotions those that led to the timeline
  */
 public record Origin(
         Timeline timeline,
@@ -20,26 +21,31 @@ public record Origin(
         byte[] layout,
         long describedAt,
         byte @Nullable [] ledger,
-        @Nullable List<Long> runs) {
+        @Nullable List<Long> runs,
+        @Nullable List<History.Promotion> promotions) {
     private static final int MOST_RUNS = 32;
 
     public Origin(Timeline timeline, long resyncs, long describedAt, byte[] ledger) {
-        this(timeline, resyncs, new byte[0], describedAt, ledger, null);
+        this(timeline, resyncs, new byte[0], describedAt, ledger, null, null);
     }
 
-    public Origin on(Timeline later) {
-        return new Origin(later, resyncs, layout, describedAt, ledger, runs);
+    public History history() {
+        return new History(timeline, promotions == null ? List.of() : promotions);
+    }
+
+    public Origin on(History later) {
+        return new Origin(later.timeline(), resyncs, layout, describedAt, ledger, runs, later.promotions());
     }
 
     public Origin described(long position, byte[] laterLedger) {
-        return new Origin(timeline, resyncs, layout, position, laterLedger, runs);
+        return new Origin(timeline, resyncs, layout, position, laterLedger, runs, promotions);
     }
 
     public Origin seeing(List<Long> more) {
         List<Long> all = Stream.concat(more.stream(), runs == null ? Stream.empty() : runs.stream())
                 .limit(MOST_RUNS)
                 .toList();
-        return new Origin(timeline, resyncs, layout, describedAt, ledger, all);
+        return new Origin(timeline, resyncs, layout, describedAt, ledger, all, promotions);
     }
 
     public boolean hasSeen(long run) {

@@ -1,5 +1,7 @@
 package io.freshet.postgres.server;
 
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import io.freshet.postgres.log.Mark;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
@@ -18,6 +20,7 @@ import org.postgresql.copy.CopyDual;
  */
 public record WalFiles(Session session, int timeline) {
     private static final int DATA_HEADER_BYTES = 25;
+ private static final int RECORD_HEADER_BYTES = 24;
     // The kind of a record is in the third word of its header: its operation, and then whose it is.
     private static final long KIND_BITS = 0xffff_ff70L;
     private static final long COMMIT = 0x100;
@@ -51,6 +54,21 @@ public record WalFiles(Session session, int timeline) {
                 .mapToLong(record::getLong)
                 .anyMatch(word -> word == commit.micros() || Long.reverseBytes(word) == commit.micros());
         return hasTime ? Finding.PRESENT : Finding.ABSENT;
+    }
+
+    /** A digest of the header of the record that starts here, and so of its checksum; null if that part of the log is gone. */
+    @Nullable
+    Long digestAt(long start) throws SQLException {
+        CRC32C digest = new CRC32C();
+        try {
+            read(start, WalPages.of(session).after(start, RECORD_HEADER_BYTES), (_, next) -> digest.update(next));
+        } catch (SQLException e) {
+            if (Sessions.isOutage(e)) {
+                throw e;
+            }
+            return null;
+        }
+        return digest.getValue();
     }
 
     /**
