@@ -118,8 +118,7 @@ public final class Intake {
     void feedFrom(Function<Intake, Feeder> feeders) {
         if (feeder != null) {
             feeder.stop();
-        }
-        feeder = feeders.apply(this);
+ verdicts.dismiss(); } feeder = feeders.apply(this);
     }
 
     void onApplied(Command command, @Nullable LogEntry entry) {

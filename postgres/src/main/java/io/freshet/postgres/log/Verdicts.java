@@ -49,6 +49,13 @@ final class Verdicts {
         }
     }
 
+    /** Gives up the open questions. A new feeder has not heard of them, and a probe with many open asks no more. */
+    void dismiss() {
+        open.forEach(question -> question.link()
+                .send(new CaptureProtocol.Judged(question.readings().id(), new Verdict.Moved())));
+        open.clear();
+    }
+
     /** Takes no earlier position for a moment. */
     void onDoubt(long position) {
         doubtedUpTo = Math.max(doubtedUpTo, position);
@@ -91,7 +98,8 @@ final class Verdicts {
             return new Verdict.Moved();
         }
         return readings.first() < knownAfter
-                        || recent.anyCounts(readings.first(), readings.second(), readings.othersFirst(), readings.visibility())
+                        || recent.anyCounts(
+                                readings.first(), readings.second(), readings.othersFirst(), readings.visibility())
                 ? new Verdict.MovedTo(readings.second())
                 : new Verdict.Stood();
     }
