@@ -57,7 +57,8 @@ public final class PostgresFeeder implements Feeder {
     private final Sessions watching;
     private final SourceMeters meters;
     private final Timer reporter;
-    private final List<Thread> threads = new ArrayList<>();
+    private final Relapses relapses = new Relapses();
+ private final List<Thread> threads = new ArrayList<>();
     private volatile Progress progress = Progress.STARTING;
     private volatile List<String> leftOut = List.of();
     private volatile @Nullable Try current;
@@ -97,7 +98,7 @@ public final class PostgresFeeder implements Feeder {
                 hastener,
                 new CatalogSync(source, controller),
                 shortage,
-                latest -> progress = latest,
+                this::onProgress,
                 latest -> leftOut = latest);
         this.meters = new SourceMeters(env.metrics(), source.name());
         this.reporter = env.every(REPORT_PERIOD, this::report);
@@ -160,12 +161,13 @@ public final class PostgresFeeder implements Feeder {
                 stall = Stall.stopped("capture failed (" + e + ")");
             } catch (Stall e) {
                 stall = e;
-            } catch (SQLException e) {
-                stall = Stall.waiting("reading "
+            } catch (SQLException e) { relapses.onFailure(e);
+ stall = Stall.waiting("reading "
                         + Check.notNull(current, "the try").server() + " failed (" + Sessions.describe(e) + ")");
             }
             boolean copied = progress.state() == SourceStatus.State.SNAPSHOTTING && progress.copier() != null;
-            pause = progress.state() == SourceStatus.State.STREAMING ? FIRST_RETRY : pause;
+            boolean relapsed = relapses.isOnProbation(bench.log().standing().head());
+ pause = progress.state() == SourceStatus.State.STREAMING && !relapsed ? FIRST_RETRY : pause;
             if (!Objects.equals(stall.getMessage(), progress.activity())) {
                 LOG.warn("Source {} can't go on: {}", bench.source().name(), stall.getMessage());
             }
@@ -178,13 +180,18 @@ public final class PostgresFeeder implements Feeder {
             Thread.sleep(copied && stall.needsOperator() ? LONGEST_SNAPSHOT_RETRY : pause);
             pause = Collections.min(List.of(
                     pause.multipliedBy(2),
-                    copied ? LONGEST_SNAPSHOT_RETRY : stall.needsOperator() ? LONGEST_RETRY : RETRY));
+                    copied ? LONGEST_SNAPSHOT_RETRY : stall.needsOperator() || relapsed ? LONGEST_RETRY : RETRY));
         }
     }
 
     private String follow(boolean hasStalled) throws SQLException, Stall, InterruptedException {
         bench.log().append(new Command.Discard());
         Standing log = bench.log().flush();
+        relapses.onTry(log.head());
+        if (relapses.isSlotBroken() && log.origin() != null && log.invalid() == null) {
+            bench.log().append(new Command.Invalidate("the server can't decode what its slot holds"));
+            log = bench.log().flush();
+        }
         long patience = env.config().get(ClusterSetting.POSTGRES_SLOT_PATIENCE).toNanos();
         Survey.Choice choice = bench.servers()
                 .ask(hasStalled ? LONG_SURVEY_PATIENCE : SURVEY_PATIENCE)
@@ -197,6 +204,12 @@ public final class PostgresFeeder implements Feeder {
             return new Follower(bench, sessions, choice.from().server()).run(choice.snapshotReason(), this::report);
         } finally {
             followedAtNanos = progress.state() == SourceStatus.State.STREAMING ? System.nanoTime() : followedAtNanos;
+        }
+    }
+
+    private void onProgress(Progress latest) {
+        if (latest.state() != SourceStatus.State.STREAMING || !relapses.isOnProbation(bench.log().standing().head())) {
+            progress = latest;
         }
     }
 

@@ -1,17 +1,17 @@
 package io.freshet.postgres.feed;
 
-import io.freshet.postgres.log.History;
-import io.freshet.postgres.server.Histories;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.decode.ChangeStream;
 import io.freshet.postgres.decode.Outbox;
 import io.freshet.postgres.log.Command;
+import io.freshet.postgres.log.History;
 import io.freshet.postgres.log.Mark;
 import io.freshet.postgres.log.Standing;
 import io.freshet.postgres.log.Timeline;
 import io.freshet.postgres.log.Visibility;
 import io.freshet.postgres.server.CatalogWatch;
+import io.freshet.postgres.server.Histories;
 import io.freshet.postgres.server.Layout;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
@@ -37,7 +37,10 @@ final class Pump {
     private static final Duration OTHERS_PATIENCE = Duration.ofMillis(50);
     private static final Duration VISIBILITY_POLL = Duration.ofMillis(2);
     /** The classes of error that the server raises for a value, and would raise again. */
-    private static final Set<String> UNSENDABLE = Set.of("22", "54", "XX");
+    private static final Set<String> UNSENDABLE = Set.of("22", "54");
+
+    /** This one has no class of its own, and is never translated. */
+    private static final String TOO_LONG_TO_SEND = "invalid memory alloc request size";
 
     private enum Outcome {
         GO_ON,
@@ -85,8 +88,9 @@ final class Pump {
         try {
             stream.check();
         } catch (SQLException e) {
-            if (UNSENDABLE.stream().anyMatch(String.valueOf(e.getSQLState())::startsWith)) {
-                throw Stall.stopped("PostgreSQL can't send a change (" + Sessions.describe(e)
+            if (UNSENDABLE.stream().anyMatch(String.valueOf(e.getSQLState())::startsWith)
+                    || Sessions.describe(e).contains(TOO_LONG_TO_SEND)) {
+                throw Stall.stoppedForGood("PostgreSQL can't send a change (" + Sessions.describe(e)
                         + "). Mend the row, and run " + Survey.resync(source));
             }
             throw e;

@@ -59,7 +59,7 @@ public final class Sessions implements AutoCloseable {
     }
 
     /** Whether the connection or the server went away, and so the statement may yet succeed. */
-    static boolean isOutage(SQLException failure) {
+    public static boolean isOutage(SQLException failure) {
         String state = String.valueOf(failure.getSQLState());
         return state.startsWith("08") || state.startsWith("57");
     }
