@@ -44,6 +44,9 @@ public final class PostgresFeeder implements Feeder {
     /** A snapshot is heavy on the server, so one that fails is not repeated at once. */
     private static final Duration LONGEST_SNAPSHOT_RETRY = Duration.ofMinutes(1);
 
+    private static final String DISKS_FULL =
+            "the capture nodes' disks are nearly full. Free some space on their machines, and it goes on by itself";
+
     private interface Task {
         void run() throws InterruptedException;
     }
@@ -58,10 +61,11 @@ public final class PostgresFeeder implements Feeder {
     private final SourceMeters meters;
     private final Timer reporter;
     private final Relapses relapses = new Relapses();
- private final List<Thread> threads = new ArrayList<>();
+    private final List<Thread> threads = new ArrayList<>();
     private volatile Progress progress = Progress.STARTING;
     private volatile List<String> leftOut = List.of();
     private volatile @Nullable Try current;
+    private volatile boolean hasDiskRoom = true;
     private long followedAtNanos = System.nanoTime();
 
     // The loop's own.
@@ -97,7 +101,7 @@ public final class PostgresFeeder implements Feeder {
                 servers,
                 hastener,
                 new CatalogSync(source, controller),
-                shortage,
+                () -> hasDiskRoom ? shortage.get() : DISKS_FULL,
                 this::onProgress,
                 latest -> leftOut = latest);
         this.meters = new SourceMeters(env.metrics(), source.name());
@@ -161,13 +165,14 @@ public final class PostgresFeeder implements Feeder {
                 stall = Stall.stopped("capture failed (" + e + ")");
             } catch (Stall e) {
                 stall = e;
-            } catch (SQLException e) { relapses.onFailure(e);
- stall = Stall.waiting("reading "
+            } catch (SQLException e) {
+                relapses.onFailure(e);
+                stall = Stall.waiting("reading "
                         + Check.notNull(current, "the try").server() + " failed (" + Sessions.describe(e) + ")");
             }
             boolean copied = progress.state() == SourceStatus.State.SNAPSHOTTING && progress.copier() != null;
             boolean relapsed = relapses.isOnProbation(bench.log().standing().head());
- pause = progress.state() == SourceStatus.State.STREAMING && !relapsed ? FIRST_RETRY : pause;
+            pause = progress.state() == SourceStatus.State.STREAMING && !relapsed ? FIRST_RETRY : pause;
             if (!Objects.equals(stall.getMessage(), progress.activity())) {
                 LOG.warn("Source {} can't go on: {}", bench.source().name(), stall.getMessage());
             }
@@ -208,7 +213,8 @@ public final class PostgresFeeder implements Feeder {
     }
 
     private void onProgress(Progress latest) {
-        if (latest.state() != SourceStatus.State.STREAMING || !relapses.isOnProbation(bench.log().standing().head())) {
+        if (latest.state() != SourceStatus.State.STREAMING
+                || !relapses.isOnProbation(bench.log().standing().head())) {
             progress = latest;
         }
     }
@@ -226,6 +232,7 @@ public final class PostgresFeeder implements Feeder {
     }
 
     private void report() {
+        hasDiskRoom = intake.hasDiskRoom();
         Catalog catalog = bench.catalog().latest();
         if (catalog.version() != failuresVersion) {
             failuresVersion = catalog.version();

@@ -1,16 +1,16 @@
 package io.freshet.postgres.feed;
 
-import io.freshet.postgres.log.History;
-import io.freshet.postgres.server.Histories;
-import io.freshet.postgres.log.Intake;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.SourceDef;
 import io.freshet.plan.TableDef;
 import io.freshet.postgres.decode.Followed;
 import io.freshet.postgres.decode.TableCopier;
 import io.freshet.postgres.log.Command;
+import io.freshet.postgres.log.History;
+import io.freshet.postgres.log.Intake;
 import io.freshet.postgres.log.Origin;
 import io.freshet.postgres.server.CatalogWatch;
+import io.freshet.postgres.server.Histories;
 import io.freshet.postgres.server.Layout;
 import io.freshet.postgres.server.Publication;
 import io.freshet.postgres.server.Session;
@@ -47,6 +47,7 @@ final class Snapshot {
 
     /** @param control the session that {@code watch} belongs to */
     void take(Session control, CatalogWatch watch) throws SQLException, Stall, InterruptedException {
+        bench.checkRoom();
         // No slot may be made for a source that has been dropped.
         Catalog catalog = bench.catalog().confirm();
         long shown = bench.catalog().shown();
@@ -56,16 +57,14 @@ final class Snapshot {
         if (forgetful) {
             forgetTables();
         }
-        boolean renewed = forgetful || (before != null && last.map(Ledger::isSuspect).orElse(true));
+        boolean renewed =
+                forgetful || (before != null && last.map(Ledger::isSuspect).orElse(true));
         bench.progress()
                 .accept(Progress.snapshotting(
                         server, title + " waits for the transactions that were running to end", null));
         try (Session exporter = sessions.openForReplication(server, Duration.ZERO);
-                Export export = new Export(
-                        bench,
-                        sessions,
-                        server,
-                        () -> bench.slot().create(exporter, true))) {
+                Export export =
+                        new Export(bench, sessions, server, () -> bench.slot().create(exporter, true))) {
             long position = export.position();
             checkAhead(position, Math.max(shown, log.standing().head()));
             Layout layout = Publication.describeWithin(
@@ -80,7 +79,10 @@ final class Snapshot {
             log.define(ledger.definitions());
             load(export, copier, ledger);
             History history = new Histories(sessions, server).read(control, control.timeline());
- log.append(new Command.Replace( position, new Origin(history.timeline(), bench.source().resyncs(), position, ledger.encode()).on(history)
+            log.append(new Command.Replace(
+                    position,
+                    new Origin(history.timeline(), bench.source().resyncs(), position, ledger.encode())
+                            .on(history)
                             .seeing(List.of(control.startedAt()))));
             log.flush();
         }
@@ -109,10 +111,14 @@ final class Snapshot {
         Schema schema = last.isPresent() && before != null && before.resyncs() == source.resyncs()
                 ? Schema.byIdentity(source, last.get().tables())
                 : Schema.byName(source, last.map(Ledger::definitions).orElse(catalog.tablesOf(source.name())));
-        List<Followed> tables = schema.follow(layout, position, table -> renewed ? Optional.empty() : Optional.of(table)).stream()
-                .map(table -> table.with(table.upstream()
-                        .copied(before == null && !renewed ? 0 : Math.min(table.upstream().copiedAt(), position))))
-                .toList();
+        List<Followed> tables =
+                schema.follow(layout, position, table -> renewed ? Optional.empty() : Optional.of(table)).stream()
+                        .map(table -> table.with(table.upstream()
+                                .copied(
+                                        before == null && !renewed
+                                                ? 0
+                                                : Math.min(table.upstream().copiedAt(), position))))
+                        .toList();
         return new Ledger(
                 Math.max(catalog.revisionOf(source), last.map(Ledger::revision).orElse(0L)) + 1,
                 layout.stamp(),

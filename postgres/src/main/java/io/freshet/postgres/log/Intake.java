@@ -96,6 +96,11 @@ public final class Intake {
         });
     }
 
+    /** Whether a majority of the voters have more free disk than their reserve. */
+    public boolean hasDiskRoom() {
+        return group.hasDiskRoom();
+    }
+
     public Standing standing() {
         return tables.standing();
     }
@@ -118,7 +123,9 @@ public final class Intake {
     void feedFrom(Function<Intake, Feeder> feeders) {
         if (feeder != null) {
             feeder.stop();
- verdicts.dismiss(); } feeder = feeders.apply(this);
+            verdicts.dismiss();
+        }
+        feeder = feeders.apply(this);
     }
 
     void onApplied(Command command, @Nullable LogEntry entry) {
