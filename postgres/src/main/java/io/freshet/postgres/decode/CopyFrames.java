@@ -1,6 +1,7 @@
 package io.freshet.postgres.decode;
 
 import io.freshet.core.SqlState;
+import io.freshet.postgres.log.Edits;
 import io.freshet.postgres.server.CodePage;
 import io.freshet.postgres.server.Session;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
@@ -19,7 +20,7 @@ import org.postgresql.core.PGStream;
  */
 final class CopyFrames {
     /** The text of the biggest row, if it is all {@code bytea}. */
-    private static final int MOST_TEXT_BYTES = 2 * EditEncoder.MOST_ROW_BYTES + (1 << 16);
+    private static final int MOST_TEXT_BYTES = 2 * Edits.MOST_ROW_BYTES + (1 << 16);
 
     private static final int BLOCK_BYTES = 1 << 16;
 

@@ -2,7 +2,6 @@ package io.freshet.postgres.decode;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.freshet.core.SqlError;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBuilder;
@@ -21,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes the edits of one table from rows whose fields have given names. */
 public final class EditEncoder {
-    static final int MOST_ROW_BYTES = 16 << 20;
 
     private static final int NOT_SENT = -1;
     private static final int DIGEST_BYTES = 16;
@@ -44,12 +42,14 @@ public final class EditEncoder {
     private final RowBuilder key = new RowBuilder();
     private final RowBuilder oldKey = new RowBuilder();
     private final Fields line = new Fields();
-    private int widestRow;
+    private final int[] widestValues;
+    private long widestRow;
     private boolean surprised;
 
     public EditEncoder(TableDef table, List<String> fieldNames) {
         this.table = table;
         this.fieldCount = fieldNames.size();
+        this.widestValues = new int[table.columns().size()];
         this.fieldOfPlace = table.columns().stream()
                 .mapToInt(column -> fieldNames.indexOf(column.name()))
                 .toArray();
@@ -68,9 +68,9 @@ public final class EditEncoder {
         insert(line.readLine(copied), out);
     }
 
-    /** The size of the biggest row so far. */
+    /** The size of a row with the biggest value so far in each column, which updates may have put together. */
     int widestRow() {
-        return widestRow;
+        return (int) Math.min(widestRow, Edits.MOST_ROW_BYTES);
     }
 
     /** Whether a row since the last call could not have come from the table as it is described. */
@@ -141,13 +141,18 @@ public final class EditEncoder {
         row.clear();
         for (int place = 0; place < types.length; place++) {
             int field = fieldOfPlace[place];
+            int start = row.length();
             if (field == NOT_SENT) {
                 table.backfillOf(place).addTo(row);
             } else {
                 add(keyPlaces.length == 0 && fields.length(field) == Fields.UNCHANGED ? old : fields, field, place);
             }
+            int growth = row.length() - start - widestValues[place];
+            if (growth > 0) {
+                widestValues[place] += growth;
+                widestRow += growth;
+            }
         }
-        widestRow = Math.max(widestRow, row.length());
         return Slice.of(row);
     }
 
@@ -172,7 +177,7 @@ public final class EditEncoder {
                         place,
                         SqlState.FEATURE_NOT_SUPPORTED,
                         "names an object which can be renamed with no change to the row, unlike an oid or text");
-            } else if (value instanceof Datum.Bytes && row.length() + value.bytes().length > MOST_ROW_BYTES) {
+            } else if (value instanceof Datum.Bytes && row.length() + value.bytes().length > Edits.MOST_ROW_BYTES) {
                 refuseLength(place);
             } else {
                 value.addTo(row);
@@ -202,15 +207,11 @@ public final class EditEncoder {
     }
 
     private void refuseLength(int place) {
-        refuse(place, SqlState.PROGRAM_LIMIT_EXCEEDED, "makes its row bigger than " + (MOST_ROW_BYTES >> 20) + " MB");
+        row.addError(Edits.refusalOfLength(table, place));
     }
 
     private void refuse(int place, SqlState state, String reason) {
-        row.addError(new SqlError(
-                state,
-                "column " + table.qualifiedName() + "."
-                        + table.columns().get(place).name() + " has a value that " + reason
-                        + ". Update or delete that row in PostgreSQL"));
+        row.addError(Edits.refusal(table, place, state, reason));
     }
 
     private static MessageDigest sha256() {

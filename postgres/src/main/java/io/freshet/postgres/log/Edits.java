@@ -1,9 +1,17 @@
 package io.freshet.postgres.log;
 
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowFormat;
+import io.freshet.core.row.RowReader;
 import io.freshet.core.storage.Slice;
+import io.freshet.plan.TableDef;
 import io.freshet.source.log.Changes;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +19,11 @@ import org.jspecify.annotations.Nullable;
  * the old row would be there is the old key, or nothing for an insert. The new row may have {@link #UNCHANGED} values.
  */
 public final class Edits {
+    public static final int MOST_ROW_BYTES = 16 << 20;
+
+    /** A shorter value takes about as much room as its refusal would, and may be part of a key. */
+    private static final int LEAST_REFUSED_BYTES = 4 << 10;
+
     /** Stands for a value that PostgreSQL keeps out of line, and did not send because the update left it alone. */
     private static final byte[] UNCHANGED = {11, 0, 0, 0, 0};
 
@@ -31,6 +44,49 @@ public final class Edits {
     /** Adds the mark of an unchanged value to a row. It is an error value with no bytes, which no real one is. */
     public static void addUnchanged(RowBuilder row) {
         row.addEncoded(UNCHANGED, 0, UNCHANGED.length);
+    }
+
+    /** What is stored in place of a value that Freshet can't hold. It fails only the views that read it. */
+    public static SqlError refusal(TableDef table, int place, SqlState state, String reason) {
+        return new SqlError(
+                state,
+                "column " + table.qualifiedName() + "."
+                        + table.columns().get(place).name() + " has a value that " + reason
+                        + ". Update or delete that row in PostgreSQL");
+    }
+
+    public static SqlError refusalOfLength(TableDef table, int place) {
+        return refusal(
+                table,
+                place,
+                SqlState.PROGRAM_LIMIT_EXCEEDED,
+                "makes its row bigger than " + (MOST_ROW_BYTES >> 20) + " MB");
+    }
+
+    /** The row that was sent, with as many of its long values refused as it takes to be this much shorter. */
+    static Slice shorten(TableDef table, Slice row, int excess) {
+        RowReader values = new RowReader().wrap(row.data(), row.offset(), row.length());
+        Set<Integer> refused = new HashSet<>();
+        int left = excess;
+        for (int place : IntStream.range(0, values.columns())
+                .boxed()
+                .sorted(Comparator.comparingInt(place -> values.start(place) - values.end(place)))
+                .toList()) {
+            int length = values.end(place) - values.start(place);
+            if (left > 0 && length >= LEAST_REFUSED_BYTES) {
+                refused.add(place);
+                left -= length;
+            }
+        }
+        RowBuilder shorter = new RowBuilder();
+        for (int place = 0; place < values.columns(); place++) {
+            if (refused.contains(place)) {
+                shorter.addError(refusalOfLength(table, place));
+            } else {
+                shorter.addEncoded(values.data(), values.start(place), values.end(place) - values.start(place));
+            }
+        }
+        return Slice.of(shorter);
     }
 
     /** The row with its unchanged values taken from the old one: itself, or a copy in {@code scratch}. */

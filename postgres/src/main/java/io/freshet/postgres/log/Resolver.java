@@ -216,12 +216,23 @@ final class Resolver {
             return false;
         }
         Slice oldRow = stored == null ? null : stored.copy();
-        Slice newRow = sent == null || oldRow == null ? sent : Edits.complete(sent, oldRow, scratch);
+        Slice newRow = sent == null || oldRow == null ? sent : complete(table, sent, oldRow);
         if (oldKey != null && !keepsKey) {
             change(table, oldKey, oldRow, null, rows);
         }
         change(table, key, keepsKey ? oldRow : null, newRow, rows);
         return true;
+    }
+
+    /** The limit on a row counts the values that an update has left alone. */
+    private Slice complete(long table, Slice sent, Slice oldRow) {
+        Slice whole = Edits.complete(sent, oldRow, scratch);
+        int excess = whole.length() - Math.max(Edits.MOST_ROW_BYTES, sent.length());
+        if (excess <= 0) {
+            return whole;
+        }
+        TableDef definition = Check.notNull(database.table(table).definition(), "the table's definition");
+        return Edits.complete(Edits.shorten(definition, sent, excess), oldRow, scratch);
     }
 
     private void change(long table, Slice key, @Nullable Slice oldRow, @Nullable Slice newRow, Rows rows) {
