@@ -58,9 +58,12 @@ public record Hold(SourceDef source, long owner) {
             BEGIN LOCK TABLE %1$s.gate IN ROW SHARE MODE; RETURN NULL; END $$;
             REVOKE ALL ON FUNCTION %1$s.%2$s() FROM PUBLIC""";
 
-    /** The condition queues the trigger once for each transaction, however many rows it changes. */
+    /**
+     * The condition queues the trigger once for each transaction, however many rows it changes. Each has a name of its own,
+     * since a table that becomes a partition gets its parent's too.
+     */
     private static final String TRIGGER = """
-            CREATE CONSTRAINT TRIGGER %1$s AFTER INSERT OR UPDATE OR DELETE ON %3$s
+            CREATE CONSTRAINT TRIGGER %1$s_%2$s AFTER INSERT OR UPDATE OR DELETE ON %3$s
             DEFERRABLE INITIALLY DEFERRED FOR EACH ROW
             WHEN (%4$s pg_sequence_last_value('%1$s.armed') IS NOT NULL AND %1$s.is_first())
             EXECUTE FUNCTION %1$s.%2$s()""";
@@ -71,8 +74,8 @@ public record Hold(SourceDef source, long owner) {
                         ELSE 'has_sequence_privilege(''%s.armed''::regclass, ''SELECT'') AND' END""";
 
     private static final String TRIGGERS = """
-            SELECT tgrelid, tgrelid::regclass, proname FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
-            WHERE tgname = '%s' AND tgparentid = 0""";
+            SELECT tgrelid, tgrelid::regclass, proname, tgname FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
+            WHERE starts_with(tgname, '%s') AND tgparentid = 0""";
 
     /** Waiting for a table's lock makes its readers and writers queue behind, so the wait is short, and is tried again. */
     private static final String PATIENCE = "SET lock_timeout = '50ms'";
@@ -86,7 +89,7 @@ public record Hold(SourceDef source, long owner) {
     private static final Duration BETWEEN_TRIES = Duration.ofMillis(200);
     private static final Set<String> BUSY = Set.of("55P03", "40P01");
 
-    private record Trigger(long table, String tableName, String function) {}
+    private record Trigger(long table, String tableName, String function, String name) {}
 
     public static Hold of(SourceDef source, ClusterConfig config) {
         return new Hold(source, Slot.ownerOf(source, config));
@@ -124,7 +127,8 @@ public record Hold(SourceDef source, long owner) {
                 .collect(Collectors.joining(", "));
         primary.execute(GRANTS.formatted(schema(), roles) + "; COMMIT");
         for (Trigger trigger : triggers(primary)) {
-            if (!trigger.function().startsWith(OWN_FUNCTION)) {
+            // An earlier release gave them all one name.
+            if (!trigger.function().startsWith(OWN_FUNCTION) || trigger.name().equals(schema())) {
                 drop(primary, trigger);
             }
         }
@@ -178,7 +182,8 @@ public record Hold(SourceDef source, long owner) {
 
     private List<Trigger> triggers(Session primary) throws SQLException {
         return primary.all(
-                TRIGGERS.formatted(schema()), row -> new Trigger(row.getLong(1), row.getString(2), row.getString(3)));
+                TRIGGERS.formatted(schema()),
+                row -> new Trigger(row.getLong(1), row.getString(2), row.getString(3), row.getString(4)));
     }
 
     private static void ifAllowed(Session session, String sql) throws SQLException, InterruptedException {
