@@ -6,8 +6,9 @@ import io.freshet.postgres.server.Sessions;
 import io.freshet.postgres.server.WalFiles;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * A primary decodes past a commit before its catalog shows it, for as long as a synchronous standby keeps that waiting. DDL
@@ -17,11 +18,11 @@ record PendingDdl(Sessions sessions, SourceDef.Server server, Session control) {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final Duration POLL = Duration.ofMillis(2);
 
-    /** A prepared transaction is given as 0. */
     @SuppressWarnings("InlineFormatString") // Long queries read better with names.
     private static final String ALTERING = """
             WITH held AS MATERIALIZED (SELECT * FROM pg_locks WHERE granted)
-            SELECT CASE WHEN pid IS NULL THEN '0' ELSE transactionid::text END FROM held
+            SELECT transactionid::text, convert_to(gid, getdatabaseencoding())
+            FROM held LEFT JOIN pg_prepared_xacts ON transaction = transactionid
             WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock' AND virtualtransaction IN (
               SELECT virtualtransaction FROM held
               WHERE database = (SELECT oid FROM pg_database WHERE datname = current_database())
@@ -30,7 +31,7 @@ record PendingDdl(Sessions sessions, SourceDef.Server server, Session control) {
 
     /** Returns once the catalog shows all the DDL on these relations that committed between the two positions. */
     void await(Set<Long> relations, long after, long upto) throws SQLException, InterruptedException {
-        Set<Integer> altering = upto > after ? altering(relations) : Set.of();
+        List<WalFiles.Transaction> altering = upto > after ? altering(relations) : List.of();
         if (altering.isEmpty()) {
             return;
         }
@@ -40,16 +41,19 @@ record PendingDdl(Sessions sessions, SourceDef.Server server, Session control) {
             committed = new WalFiles(reading, reading.timeline().number()).committed(altering, after, upto);
         } catch (SQLException e) {
             // Without the log there is no telling, so they are all waited for.
-            committed = altering;
+            committed = altering.stream().map(WalFiles.Transaction::xid).collect(Collectors.toSet());
         } finally {
             reading.abort();
         }
-        while (!committed.isEmpty() && altering(relations).stream().anyMatch(committed::contains)) {
+        while (!committed.isEmpty()
+                && altering(relations).stream().map(WalFiles.Transaction::xid).anyMatch(committed::contains)) {
             Thread.sleep(POLL);
         }
     }
 
-    private Set<Integer> altering(Set<Long> relations) throws SQLException {
-        return new HashSet<>(control.all(ALTERING.formatted(Session.oids(relations)), row -> (int) row.getLong(1)));
+    private List<WalFiles.Transaction> altering(Set<Long> relations) throws SQLException {
+        return control.all(
+                ALTERING.formatted(Session.oids(relations)),
+                row -> new WalFiles.Transaction((int) row.getLong(1), row.getBytes(2)));
     }
 }

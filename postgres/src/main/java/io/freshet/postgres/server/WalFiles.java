@@ -1,15 +1,20 @@
 package io.freshet.postgres.server;
 
-import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 import io.freshet.postgres.log.Mark;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.copy.CopyDual;
 
 /**
@@ -20,12 +25,29 @@ import org.postgresql.copy.CopyDual;
  */
 public record WalFiles(Session session, int timeline) {
     private static final int DATA_HEADER_BYTES = 25;
- private static final int RECORD_HEADER_BYTES = 24;
+    private static final int RECORD_HEADER_BYTES = 24;
     // The kind of a record is in the third word of its header: its operation, and then whose it is.
     private static final long KIND_BITS = 0xffff_ff70L;
     private static final long COMMIT = 0x100;
-    private static final long COMMIT_PREPARED = 0x130;
-    private static final long LONGEST_RECORD = 1L << 30;
+
+    /** More than a transaction's id, the longest name of a prepared one, and its end. */
+    private static final int RECENT_BYTES = 256;
+
+    /** One that is running. A prepared one has a name, as the server stores it. */
+    @SuppressWarnings("ArrayRecordComponent") // None is compared.
+    public record Transaction(int xid, byte @Nullable [] name) {
+        /** The commit of a prepared transaction has no id in its header. Its body has that, just before the name. */
+        private Stream<byte[]> signatures() {
+            return name == null
+                    ? Stream.empty()
+                    : Stream.of(ByteOrder.LITTLE_ENDIAN, ByteOrder.BIG_ENDIAN)
+                            .map(order -> ByteBuffer.allocate(Integer.BYTES + name.length + 1)
+                                    .order(order)
+                                    .putInt(xid)
+                                    .put(name)
+                                    .array());
+        }
+    }
 
     public enum Finding {
         PRESENT,
@@ -71,33 +93,43 @@ public record WalFiles(Session session, int timeline) {
         return digest.getValue();
     }
 
-    /**
-     * Those of these transactions that may have committed between two records' ends. The commit of a prepared one has
-     * no id in its header, and is given as 0.
-     */
-    public Set<Integer> committed(Set<Integer> xids, long after, long upto) throws SQLException {
+    /** The ids of those of these transactions that may have committed between two records' ends. */
+    public Set<Integer> committed(List<Transaction> transactions, long after, long upto) throws SQLException {
+        Set<Integer> xids = transactions.stream().map(Transaction::xid).collect(Collectors.toSet());
+        List<Map.Entry<Integer, byte[]>> signatures = transactions.stream()
+                .flatMap(each -> each.signatures().map(signature -> Map.entry(each.xid(), signature)))
+                .toList();
         Set<Integer> found = new HashSet<>();
         long[] header = new long[3];
+        ByteBuffer recent = ByteBuffer.allocate(2 * RECENT_BYTES).position(RECENT_BYTES);
         read(after, upto, (position, next) -> {
+            if (!recent.hasRemaining()) {
+                recent.position(RECENT_BYTES).compact();
+            }
+            recent.put(next);
+            for (int i = 0; next == 0 && i < signatures.size(); i++) {
+                if (endsWith(recent, signatures.get(i).getValue())) {
+                    found.add(signatures.get(i).getKey());
+                }
+            }
             header[2] = header[2] >>> Byte.SIZE | (long) next << (Long.SIZE - Byte.SIZE);
             if (position % Long.BYTES == Long.BYTES - 1) {
                 int xid = (int) (header[0] >>> Integer.SIZE);
-                long kind = header[2] & KIND_BITS;
-                if (kind == COMMIT && xid != 0) {
+                if ((header[2] & KIND_BITS) == COMMIT) {
                     IntStream.of(xid, Integer.reverseBytes(xid))
                             .filter(xids::contains)
                             .forEach(found::add);
-                } else if (kind == COMMIT_PREPARED
-                        && xid == 0
-                        && header[1] < position
-                        && header[1] > Math.max(0, position - LONGEST_RECORD)) {
-                    found.add(0);
                 }
                 header[0] = header[1];
                 header[1] = header[2];
             }
         });
         return found;
+    }
+
+    @SuppressWarnings("ByteBufferBackingArray") // It was allocated here.
+    private static boolean endsWith(ByteBuffer bytes, byte[] end) {
+        return Arrays.equals(bytes.array(), bytes.position() - end.length, bytes.position(), end, 0, end.length);
     }
 
     /** Gives the records' bytes, without the pages' headers. */
