@@ -13,6 +13,7 @@ import io.freshet.source.SourceReader.RowStream;
 import io.freshet.source.SourceReader.TableRows;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -53,13 +54,18 @@ final class Gate {
     private record Received(Feed feed, Chunk chunk) {}
 
     private static final class Step {
+        final Moment from;
         final Moment moment;
         final boolean idle;
         final ArrayDeque<Received> received = new ArrayDeque<>();
         final Set<Feed> awaited = new LinkedHashSet<>();
         long bytes;
 
-        Step(Moment moment, boolean idle) {
+        /** Run whenever one of its reads ends. */
+        Runnable onRead = () -> {};
+
+        Step(Moment from, Moment moment, boolean idle) {
+            this.from = from;
             this.moment = moment;
             this.idle = idle;
         }
@@ -72,6 +78,7 @@ final class Gate {
     private final LongConsumer waits;
     private final Map<String, Feed> changeFeeds = new TreeMap<>();
     private final ArrayDeque<Step> steps = new ArrayDeque<>();
+    private final BitSet unwanted = new BitSet();
     private @Nullable Feed snapshotFeed;
     private Moment last;
 
@@ -90,7 +97,7 @@ final class Gate {
                     .toArray();
             changeFeeds.put(source, new Feed(source, ofSource));
         }
-        Step fill = new Step(start, false);
+        Step fill = new Step(start, start, false);
         steps.add(fill);
         if (run.resumes() == null) {
             readSnapshot(fill, 0);
@@ -99,22 +106,36 @@ final class Gate {
 
     /** Starts to read the step that ends at this moment. */
     void add(Moment moment) {
-        Step step = new Step(moment, moment.frontier().equals(last.frontier()));
+        Step step = new Step(last, moment, moment.frontier().equals(last.frontier()));
         long releasedAt = env.nanoTime();
-        Runnable onComplete = () -> {
+        step.onRead = () -> {
             if (step.awaited.isEmpty()) {
                 waits.accept(env.nanoTime() - releasedAt);
             }
         };
-        changeFeeds.forEach((source, feed) -> {
-            long after = last.frontier().position(source);
-            long upto = moment.frontier().position(source);
-            if (upto != after) {
-                feed.stream.changes(after, upto, feed.sink(step, onComplete));
-            }
-        });
+        changeFeeds.values().forEach(feed -> feed.readChanges(step));
         steps.add(step);
         last = moment;
+    }
+
+    /**
+     * Stops reading all but these tables. A source may free one that only dropped views read, and then refuses any stream
+     * that has it.
+     */
+    void keepOnly(Set<Long> tables) {
+        for (int input = 0; input < inputs.size(); input++) {
+            if (!tables.contains(inputs.get(input).table().id())) {
+                unwanted.set(input);
+            }
+        }
+        changeFeeds.values().forEach(Feed::narrow);
+        Feed filling = snapshotFeed;
+        if (filling != null && filling.hasUnwanted()) {
+            filling.stream.close();
+            steps.element().awaited.remove(filling);
+            readSnapshot(steps.element(), filling.inputOfTable[0] + 1);
+            listener.onInput();
+        }
     }
 
     /** The next pass's input, or null while the replicas have yet to deliver it. */
@@ -148,6 +169,10 @@ final class Gate {
             for (Feed feed : step.awaited) {
                 String reason = feed.stream.waitingFor();
                 if (reason != null) {
+                    if (feed.hasUnwanted()) {
+                        // Its read has begun, so it can't be asked again without that table, and may never end with it.
+                        env.execute(() -> listener.onNotKept(feed.source));
+                    }
                     return reason;
                 }
             }
@@ -163,7 +188,8 @@ final class Gate {
     }
 
     /** Tables are read one after another, because the dataflow lists them in the order that is cheapest to fill. */
-    private void readSnapshot(Step fill, int input) {
+    private void readSnapshot(Step fill, int from) {
+        int input = unwanted.nextClearBit(from);
         if (input == inputs.size()) {
             snapshotFeed = null;
             return;
@@ -177,23 +203,58 @@ final class Gate {
         }));
     }
 
+    private RowStream open(String source, int[] inputOfTable) {
+        List<Selection.TableColumns> tables = IntStream.of(inputOfTable)
+                .mapToObj(inputs::get)
+                .map(input -> Selection.TableColumns.of(
+                        input.table(),
+                        input.columns().stream().mapToInt(Integer::intValue).toArray()))
+                .toList();
+        return SourceReader.connect(env, source).open(new Selection(tables, range));
+    }
+
     /** One stream from a source's replicas, over some of the inputs. */
     private final class Feed {
         private final String source;
-        private final int[] inputOfTable;
-        private final RowStream stream;
+        private int[] inputOfTable;
+        private RowStream stream;
         private long bufferedBytes;
+
+        /** Whether part of the oldest read has come. */
+        private boolean midRead;
 
         Feed(String source, int[] inputOfTable) {
             this.source = source;
             this.inputOfTable = inputOfTable;
-            List<Selection.TableColumns> tables = IntStream.of(inputOfTable)
-                    .mapToObj(inputs::get)
-                    .map(input -> Selection.TableColumns.of(
-                            input.table(),
-                            input.columns().stream().mapToInt(Integer::intValue).toArray()))
-                    .toList();
-            this.stream = SourceReader.connect(env, source).open(new Selection(tables, range));
+            this.stream = open(source, inputOfTable);
+        }
+
+        void readChanges(Step step) {
+            long after = step.from.frontier().position(source);
+            long upto = step.moment.frontier().position(source);
+            if (upto != after) {
+                stream.changes(after, upto, sink(step, () -> {
+                    step.onRead.run();
+                    narrow();
+                }));
+            }
+        }
+
+        boolean hasUnwanted() {
+            return !unwanted.isEmpty() && IntStream.of(inputOfTable).anyMatch(unwanted::get);
+        }
+
+        /** Asks again, between two reads, for the changes that are still to come of the tables that are still wanted. */
+        void narrow() {
+            if (!midRead && hasUnwanted()) {
+                stream.close();
+                inputOfTable = IntStream.of(inputOfTable)
+                        .filter(input -> !unwanted.get(input))
+                        .toArray();
+                stream = open(source, inputOfTable);
+                stream.setReading(bufferedBytes < READ_AHEAD_BYTES);
+                steps.stream().filter(step -> step.awaited.contains(this)).forEach(this::readChanges);
+            }
         }
 
         void buffered(int bytes) {
@@ -209,6 +270,7 @@ final class Gate {
             return new SourceReader.Sink<>() {
                 @Override
                 public void onChunk(TableRows chunk) {
+                    midRead = true;
                     step.received.add(new Received(Feed.this, new Chunk(inputOfTable[chunk.table()], chunk.rows())));
                     step.bytes += chunk.rows().byteSize();
                     buffered(chunk.rows().byteSize());
@@ -217,6 +279,7 @@ final class Gate {
 
                 @Override
                 public void onComplete() {
+                    midRead = false;
                     step.awaited.remove(Feed.this);
                     onComplete.run();
                     listener.onInput();

@@ -27,8 +27,14 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,6 +92,11 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
     private final Counter leasedSteps;
     private final RangeCheckpoints checkpoints;
     private final CheckpointPace pace;
+    /** What each definition reads itself. */
+    private final Map<Long, Set<Long>> scannedBy;
+
+    private final Set<Long> dropped = new TreeSet<>();
+
     /** The versions after which the state is to be saved. */
     private final LongSet saveAt = new LongOpenHashSet();
 
@@ -119,6 +130,8 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
         this.dataflow = group.open(range.index(), limits);
         checkpoints.load(dataflow, ending::checkpoint);
         this.checkpoints = checkpoints;
+        this.scannedBy = checkpoints.definitions().stream()
+                .collect(Collectors.toMap(ViewDef::id, view -> view.plan().scannedIds()));
         this.pace = new CheckpointPace(env, run);
         this.meter = new LoadMeter(env, group.newKeySampler(), limits.stateBytes());
         this.operators = new OperatorMeter(env, group, dataflow, views);
@@ -184,7 +197,11 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
     }
 
     void setStanding(Work.Standing standing) {
-        dataflow.evict(standing.dropped());
+        if (dropped.addAll(standing.dropped())) {
+            // They are evicted before the next pass, so nothing that lacks their tables' changes is published.
+            dataflow.evict(List.copyOf(dropped));
+            gate.keepOnly(readByLiveViews());
+        }
         if (lead != null) {
             lead.setStanding(standing);
         }
@@ -239,6 +256,20 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
             turnScheduled = true;
             env.schedule(Duration.ZERO, this::turn);
         }
+    }
+
+    /** The ids of the tables and views that the views which are left read, at any depth. */
+    private Set<Long> readByLiveViews() {
+        Set<Long> read = new HashSet<>();
+        Deque<Long> open = new ArrayDeque<>(run.views());
+        open.removeAll(dropped);
+        while (!open.isEmpty()) {
+            long id = open.pop();
+            if (read.add(id)) {
+                open.addAll(scannedBy.getOrDefault(id, Set.of()));
+            }
+        }
+        return read;
     }
 
     private void turn() {
