@@ -105,7 +105,7 @@ class PostgresTablesTest {
     }
 
     @Test
-    void aStreamedTransactionAppearsAtItsCommitWithoutWhatWasRolledBack() throws SQLException {
+    void aBigTransactionAppearsAtItsCommitWithoutWhatWasRolledBack() throws SQLException {
         String totals = "SELECT count(*), sum(n) FROM $.t";
         try (Following source = start("big", "CREATE TABLE t (id int PRIMARY KEY, n int)");
                 Connection open = source.connect(source.primary)) {
@@ -131,7 +131,7 @@ class PostgresTablesTest {
                             + Long.MAX_VALUE + ")"))
                     .containsExactly("2");
             assertThat(source.query(
-                            source.servers.standby(), "SELECT max(stream_txns) > 0 FROM pg_stat_replication_slots"))
+                            source.servers.standby(), "SELECT max(spill_txns) > 0 FROM pg_stat_replication_slots"))
                     .containsExactly("t");
             source.write("TRUNCATE t");
             source.assertSame("big_v", totals);

@@ -153,7 +153,7 @@ final class RandomSteps {
                                 .formatted(target, column.name(), values.value(column.type()), some);
             case 3 -> "DELETE FROM %s WHERE %s".formatted(target, some);
             case 4 -> "DELETE FROM ONLY %1$s WHERE ctid = (SELECT min(ctid) FROM ONLY %1$s)".formatted(target);
-            // Enough to be streamed before it commits.
+            // Enough for the server to spill it before it commits.
             case 5 -> insert(table, table.name(), 100, 600).replace(RandomValues.TOASTED, "'long'");
             default ->
                 insert(

@@ -165,6 +165,7 @@ final class TableKeeper {
             if (tidiedAtNanos - unusedSinceNanos.computeIfAbsent(id, _ -> tidiedAtNanos) >= patience.toNanos()
                     && catalog.runningViews().stream()
                             .noneMatch(view -> view.plan().reads(id))) {
+                LOG.info("Freeing an unused copy of source {}", bench.source().name());
                 log.append(new Command.Forget(id));
             }
         }

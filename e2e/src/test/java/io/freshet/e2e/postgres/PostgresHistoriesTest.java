@@ -1,0 +1,194 @@
+package io.freshet.e2e.postgres;
+
+import static io.freshet.e2e.postgres.Following.run;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.e2e.Program;
+import io.freshet.e2e.TestCluster;
+import io.freshet.runtime.real.FileTrees;
+import io.freshet.testkit.PostgresCluster;
+import io.freshet.testkit.PostgresServer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Servers and capture nodes that part from the history which the views have shown, or can't go on with it. */
+class PostgresHistoriesTest {
+    private static final String TABLE = "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)";
+    private static final String ALL = "SELECT * FROM $.t";
+    private static final List<String> CAPTURE_NODES = List.of("capture-1", "capture-2", "capture-3");
+
+    /** Both leave the old timeline at one position, and give the new one the same number. */
+    @Test
+    void aStrandedStandbyIsLeftAndItsOwnPromotionIsAnotherHistory() {
+        try (PostgresCluster servers = new PostgresCluster();
+                Following source = Following.prepare("twins", servers, TABLE)) {
+            List<PostgresServer> standbys = List.of(servers.standby(), servers.addStandby("second"));
+            run("CREATE SOURCE twins FROM POSTGRES (primary '%s', standby '%s', standby '%s', publication 'freshet')"
+                    .formatted(
+                            servers.url(servers.primary(), "twins"),
+                            servers.url(standbys.get(0), "twins"),
+                            servers.url(standbys.get(1), "twins")));
+            source.createView("twins_v", ALL);
+            standbys.forEach(standby ->
+                    standby.await("EXISTS (SELECT FROM pg_replication_slots WHERE confirmed_flush_lsn IS NOT NULL)"));
+            insertAndCheck(source, 2);
+            servers.primary().stop("fast");
+            int decoded = source.status("decoding_server")
+                            .endsWith(":" + servers.relay(standbys.get(0)).port())
+                    ? 0
+                    : 1;
+            PostgresServer stranded = standbys.get(decoded);
+            PostgresServer promoted = standbys.get(1 - decoded);
+
+            promoted.promote();
+            source.primary = promoted;
+            insertAndCheck(source, 3);
+            source.write("SELECT pg_terminate_backend(active_pid, 60000) FROM pg_replication_slots");
+            insertAndCheck(source, 4);
+            assertThat(source.snapshots()).isOne();
+
+            // An earlier release moved a spare slot so, which then passed for proof of the commits before it.
+            promoted.stop("fast");
+            servers.relay(stranded).cut();
+            stranded.promote();
+            source.primary = stranded;
+            source.write(
+                    "INSERT INTO t VALUES (5)",
+                    "INSERT INTO t VALUES (6)",
+                    "SELECT pg_logical_emit_message(true, 'test', repeat('x', 100)) FROM generate_series(1, 10000)",
+                    "SELECT pg_terminate_backend(active_pid, 60000) FROM pg_replication_slots",
+                    "SELECT pg_replication_slot_advance(slot_name, '0/0'::pg_lsn + " + source.status("head")
+                            + ") FROM pg_replication_slots");
+            servers.heal();
+            source.awaitStatus("waiting_for", "erased commits");
+            assertThat(run("TABLE twins_v")).containsExactly("1", "2", "3", "4");
+        }
+    }
+
+    @Test
+    void aCopyFromAStandbyThatReplayedAVacuumUnderItIsTakenAgain() throws SQLException {
+        String count = "SELECT count(*) FROM $.t";
+        try (PostgresCluster servers = new PostgresCluster("autovacuum = off");
+                Following source = Following.start(
+                        "pruned",
+                        servers,
+                        "CREATE TABLE t (n int); ALTER TABLE t REPLICA IDENTITY FULL",
+                        "INSERT INTO t SELECT 1 FROM generate_series(1, 300)");
+                Connection running = source.connect(source.primary)) {
+            source.createView("pruned_v", count);
+            source.assertSame("pruned_v", count);
+            servers.standby().set("hot_standby_feedback", "off");
+            servers.primary().await("NOT EXISTS (SELECT FROM pg_replication_slots WHERE xmin IS NOT NULL)");
+            Following.rows(running, "BEGIN", "SELECT pg_current_xact_id()");
+            source.write("ALTER TABLE t ADD note text");
+            String making = "SELECT active_pid FROM pg_replication_slots WHERE temporary AND restart_lsn IS NOT NULL";
+            servers.standby().await("EXISTS (" + making + ")");
+            String maker = source.query(servers.standby(), making).getFirst();
+
+            // Replay usually outruns the session that makes the slot. This makes sure of it.
+            Program.run(List.of("sh", "-c", "kill -STOP " + maker)).succeeded();
+            try {
+                Following.rows(running, "COMMIT");
+                source.write(
+                        "SELECT pg_log_standby_snapshot()",
+                        "DELETE FROM t WHERE ctid IN (SELECT ctid FROM t LIMIT 100)",
+                        "VACUUM (TRUNCATE false) t",
+                        "SELECT pg_logical_emit_message(true, 'test', 'flushes the vacuum')");
+                source.awaitStandby();
+            } finally {
+                Program.run(List.of("sh", "-c", "kill -CONT " + maker)).succeeded();
+            }
+            assertThat(source.read("TABLE pruned_v")).containsExactly("200");
+
+            // The slot has lost the catalog's row for this table, which the standby does not take for a conflict.
+            servers.cut();
+            source.write(
+                    "CREATE TABLE scratch (x int); INSERT INTO scratch VALUES (1); DROP TABLE scratch",
+                    "VACUUM pg_class",
+                    "INSERT INTO t VALUES (2)");
+            source.awaitStandby();
+            servers.heal();
+            source.assertSame("pruned_v", count);
+        }
+    }
+
+    @Test
+    void preparedDdlThatHasNotCommittedHoldsNothingUp() {
+        try (PostgresCluster servers = new PostgresCluster("max_prepared_transactions = 5");
+                Following source =
+                        Following.prepare("doubtful", servers, TABLE, "CREATE TABLE locked (id int PRIMARY KEY)")) {
+            run(servers.createSourceOnPrimary("doubtful"));
+            source.createView("doubtful_v", ALL);
+            source.assertSame("doubtful_v", ALL);
+            source.write("BEGIN; CREATE INDEX ON locked (id); PREPARE TRANSACTION 'in doubt'");
+            source.write("BEGIN; INSERT INTO t VALUES (2); PREPARE TRANSACTION 'plain'", "COMMIT PREPARED 'plain'");
+            source.assertSame("doubtful_v", ALL);
+        }
+    }
+
+    @Test
+    void viewsAreFilledAgainWhenAllCaptureNodesComeBackOldOrEmpty(@TempDir Path saved) throws IOException {
+        try (TestCluster freshet = TestCluster.start(List.of());
+                Following source = Following.prepare("forgotten", Following.shared(0), TABLE)) {
+            freshet.psql(
+                            source.servers.createSourceOnPrimary("forgotten"),
+                            "CREATE MATERIALIZED VIEW v AS SELECT * FROM forgotten.t")
+                    .succeeded();
+            assertThat(read(freshet, source)).containsExactly("1");
+            CAPTURE_NODES.forEach(freshet::kill);
+            for (String node : CAPTURE_NODES) {
+                FileTrees.copy(freshet.dir().resolve(node), saved.resolve(node));
+            }
+            startCaptureNodes(freshet);
+            source.write("INSERT INTO t VALUES (2)");
+            assertThat(read(freshet, source)).containsExactly("1", "2");
+
+            for (boolean old : List.of(true, false)) {
+                CAPTURE_NODES.forEach(freshet::kill);
+                for (String node : CAPTURE_NODES) {
+                    FileTrees.delete(freshet.dir().resolve(node));
+                    if (old) {
+                        FileTrees.copy(saved.resolve(node), freshet.dir().resolve(node));
+                    }
+                }
+                source.write(
+                        "SELECT pg_terminate_backend(active_pid, 60000) FROM pg_replication_slots WHERE database = 'forgotten'",
+                        "SELECT pg_replication_slot_advance(slot_name, pg_current_wal_lsn()) FROM pg_replication_slots WHERE database = 'forgotten'",
+                        "UPDATE t SET id = id + 10 WHERE id % 10 = 1");
+                startCaptureNodes(freshet);
+                assertThat(read(freshet, source)).isEqualTo(source.query(source.primary, "TABLE t"));
+            }
+            freshet.psql("DROP SOURCE forgotten CASCADE").succeeded();
+        }
+    }
+
+    private static void startCaptureNodes(TestCluster freshet) {
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            CAPTURE_NODES.forEach(node -> threads.execute(() -> freshet.freshet("start", node)));
+        }
+    }
+
+    private static List<String> read(TestCluster freshet, Following source) {
+        try (Connection client = freshet.connect(1)) {
+            return Following.rows(
+                    client,
+                    "SET statement_timeout = '2min'",
+                    "SET freshet.min_frontier = '" + source.positionAfterCommits() + "'",
+                    "TABLE v");
+        } catch (SQLException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private static void insertAndCheck(Following source, int id) {
+        source.write("INSERT INTO t VALUES (" + id + ")");
+        source.assertSame(source.name + "_v", ALL);
+    }
+}

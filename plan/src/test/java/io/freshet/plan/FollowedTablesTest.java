@@ -1,0 +1,45 @@
+package io.freshet.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.core.Frontier;
+import io.freshet.expr.SqlType;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FollowedTablesTest {
+    private static final ColumnDef ID = ColumnDef.of("id", SqlType.INT8);
+    private static final TableDef BOUND = table(1, "t", ID);
+    private static final ViewDef VIEW =
+            new ViewDef(2, "v", "", List.of(ID), new Plan.TableScan(BOUND), List.of("shop"));
+
+    @Test
+    void aStatementIsBoundAgainAfterWhatAViewOnlyFollows() {
+        assertThat(having(BOUND).isAltered(BOUND)).isFalse();
+        for (TableDef now : List.of(
+                table(1, "renamed", ID),
+                table(1, "t", ColumnDef.of("renamed", SqlType.INT8)),
+                table(1, "t", ID, ColumnDef.of("added", SqlType.INT8)))) {
+            assertThat(having(now).isAltered(BOUND)).isTrue();
+            assertThat(having(now).isStale(VIEW.plan())).isFalse();
+        }
+    }
+
+    @Test
+    void aDefinitionWhoseTableHasBeenReplacedIsNeverReadyToBeFilled() {
+        Frontier any = Frontier.of("shop", 100);
+        assertThat(having(BOUND).unreadyAt(VIEW, any)).isEmpty();
+        assertThat(having(table(3, "t", ID)).unreadyAt(VIEW, any)).contains(BOUND);
+    }
+
+    private static TableDef table(long id, String name, ColumnDef... columns) {
+        return new TableDef(id, "shop", name, List.of(columns), List.of(0));
+    }
+
+    private static FollowedTables having(TableDef table) {
+        return new FollowedTables(Catalog.empty(List.of())
+                .apply(List.of(
+                        new CatalogChange.CreateSource(new SourceDef(1, "shop", List.of(), "p", 0, 0)),
+                        new CatalogChange.CreateTable(table))));
+    }
+}
