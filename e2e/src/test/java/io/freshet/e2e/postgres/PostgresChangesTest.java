@@ -117,7 +117,31 @@ class PostgresChangesTest {
     }
 
     @Test
-    void aChangeThatCannotBeSentStopsTheSourceUntilItIsResynced() {
+    void aRowThatEntersAFilterHasItsLongValues() {
+        String digests = "SELECT id, md5(body) FROM $.t WHERE live";
+        try (Following source = Following.start(
+                "entering",
+                Following.shared(1),
+                "CREATE TABLE t (id int PRIMARY KEY, live bool NOT NULL, body text STORAGE EXTERNAL)",
+                "CREATE UNIQUE INDEX t_identity ON t (id, live); ALTER TABLE t REPLICA IDENTITY USING INDEX t_identity",
+                "INSERT INTO t SELECT i, false, repeat(i::text, 3000) FROM generate_series(1, 9) i",
+                "DROP PUBLICATION freshet; CREATE PUBLICATION freshet FOR TABLE t WHERE (live)")) {
+            source.createView("entering_v", digests);
+            source.assertSame("entering_v", digests);
+            source.write("UPDATE t SET live = true WHERE id < 4");
+            source.assertSame("entering_v", digests);
+            assertThat(source.copies()).isEmpty();
+
+            // The row that has the key at the commit is not the one that entered with it.
+            source.write("UPDATE t SET live = true WHERE id = 4; UPDATE t SET id = 10 WHERE id = 4;"
+                    + "INSERT INTO t VALUES (4, true, 'another')");
+            source.assertSame("entering_v", digests);
+            source.write("UPDATE t SET live = true WHERE id = 5", "UPDATE t SET body = 'later' WHERE id = 5");
+            source.assertSame("entering_v", digests);
+        }
+    }
+
+    @Test void aChangeThatCannotBeSentStopsTheSourceUntilItIsResynced() {
         try (Following source = Following.start(
                 "unsent",
                 Following.shared(1),

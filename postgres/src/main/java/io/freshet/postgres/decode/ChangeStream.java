@@ -39,7 +39,7 @@ public final class ChangeStream implements AutoCloseable {
      * @param outbox restarted at the log's head
      * @param log gives where the committed log stands
      */
-    public record Job(Overlap overlap, Outbox outbox, Supplier<Standing> log) {}
+    public record Job(Overlap overlap, Outbox outbox, Supplier<Standing> log, EnteringRows entering) {}
 
     private final Session session;
     private final CopyDual copy;

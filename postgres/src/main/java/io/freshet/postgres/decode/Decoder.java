@@ -1,5 +1,8 @@
 package io.freshet.postgres.decode;
 
+import java.util.Map;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import io.freshet.core.Check;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.postgres.log.Mark;
@@ -20,6 +23,9 @@ final class Decoder implements Senders.Findings {
 
     private static final int PIECE_BYTES = 128 << 10;
 
+    /** Each takes a query, so for more in one transaction their table is copied. */
+    private static final int MOST_ENTERING_ROWS = 1000;
+
     /** Waits until the outbox has room, and no look at the catalog is outstanding. */
     interface Room {
         void await() throws SQLException, InterruptedException;
@@ -28,20 +34,23 @@ final class Decoder implements Senders.Findings {
     private final Senders senders;
     private final Overlap overlap;
     private final Outbox outbox;
-
-    private final Room room;
+ private final EnteringRows entering;
+ private final Room room;
     private final @Nullable CodePage codePage;
     private final Supplier<Standing> log;
     private final RowBuilder edits = new RowBuilder();
     private final Fields oldFields = new Fields();
     private final Fields newFields = new Fields();
     private final LongSet doubted = new LongOpenHashSet();
+    /** How many of each table's rows have been read from the server for this transaction. */
+    private final Long2IntMap entered = new Long2IntOpenHashMap();
+
     private boolean inTransaction;
     private boolean inPieces;
     /** Whether the log has passed this transaction, which is then only compared. */
     private boolean taken;
 
-    private int xid;
+ private int xid;
     private long commitStart;
     /** The most that the rows can come to which the log will add to these edits. */
     private long oldRowBytes;
@@ -52,8 +61,8 @@ final class Decoder implements Senders.Findings {
         this.outbox = job.outbox();
         this.overlap = job.overlap();
         this.senders = new Senders(outbox, this, codePage == null ? StandardCharsets.UTF_8 : codePage.charset());
-
-        this.room = room;
+ this.entering = job.entering();
+ this.room = room;
     }
 
     /** The server has sent every transaction that committed up to here, unless it is in the middle of one. */
@@ -136,6 +145,7 @@ final class Decoder implements Senders.Findings {
         overlap.reach(end);
         edits.clear();
         doubted.clear();
+ entered.clear();
         oldRowBytes = 0;
         inTransaction = false;
         inPieces = false;
@@ -152,7 +162,12 @@ final class Decoder implements Senders.Findings {
             message.position(message.position() + (old == null ? 0 : 1));
             newFields.readTuple(message, codePage);
         }
-        if (!encode(type, old, sender.encoder(), edits)
+        if (type == 'U' && old != null && entered.containsKey(sender.table().id())) {
+            doubt(sender.table(), "keys were changed after rows had entered its filter");
+        }
+        if (type == 'I' && sender.encoder() != null && newFields.hasUnchanged()) {
+            enter(sender.table(), sender.encoder().keyTexts(newFields));
+        } else if (!encode(type, old, sender.encoder(), edits)
                 && !doubted.contains(sender.table().id())) {
             // A new label of an enum brings no Relation message. The edit is the same under either description.
             if (!senders.isDescribedAfter(commitStart)) {
@@ -171,6 +186,15 @@ final class Decoder implements Senders.Findings {
         }
         if (edits.length() >= PIECE_BYTES || oldRowBytes >= Standing.MOST_CHANGE_BYTES) {
             finishPiece();
+        }
+    }
+
+    private void enter(Followed table, Map<String, String> key) throws InterruptedException {
+        if (!doubted.contains(table.id())
+                && (key.isEmpty()
+                        || entered.mergeInt(table.id(), 1, Integer::sum) > MOST_ENTERING_ROWS
+                        || !entering.insert(table, key, xid, edits))) {
+            doubt(table, "a row entered its filter without its long values, which REPLICA IDENTITY FULL would send");
         }
     }
 

@@ -1,5 +1,7 @@
 package io.freshet.postgres.decode;
 
+import java.util.Map;
+import java.util.LinkedHashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.core.SqlException;
@@ -78,6 +80,21 @@ public final class EditEncoder {
         boolean was = surprised;
         surprised = false;
         return was;
+    }
+
+    /** The text of each of the key's columns by its name, or nothing unless they were all sent. */
+    Map<String, String> keyTexts(Fields fields) {
+        Map<String, String> texts = new LinkedHashMap<>();
+        for (int place : keyPlaces) {
+            int field = fieldOfPlace[place];
+            if (fields.count() != fieldCount || fields.length(field) < 0) {
+                return Map.of();
+            }
+            texts.put(
+                    table.columns().get(place).name(),
+                    new String(fields.data(), fields.offset(field), fields.length(field), UTF_8));
+        }
+        return texts;
     }
 
     void insert(Fields fields, RowBuilder out) {

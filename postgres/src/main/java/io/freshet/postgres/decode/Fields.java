@@ -64,6 +64,10 @@ final class Fields {
         return this;
     }
 
+    boolean hasUnchanged() {
+        return lengths.contains(UNCHANGED);
+    }
+
     byte[] data() {
         return data;
     }

@@ -144,20 +144,23 @@ public final class TableCopier {
                                         + row.getString(2) + ")"));
     }
 
-    private void copy(Session session, Range range, Sink sink) throws SQLException, InterruptedException {
-        List<String> names = range.table().columnNames();
-        Layout.Table published = range.table().published();
+    /** Starts to read the followed columns of the rows that meet a condition. */
+    static CopyFrames select(Session session, Followed table, String condition) throws SQLException {
         CopyOut lines = session.copies()
                 .copyOut(COPY.formatted(
-                        names.stream().map(Session::identifier).collect(Collectors.joining(", ")),
-                        published.from(),
-                        range.condition(),
-                        published.oid(),
+                        table.columnNames().stream().map(Session::identifier).collect(Collectors.joining(", ")),
+                        table.published().from(),
+                        condition,
+                        table.published().oid(),
                         CodePage.of(session.encoding()) == null ? "" : " (ENCODING 'SQL_ASCII')"));
-        EditEncoder encoder = new EditEncoder(range.table().table(), names);
+        return new CopyFrames(session, lines);
+    }
+
+    private void copy(Session session, Range range, Sink sink) throws SQLException, InterruptedException {
+        EditEncoder encoder = new EditEncoder(range.table().table(), range.table().columnNames());
         RowBuilder edits = new RowBuilder();
         long gathered = 0;
-        CopyFrames frames = new CopyFrames(session, lines);
+        CopyFrames frames = select(session, range.table(), range.condition());
         for (byte[] line = frames.nextLine(); line != null; line = frames.nextLine()) {
             encoder.insertLine(line, edits);
             gathered++;

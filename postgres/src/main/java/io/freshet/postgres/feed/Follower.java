@@ -1,5 +1,6 @@
 package io.freshet.postgres.feed;
 
+import io.freshet.postgres.decode.EnteringRows;
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.decode.ChangeStream;
 import io.freshet.postgres.decode.Overlap;
@@ -77,7 +78,7 @@ final class Follower {
         bench.outbox().restart(log.head());
         Session reading = sessions.openForReplication(server, TIMEOUT);
         bench.slot().release(control);
-        ChangeStream.Job job = new ChangeStream.Job(overlap, bench.outbox(), bench.log()::standing);
+        ChangeStream.Job job = new ChangeStream.Job(overlap, bench.outbox(), bench.log()::standing, new EnteringRows(sessions, server));
         try (ChangeStream stream = new ChangeStream(reading, bench.slot(), source.publication(), job)) {
             // A stream silently starts at its slot if that is ahead. Now that it has the slot, nobody else can move it.
             Slot.State slot = bench.slot()

@@ -201,7 +201,7 @@ final class Pump {
     private void awaitVisible(Set<Integer> xids) throws SQLException, InterruptedException {
         while (!xids.isEmpty()) {
             xids.removeIf(
-                    control.one("SELECT pg_current_snapshot()", row -> Visibility.parse(row.getString(1)))::hadEnded);
+                    control.visibility()::hadEnded);
             if (!xids.isEmpty()) {
                 Thread.sleep(VISIBILITY_POLL);
             }

@@ -16,7 +16,7 @@ public record Histories(Sessions sessions, SourceDef.Server server) {
     /** Each digest takes a connection, and the log of older promotions is seldom kept. */
     private static final int MOST_DIGESTS = 3;
 
-    /** @param session opened for replication */
+    /** The session must have been opened for replication. */
     public History read(Session session, Timeline timeline) throws SQLException {
         String file = timeline.number() == 1
                 ? ""

@@ -1,5 +1,6 @@
 package io.freshet.postgres.server;
 
+import io.freshet.postgres.log.Visibility;
 import io.freshet.postgres.log.Timeline;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -104,6 +105,11 @@ public final class Session implements AutoCloseable {
     /** The microsecond at which the server was started, which tells this run of it from any other. */
     public long startedAt() throws SQLException {
         return one("SELECT " + STARTED_AT, row -> row.getLong(1));
+    }
+
+    /** Which transactions have ended. */
+    public Visibility visibility() throws SQLException {
+        return one("SELECT pg_current_snapshot()", row -> Visibility.parse(row.getString(1)));
     }
 
     /** The database's. */
