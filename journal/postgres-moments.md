@@ -36,6 +36,7 @@ If one has ended, *I* is still a moment of that source alone, since any prefix o
 | **A deposed primary** answers honestly while the promoted standby acknowledges commits. | After the readings have arrived, the decoded server is asked for its timeline, which must be theirs. So it had not been promoted at *t*. Other listed standbys that answer are asked too. |
 | **A promotion** forks the log, and a stream crosses to the new timeline without a word. | Each batch is appended only after its server has named its timeline, so the log is always a prefix of one known history. A later timeline must fork at or after the head. |
 | **Two attempts overlap**, and the earlier instant gets the later position, so that two frontiers are not ordered. | Of attempts that overlap on a source, only the first to be read twice counts. |
+| **Two sources read one log** at different instants, and a commit in between has not ended. | For each, any commit up to the furthest first reading of that database counts as ended. |
 | **The hold** is missing, late or expired. | Nothing above mentions it. |
 
 What remains is a promotion of a server that Freshet can't see, while the old primary and its standby both keep answering. No

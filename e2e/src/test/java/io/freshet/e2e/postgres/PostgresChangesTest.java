@@ -141,7 +141,8 @@ class PostgresChangesTest {
         }
     }
 
-    @Test void aChangeThatCannotBeSentStopsTheSourceUntilItIsResynced() {
+    @Test
+    void aChangeThatCannotBeSentStopsTheSourceUntilItIsResynced() {
         try (Following source = Following.start(
                 "unsent",
                 Following.shared(1),

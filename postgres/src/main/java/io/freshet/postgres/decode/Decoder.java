@@ -1,18 +1,18 @@
 package io.freshet.postgres.decode;
 
-import java.util.Map;
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import io.freshet.core.Check;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.postgres.log.Mark;
 import io.freshet.postgres.log.Standing;
 import io.freshet.postgres.server.CodePage;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +34,8 @@ final class Decoder implements Senders.Findings {
     private final Senders senders;
     private final Overlap overlap;
     private final Outbox outbox;
- private final EnteringRows entering;
- private final Room room;
+    private final EnteringRows entering;
+    private final Room room;
     private final @Nullable CodePage codePage;
     private final Supplier<Standing> log;
     private final RowBuilder edits = new RowBuilder();
@@ -50,7 +50,7 @@ final class Decoder implements Senders.Findings {
     /** Whether the log has passed this transaction, which is then only compared. */
     private boolean taken;
 
- private int xid;
+    private int xid;
     private long commitStart;
     /** The most that the rows can come to which the log will add to these edits. */
     private long oldRowBytes;
@@ -61,8 +61,8 @@ final class Decoder implements Senders.Findings {
         this.outbox = job.outbox();
         this.overlap = job.overlap();
         this.senders = new Senders(outbox, this, codePage == null ? StandardCharsets.UTF_8 : codePage.charset());
- this.entering = job.entering();
- this.room = room;
+        this.entering = job.entering();
+        this.room = room;
     }
 
     /** The server has sent every transaction that committed up to here, unless it is in the middle of one. */
@@ -145,7 +145,7 @@ final class Decoder implements Senders.Findings {
         overlap.reach(end);
         edits.clear();
         doubted.clear();
- entered.clear();
+        entered.clear();
         oldRowBytes = 0;
         inTransaction = false;
         inPieces = false;

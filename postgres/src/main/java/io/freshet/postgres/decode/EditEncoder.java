@@ -1,7 +1,5 @@
 package io.freshet.postgres.decode;
 
-import java.util.Map;
-import java.util.LinkedHashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.core.SqlException;
@@ -16,7 +14,9 @@ import io.freshet.postgres.log.Edits;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

@@ -1,17 +1,18 @@
 package io.freshet.postgres.decode;
 
 import io.freshet.core.row.RowBuilder;
+import io.freshet.plan.SourceDef;
+import io.freshet.postgres.server.Layout;
+import io.freshet.postgres.server.Session;
+import io.freshet.postgres.server.Sessions;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import io.freshet.plan.SourceDef;
-import java.util.ArrayList;
-import java.time.Duration;
-import io.freshet.postgres.server.Layout;
-import io.freshet.postgres.server.Session;
-import io.freshet.postgres.server.Sessions;
+
 /**
  * Reads the rows that an update brings into a publication's row filter. Each comes as an insert, but without the values that
  * are kept out of line and were left alone. The table still has them if no later transaction has written the row.
@@ -56,7 +57,8 @@ public final class EnteringRows {
         return !encoder.wasSurprised();
     }
 
-    private List<byte[]> read(Followed table, Map<String, String> key, int xid) throws SQLException, InterruptedException {
+    private List<byte[]> read(Followed table, Map<String, String> key, int xid)
+            throws SQLException, InterruptedException {
         if (session == null) {
             session = sessions.open(server, TIMEOUT);
             session.execute(LIMITS);

@@ -157,7 +157,8 @@ public final class TableCopier {
     }
 
     private void copy(Session session, Range range, Sink sink) throws SQLException, InterruptedException {
-        EditEncoder encoder = new EditEncoder(range.table().table(), range.table().columnNames());
+        EditEncoder encoder =
+                new EditEncoder(range.table().table(), range.table().columnNames());
         RowBuilder edits = new RowBuilder();
         long gathered = 0;
         CopyFrames frames = select(session, range.table(), range.condition());

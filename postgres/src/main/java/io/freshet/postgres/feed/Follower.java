@@ -1,8 +1,8 @@
 package io.freshet.postgres.feed;
 
-import io.freshet.postgres.decode.EnteringRows;
 import io.freshet.plan.SourceDef;
 import io.freshet.postgres.decode.ChangeStream;
+import io.freshet.postgres.decode.EnteringRows;
 import io.freshet.postgres.decode.Overlap;
 import io.freshet.postgres.log.Command;
 import io.freshet.postgres.log.Standing;
@@ -78,7 +78,8 @@ final class Follower {
         bench.outbox().restart(log.head());
         Session reading = sessions.openForReplication(server, TIMEOUT);
         bench.slot().release(control);
-        ChangeStream.Job job = new ChangeStream.Job(overlap, bench.outbox(), bench.log()::standing, new EnteringRows(sessions, server));
+        ChangeStream.Job job = new ChangeStream.Job(
+                overlap, bench.outbox(), bench.log()::standing, new EnteringRows(sessions, server));
         try (ChangeStream stream = new ChangeStream(reading, bench.slot(), source.publication(), job)) {
             // A stream silently starts at its slot if that is ahead. Now that it has the slot, nobody else can move it.
             Slot.State slot = bench.slot()

@@ -9,7 +9,6 @@ import io.freshet.postgres.log.History;
 import io.freshet.postgres.log.Mark;
 import io.freshet.postgres.log.Standing;
 import io.freshet.postgres.log.Timeline;
-import io.freshet.postgres.log.Visibility;
 import io.freshet.postgres.server.CatalogWatch;
 import io.freshet.postgres.server.Histories;
 import io.freshet.postgres.server.Layout;
@@ -200,8 +199,7 @@ final class Pump {
     /** A primary sends a commit before its catalog shows it, and for as long as a synchronous standby keeps it waiting. */
     private void awaitVisible(Set<Integer> xids) throws SQLException, InterruptedException {
         while (!xids.isEmpty()) {
-            xids.removeIf(
-                    control.visibility()::hadEnded);
+            xids.removeIf(control.visibility()::hadEnded);
             if (!xids.isEmpty()) {
                 Thread.sleep(VISIBILITY_POLL);
             }
