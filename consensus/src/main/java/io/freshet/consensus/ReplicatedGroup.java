@@ -2,8 +2,10 @@ package io.freshet.consensus;
 
 import io.freshet.consensus.client.WriterLink;
 import io.freshet.consensus.member.Member;
+import io.freshet.consensus.storage.Origin;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.NodeStatus;
+import io.freshet.runtime.disk.Disk;
 import io.freshet.runtime.net.Calls;
 import io.freshet.runtime.net.Link;
 import io.freshet.runtime.net.Network;
@@ -30,6 +32,14 @@ public interface ReplicatedGroup<R> {
      */
     static <R> ReplicatedGroup<R> start(Env env, StateMachine<R> machine) {
         return new Member<>(env, machine);
+    }
+
+    /**
+     * Has this folder begin a new history with the other members' folders, which must be given the same data and the same
+     * call. Folders of the old history are then never mistaken for its past. Call it before {@link #start}.
+     */
+    static void leaveHistory(Disk disk) {
+        Origin.erase(disk);
     }
 
     /**
@@ -63,6 +73,15 @@ public interface ReplicatedGroup<R> {
 
     /** The term of the current leadership, or of the last one that this member had. */
     long term();
+
+    /** How far this leader has applied the log. */
+    Bookmark bookmark();
+
+    /** Whether this member's log leads through the bookmark. If a leader's doesn't, it is deposed or the group has forgotten commits. */
+    boolean continues(Bookmark bookmark);
+
+    /** Whether most members had restarted since this one last knew a leader, so that nobody's memory vouches for their disks. */
+    boolean followsOutage();
 
     /** The node's status as far as the group knows it, with the position that the caller supplies. */
     NodeStatus status(long position);

@@ -1,10 +1,12 @@
 package io.freshet.controller;
 
+import io.freshet.consensus.Bookmark;
 import io.freshet.consensus.Checkpoint;
 import io.freshet.consensus.Restore;
 import io.freshet.consensus.write.TransactionId;
 import io.freshet.controller.moments.MomentLog;
 import io.freshet.controller.placement.Placement;
+import io.freshet.controller.placement.Run;
 import io.freshet.controller.protocol.CatalogWrites;
 import io.freshet.controller.protocol.ControllerCalls;
 import io.freshet.core.Frontier;
@@ -30,8 +32,13 @@ final class ControllerState {
     sealed interface Command {
         Codec<Command> CODEC = Codec.of(Command.class);
 
+        /** A real moment, with places in its built-in sources' logs, which it lacked before format 4. */
         @Tag(1)
-        record AddMoment(Frontier frontier, long timeMicros, long tickMicros) implements Command {}
+        record AddMoment(
+                Frontier frontier,
+                long timeMicros,
+                long tickMicros,
+                @Nullable Map<String, Bookmark> bookmarks) implements Command {}
 
         @Tag(2)
         record ChangeCatalog(List<CatalogChange> changes) implements Command {}
@@ -61,6 +68,17 @@ final class ControllerState {
         /** A dropped table's source has freed its rows. */
         @Tag(9)
         record TableFreed(long id) implements Command {}
+
+        /** The store shards' logs have gone this far. */
+        @Tag(10)
+        record WitnessShards(Map<Integer, Bookmark> bookmarks) implements Command {}
+
+        /**
+         * A source has lost commits that moments name. Its runs stop, and none starts until it has a moment again: when it has
+         * those commits back, or once no view reads it.
+         */
+        @Tag(11)
+        record DisownSource(String source) implements Command {}
     }
 
     /** What a command did. */
@@ -80,7 +98,8 @@ final class ControllerState {
 
         record MembershipSet() implements Effect {}
 
-        record TableFreed() implements Effect {}
+        /** Nobody needs to hear of it. */
+        record Noted() implements Effect {}
     }
 
     /** A checkpoint. Each version of the format is a case of its own. */
@@ -94,7 +113,8 @@ final class ControllerState {
                 Placement placement,
                 Membership membership,
                 CatalogReceipts.@Nullable Image receipts,
-                @Nullable Map<Long, String> unfreedTables)
+                @Nullable Map<Long, String> unfreedTables,
+                Witness.@Nullable Image witness)
                 implements Image {}
     }
 
@@ -104,6 +124,7 @@ final class ControllerState {
     private MomentLog moments = new MomentLog();
     private Placement placement = Placement.EMPTY;
     private CatalogReceipts receipts = new CatalogReceipts(null);
+    private Witness witness = new Witness(null);
 
     /** Until the first change, the cluster file says who the members are. */
     private Membership membership = Membership.NONE;
@@ -129,6 +150,10 @@ final class ControllerState {
         return membership;
     }
 
+    Witness witness() {
+        return witness;
+    }
+
     /** The built-in source of each dropped table whose rows it may still hold, by the table's id. */
     Map<Long, String> unfreedTables() {
         return Collections.unmodifiableMap(unfreedTables);
@@ -136,9 +161,16 @@ final class ControllerState {
 
     Effect apply(Command command) {
         return switch (command) {
-            case Command.AddMoment add ->
-                new Effect.MomentAdded(
+            case Command.AddMoment add -> {
+                witness.sources().putAll(Objects.requireNonNullElse(add.bookmarks(), Map.of()));
+                yield new Effect.MomentAdded(
                         moments.append(withoutDropped(add.frontier()), add.timeMicros(), add.tickMicros()));
+            }
+            case Command.WitnessShards(Map<Integer, Bookmark> bookmarks) -> {
+                witness.shards().putAll(bookmarks);
+                yield new Effect.Noted();
+            }
+            case Command.DisownSource(String source) -> disown(source);
             case Command.ChangeCatalog change -> changeCatalog(change.changes());
             case Command.WriteCatalog write -> write(write.writer(), write.change());
             case Command.Decide decide ->
@@ -153,13 +185,24 @@ final class ControllerState {
             case Command.SwitchViews(List<Long> drafts) -> changeCatalog(List.of(switchHere(drafts)));
             case Command.TableFreed(long id) -> {
                 unfreedTables.remove(id);
-                yield new Effect.TableFreed();
+                yield new Effect.Noted();
             }
             case Command.Place place -> {
                 placement = placement.apply(place.change());
                 yield new Effect.Placed();
             }
         };
+    }
+
+    private Effect disown(String source) {
+        moments.forget(source);
+        witness.releaseUnread(catalog, moments.heads());
+        List<Long> runs = placement.runs().stream()
+                .filter(run -> run.sources().contains(source))
+                .map(Run::id)
+                .toList();
+        placement = placement.apply(new Placement.Change(List.of(), runs));
+        return new Effect.Noted();
     }
 
     private Effect write(long writer, CatalogWrites.Change change) {
@@ -203,6 +246,8 @@ final class ControllerState {
             before.sources().stream()
                     .filter(name -> !catalog.sources().contains(name))
                     .forEach(moments::forget);
+            witness.releaseUnread(catalog, moments.heads());
+            witness.noteDrops(before, catalog);
             for (CatalogChange change : changes) {
                 if (change instanceof CatalogChange.DropTable(long id)) {
                     before.table(id).ifPresent(table -> unfreedTables.put(id, table.source()));
@@ -216,7 +261,13 @@ final class ControllerState {
 
     Checkpoint checkpoint() {
         return Checkpoint.of(Image.CODEC.encode(new Image.V1(
-                catalog.snapshot(), moments.image(), placement, membership, receipts.image(), unfreedTables)));
+                catalog.snapshot(),
+                moments.image(),
+                placement,
+                membership,
+                receipts.image(),
+                unfreedTables,
+                witness.image())));
     }
 
     Restore restore() {
@@ -227,6 +278,7 @@ final class ControllerState {
                     moments = new MomentLog(image.moments());
                     placement = image.placement();
                     receipts = new CatalogReceipts(image.receipts());
+                    witness = new Witness(image.witness());
                     unfreedTables.clear();
                     unfreedTables.putAll(Objects.requireNonNullElse(image.unfreedTables(), Map.of()));
                     membership = image.membership();

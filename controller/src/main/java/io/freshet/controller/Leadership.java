@@ -77,6 +77,7 @@ final class Leadership {
     private final Dispatcher dispatcher;
     private final Watchers watchers;
     private final StoreAdmin stores;
+    private final HistoryWatch histories;
     private final Admissions admissions;
     private final Switchovers switchovers;
     private final ShardMoves moves;
@@ -109,7 +110,8 @@ final class Leadership {
                 state.moments(),
                 clocks,
                 tick,
-                (frontier, time, at) -> propose(new Command.AddMoment(frontier, time, at), _ -> {}));
+                (frontier, time, at) -> propose(
+                        new Command.AddMoment(frontier, time, at, HistoryWatch.bookmarks(probes, frontier)), _ -> {}));
         schedules = new ScheduleFeeds(state.moments());
         workers = new Workers(
                 env.config().names(Role.WORKER).size(),
@@ -121,11 +123,16 @@ final class Leadership {
         dispatcher = new Dispatcher(
                 workers, succession, planner.saved(), () -> env.config().epoch());
         watchers = new Watchers(env, state, finder, tick);
-        stores = new StoreAdmin(env, this::confirmLastSeq);
+        stores = new StoreAdmin(
+                env,
+                this::confirmLastSeq,
+                state.witness().shards(),
+                () -> state.witness().tombstones(state.moments().heads()));
+        histories = new HistoryWatch(env, state, probes, stores, this::proposeThen);
         admissions = new Admissions(
                 env, state, (members, then) -> propose(new Command.SetMembership(members), _ -> then.run()));
         moves = new ShardMoves(env, stores);
-        switchovers = new Switchovers(env, state, (command, then) -> propose(command, _ -> then.run()));
+        switchovers = new Switchovers(env, state, this::proposeThen);
         ticker = env.every(TICK, () -> {
             workers.tick(TICK);
             planner.tick(TICK);
@@ -167,7 +174,7 @@ final class Leadership {
                 dispatcher.dispatch(groups(), state.catalog(), state.moments().lastSeq());
             }
             case Effect.MembershipSet _ -> watchers.membershipChanged();
-            case Effect.CatalogRefused _, Effect.Answered _, Effect.Told _, Effect.TableFreed _ -> {}
+            case Effect.CatalogRefused _, Effect.Answered _, Effect.Told _, Effect.Noted _ -> {}
         }
     }
 
@@ -213,6 +220,7 @@ final class Leadership {
         droppedTables.close();
         watchers.close();
         stores.close();
+        histories.close();
         switchovers.close();
         probes.values().forEach(SourceProbe::close);
     }
@@ -365,6 +373,10 @@ final class Leadership {
                 read.run();
             }
         });
+    }
+
+    private void proposeThen(Command command, Runnable then) {
+        propose(command, _ -> then.run());
     }
 
     private void propose(Command command, Consumer<Effect> onApplied) {

@@ -1,5 +1,6 @@
 package io.freshet.source;
 
+import io.freshet.consensus.Bookmark;
 import io.freshet.core.codec.Tag;
 import io.freshet.runtime.Env;
 import io.freshet.source.client.PrimaryProbe;
@@ -39,6 +40,19 @@ public interface SourceProbe {
      */
     default void free(long tableId, Runnable done) {
         done.run();
+    }
+
+    /** From now on gives positions only of a primary whose log leads through this place, or of any if it is null. */
+    default void insistOn(@Nullable Bookmark bookmark) {}
+
+    /** A place in a built-in source's log at or after every position given so far. */
+    default @Nullable Bookmark bookmark() {
+        return null;
+    }
+
+    /** Whether the source has lost commits up to the {@link #bookmark}, so that their positions mean something else now. */
+    default boolean hasForgotten() {
+        return false;
     }
 
     /** Whether a primary has been heard from in the last 300 ms or so. If not, an attempt is futile. */

@@ -1,5 +1,7 @@
 package io.freshet.store;
 
+import io.freshet.consensus.Bookmark;
+import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.runtime.disk.Disk;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +13,7 @@ import java.util.List;
  */
 public final class RestoreMarks {
     private static final String FOLDER = "restored";
+    private static final String FORKED = FOLDER + "/forked";
     /** Every voter has this mark, because an empty shard may be one that has lost all its disks. */
     private static final String EMPTY_START = "";
 
@@ -23,6 +26,21 @@ public final class RestoreMarks {
      */
     public static String path(long restore) {
         return FOLDER + "/" + Long.toHexString(restore);
+    }
+
+    /** Stands for a loss that the controller has noticed: the shard's log no longer leads through this place. */
+    public static String ofLoss(Bookmark lost) {
+        return "lost-" + Long.toHexString(lost.reign()) + "-" + lost.index();
+    }
+
+    /** A restore forks the shard's log, so each begins a new history, which the folders from before it are no part of. */
+    static void forkHistory(Disk disk) {
+        for (String mark : disk.list(FOLDER)) {
+            if (!disk.exists(FORKED + "/" + mark)) {
+                ReplicatedGroup.leaveHistory(disk);
+                disk.open(FORKED + "/" + mark).close();
+            }
+        }
     }
 
     static List<String> read(Disk disk) {

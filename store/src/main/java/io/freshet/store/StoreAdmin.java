@@ -1,5 +1,6 @@
 package io.freshet.store;
 
+import io.freshet.consensus.Bookmark;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.core.Check;
 import io.freshet.core.Tombstones;
@@ -19,6 +20,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Tells every shard which views it has, and carries out the handover of those that move. The controller's leader has one, and closes it when it stops leading. */
@@ -29,6 +31,8 @@ public final class StoreAdmin {
     private final Env env;
     private final MomentLog moments;
     private final Map<Integer, ShardClient> shards = new TreeMap<>();
+    private final Map<Integer, Bookmark> bookmarks;
+    private final Supplier<SortedMap<String, Tombstones>> droppedViews;
     private final Timer watch;
     private ShardMap map;
     private long catalogVersion = -1;
@@ -43,8 +47,24 @@ public final class StoreAdmin {
         void confirmLastSeq(LongConsumer seq);
     }
 
-    /** Connects to every shard. */
+    /** Connects to every shard of a cluster that has no past. */
     public StoreAdmin(Env env, MomentLog moments) {
+        this(env, moments, Map.of(), TreeMap::new);
+    }
+
+    /**
+     * Connects to every shard.
+     *
+     * @param bookmarks how far each shard's log is known to have gone
+     * @param droppedViews as far as any dropped view can have been published by now
+     */
+    public StoreAdmin(
+            Env env,
+            MomentLog moments,
+            Map<Integer, Bookmark> bookmarks,
+            Supplier<SortedMap<String, Tombstones>> droppedViews) {
+        this.bookmarks = new TreeMap<>(bookmarks);
+        this.droppedViews = droppedViews;
         this.env = env;
         this.moments = moments;
         this.map = env.config().shardMap();
@@ -64,6 +84,11 @@ public final class StoreAdmin {
                 shards.values().forEach(ShardClient::sendCatalog);
             });
         }
+    }
+
+    /** How far each shard's log is known to have gone. */
+    public Map<Integer, Bookmark> bookmarks() {
+        return new TreeMap<>(bookmarks);
     }
 
     /** Whether these shards are all open, and have leaders that answer. */
@@ -117,7 +142,7 @@ public final class StoreAdmin {
             }
             closed.put(shard, mapped);
         }
-        map.to().forEach(heir -> client(heir).link.send(new Command.Inherit(map.version(), legacyOf(heir, closed))));
+        map.to().forEach(heir -> client(heir).propose(new Command.Inherit(map.version(), legacyOf(heir, closed))));
     }
 
     private Legacy legacyOf(int heir, Map<Integer, Administration.Mapped> closed) {
@@ -145,7 +170,7 @@ public final class StoreAdmin {
     /** A command is lost only with its session, so the catalog is repeated to each new leader. */
     private final class ShardClient implements LeaderLink.Listener<Administration.Notice> {
         private final int shard;
-        private final LeaderLink<Command, Administration.Notice> link;
+        private final LeaderLink<Administration.Order, Administration.Notice> link;
         private Administration.@Nullable Mapped mapped;
         private long inheritedMap;
         private long sessions;
@@ -158,6 +183,7 @@ public final class StoreAdmin {
         @Override
         public void onConnected(String leader) {
             sessions++;
+            link.send(new Administration.Recall(bookmarks.get(shard)));
             sendCatalog();
         }
 
@@ -165,6 +191,7 @@ public final class StoreAdmin {
         public void onMessage(Administration.Notice notice) {
             switch (notice) {
                 case Administration.AwaitingReopen awaiting -> reopen(awaiting);
+                case Administration.Reached(Bookmark bookmark) -> bookmarks.put(shard, bookmark);
                 case Administration.Inherited inherited -> inheritedMap = inherited.mapVersion();
                 case Administration.Mapped latest -> {
                     mapped = latest;
@@ -178,9 +205,15 @@ public final class StoreAdmin {
             moments.confirmLastSeq(seq -> {
                 // A later session might be with a shard that was restored again, after this moment.
                 if (sessions == asked) {
-                    link.send(new Command.Reopen(message.marks(), seq));
+                    SortedMap<String, Tombstones> tombstones = droppedViews.get();
+                    tombstones.keySet().removeIf(name -> !map.isKeptBy(shard, name));
+                    propose(new Command.Reopen(message.marks(), seq, tombstones));
                 }
             });
+        }
+
+        void propose(Command command) {
+            link.send(new Administration.Propose(command));
         }
 
         void sendCatalog() {
@@ -200,7 +233,7 @@ public final class StoreAdmin {
                     arriving.add(view.id());
                 }
             }
-            link.send(new Command.Declare(
+            propose(new Command.Declare(
                     catalogVersion,
                     own,
                     closedViews,

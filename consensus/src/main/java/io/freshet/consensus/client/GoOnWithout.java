@@ -7,8 +7,15 @@ import io.freshet.runtime.net.Protocol;
  * An operator's order to a voter that has restarted: stop waiting to hear from a member that is lost. It lasts until
  * the voter restarts again. The operator vouches that the voter's disk is not an old copy. If it is, commits that only
  * the lost member still held are lost with it.
+ *
+ * @param acceptLoss whether even a voter that knows its folder to have been empty or damaged is to go on
  */
-public record GoOnWithout(String lost) {
+public record GoOnWithout(String lost, boolean acceptLoss) {
+    /** An order that such a voter refuses. */
+    public GoOnWithout(String lost) {
+        this(lost, false);
+    }
+
     /** Send the order with a {@link io.freshet.runtime.net.CallClient}. The reply is the voter's status. */
     public static final Protocol<GoOnWithout, NodeStatus> PROTOCOL =
             Protocol.of("consensus-operator", 1, GoOnWithout.class, NodeStatus.class);

@@ -3,6 +3,7 @@ package io.freshet.consensus.member;
 import io.freshet.consensus.StateMachine;
 import io.freshet.consensus.storage.LogEntry;
 import io.freshet.consensus.storage.LogPosition;
+import io.freshet.consensus.storage.Reigns;
 import io.freshet.runtime.Env;
 import io.freshet.storage.Storage;
 import java.util.ArrayDeque;
@@ -28,6 +29,7 @@ final class Applier<R> {
     private final Queue<LogEntry> entries = new ArrayDeque<>();
     private final List<Runnable> waitingForIdle = new ArrayList<>();
     private LogPosition applied = LogPosition.START;
+    private Reigns reigns = Reigns.NONE;
     private int nextCommand;
     private long backlogBytes;
     private boolean scheduled;
@@ -42,6 +44,11 @@ final class Applier<R> {
     /** The last entry whose commands have all been applied. */
     LogPosition applied() {
         return applied;
+    }
+
+    /** The leaderships up to {@link #applied}. */
+    Reigns reigns() {
+        return reigns;
     }
 
     long backlogBytes() {
@@ -60,8 +67,9 @@ final class Applier<R> {
     }
 
     /** Notes that the machine, which was idle, has been restored from a checkpoint. */
-    void restoredTo(LogPosition position) {
+    void restoredTo(LogPosition position, Reigns past) {
         applied = position;
+        reigns = past;
     }
 
     /** Runs the action, never inside this call, once nothing is left to apply. */
@@ -105,6 +113,7 @@ final class Applier<R> {
             nextCommand = 0;
             backlogBytes -= entry.sizeBytes();
             applied = entry.position();
+            reigns = reigns.after(entry);
             storage.noteWritten(entry.sizeBytes());
             listener.onEntryApplied(entry);
         }

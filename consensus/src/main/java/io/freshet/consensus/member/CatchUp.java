@@ -119,7 +119,10 @@ final class CatchUp {
         checkpoints.openMaps(checkpoint, sound -> {
             if (sound) {
                 client.close();
-                checkpoints.finish(checkpoint.position(), () -> applier.whenIdle(listener::onCheckpointFetched));
+                checkpoints.finish(
+                        checkpoint.position(),
+                        checkpoint.reigns(),
+                        () -> applier.whenIdle(listener::onCheckpointFetched));
             } else {
                 call(new Transfer.Damaged(checkpoint));
             }

@@ -6,6 +6,7 @@ import io.freshet.consensus.storage.CheckpointLog;
 import io.freshet.consensus.storage.Ledger;
 import io.freshet.consensus.storage.LogEntry;
 import io.freshet.consensus.storage.LogPosition;
+import io.freshet.consensus.storage.Reigns;
 import io.freshet.core.Check;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
@@ -163,6 +164,7 @@ final class Checkpointer {
     private final class Writer {
         private final Checkpoint source;
         private final LogPosition position;
+        private final Reigns reigns = applier.reigns();
         private final Stretch covered;
         private final long lastBytes;
 
@@ -187,7 +189,7 @@ final class Checkpointer {
         private void write(byte @Nullable [] piece) {
             if (piece == null) {
                 source.close();
-                checkpoints.finish(position, this::finished);
+                checkpoints.finish(position, reigns, this::finished);
                 return;
             }
             checkpoints.add(piece);

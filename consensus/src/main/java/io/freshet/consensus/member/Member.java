@@ -1,5 +1,6 @@
 package io.freshet.consensus.member;
 
+import io.freshet.consensus.Bookmark;
 import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.consensus.StateMachine;
 import io.freshet.consensus.client.GoOnWithout;
@@ -30,9 +31,9 @@ import org.slf4j.LoggerFactory;
  * A member of a replicated group, and the moves between its phases.
  *
  * <pre>
- * RECOVERING --&gt; REJOINING --&gt; RUNNING &lt;--&gt; CATCHING_UP
- *     ^                                          |
- *     +----------- with a fetched checkpoint ----+
+ * OPENING --&gt; IDENTIFYING --&gt; RECOVERING --&gt; REJOINING --&gt; RUNNING &lt;--&gt; CATCHING_UP
+ *                                 ^                                          |
+ *                                 +----------- with a fetched checkpoint ----+
  * </pre>
  */
 public final class Member<R> implements ReplicatedGroup<R> {
@@ -41,6 +42,8 @@ public final class Member<R> implements ReplicatedGroup<R> {
     private static final long MOST_UNWRITTEN_BYTES = 2L * MAX_COMMAND_BYTES;
 
     private enum Phase {
+        OPENING,
+        IDENTIFYING,
         RECOVERING,
         REJOINING,
         RUNNING,
@@ -59,9 +62,11 @@ public final class Member<R> implements ReplicatedGroup<R> {
     private final Recovery recovery;
     private final Peers peers;
     private final Rejoin rejoin;
+    private final OwnFolder folder;
+    private final Admission admission;
     private final LeaderSessions sessions;
     private final DiskRoom diskRoom;
-    private Phase phase = Phase.RECOVERING;
+    private Phase phase = Phase.OPENING;
     private @Nullable RaftEngine engine;
     private @Nullable Leadership<R> leadership;
     private long lastLedTerm;
@@ -77,17 +82,29 @@ public final class Member<R> implements ReplicatedGroup<R> {
         this.applier = new Applier<>(env, machine, storage, events);
         this.ledger = new Ledger(env, settings.segmentBytes(), applier::enqueue);
         CheckpointLog checkpoints = new CheckpointLog(env, "raft/checkpoints", settings.segmentBytes());
-        this.recovery = new Recovery(machine, storage, applier, checkpoints, ledger);
+        this.folder = new OwnFolder(env, ledger, checkpoints);
+        this.recovery = new Recovery(machine, storage, applier, checkpoints, ledger, folder::noteLoss);
         this.checkpointer = new Checkpointer(env, recovery, settings.checkpointBytes());
 
         this.peers = new Peers(env, members, events);
         this.rejoin = new Rejoin(env, ledger, peers);
+        this.admission = new Admission(env, folder, peers, rejoin, () -> {
+            phase = Phase.RECOVERING;
+            checkpoints.load(this::recover);
+        });
         this.sessions = new LeaderSessions(env);
         this.diskRoom = new DiskRoom(env, members.size(), settings.diskReserveBytes());
         Calls.serve(env.network(), Transfer.PROTOCOL, new TransferServer(ledger, checkpoints, checkpointer));
-        Calls.serve(env.network(), GoOnWithout.PROTOCOL, this::goOnWithout);
-        env.every(RaftEngine.BEAT, this::beat);
-        ledger.loadBallot(() -> checkpoints.load(this::recover));
+        Calls.serve(
+                env.network(),
+                GoOnWithout.PROTOCOL,
+                (order, responder) -> admission.goOnWithout(order, hasRecovered(), status(0), responder));
+        ledger.loadBallot(() -> {
+            phase = Phase.IDENTIFYING;
+            env.every(RaftEngine.BEAT, this::beat);
+            peers.reconnect();
+            admission.review();
+        });
     }
 
     @Override
@@ -138,10 +155,26 @@ public final class Member<R> implements ReplicatedGroup<R> {
     }
 
     @Override
+    public Bookmark bookmark() {
+        return new Bookmark(
+                applier.reigns().latest().getLast().id(), applier.applied().index());
+    }
+
+    @Override
+    public boolean continues(Bookmark bookmark) {
+        return applier.reigns().leadThrough(bookmark, applier.applied().index());
+    }
+
+    @Override
+    public boolean followsOutage() {
+        return admission.followsOutage();
+    }
+
+    @Override
     public NodeStatus status(long position) {
         String waitingFor = switch (phase) {
-            case RECOVERING -> "recovering from its disk";
-            case REJOINING -> "waiting to hear from " + String.join(" and ", rejoin.awaited());
+            case OPENING, RECOVERING -> "recovering from its disk";
+            case IDENTIFYING, REJOINING -> admission.waitingFor();
             case CATCHING_UP -> "catching up";
             case RUNNING -> whyNotReady();
         };
@@ -190,24 +223,22 @@ public final class Member<R> implements ReplicatedGroup<R> {
         engine.start();
     }
 
-    private void goOnWithout(GoOnWithout order, Calls.Responder<NodeStatus> responder) {
-        String self = env.self().name();
-        if (!peers.names().contains(order.lost())) {
-            responder.refuse(order.lost() + " is not another voter of " + self + "'s group");
-        } else if (phase == Phase.RECOVERING) {
-            responder.refuse(self + " is still recovering from its disk");
-        } else {
-            LOG.warn("Going on without {}, on an operator's order", order.lost());
-            rejoin.excuse(order.lost());
-            runIfAdmitted();
-            responder.accept(status(0));
-        }
+    private boolean hasRecovered() {
+        return phase.compareTo(Phase.RECOVERING) > 0;
     }
 
     private void beat() {
         peers.reconnect();
-        if (phase != Phase.RECOVERING) {
+        admission.ask();
+        if (hasRecovered()) {
             rejoin.ask();
+            runIfAdmitted();
+        }
+        if (phase == Phase.RUNNING && whyNotReady().isEmpty()) {
+            folder.noteCaughtUp();
+            if (leadership == null || leadership.isAnnounced()) {
+                admission.onLeaderKnown();
+            }
         }
         if (leadership != null && engine != null) {
             leadership.barriers.pulse();
@@ -264,10 +295,15 @@ public final class Member<R> implements ReplicatedGroup<R> {
     private final class Events implements Peers.Listener, RaftEngine.Host, Applier.Listener<R>, CatchUp.Listener {
         @Override
         public void onMessage(String member, PeerMessage message) {
-            if (phase == Phase.RECOVERING) {
+            boolean isHeard = admission.screen(member, message);
+            if (message instanceof PeerMessage.Hello && phase != Phase.OPENING) {
+                admission.review();
+            }
+            if (!isHeard || !hasRecovered()) {
                 return;
             }
             switch (message) {
+                case PeerMessage.Hello _, PeerMessage.Who _ -> {}
                 case PeerMessage.Raft(RaftMessage raft) -> {
                     if (engine != null && isAllowed(raft)) {
                         engine.receive(member, raft);
@@ -286,6 +322,11 @@ public final class Member<R> implements ReplicatedGroup<R> {
                     runIfAdmitted();
                 }
             }
+        }
+
+        @Override
+        public PeerMessage greeting() {
+            return folder.hello();
         }
 
         @Override

@@ -2,6 +2,7 @@ package io.freshet.consensus.member;
 
 import io.freshet.consensus.raft.RaftMessage;
 import io.freshet.consensus.storage.LogPosition;
+import io.freshet.consensus.storage.Origin;
 import io.freshet.core.codec.Tag;
 
 /** What one member of a group sends another. */
@@ -33,4 +34,12 @@ sealed interface PeerMessage {
     /** The sender has stopped leading this term. If it can't hear, the others would otherwise wait out its silence too. */
     @Tag(6)
     record SteppedDown(int term) implements PeerMessage {}
+
+    /** The first message on every link, which is sent again when the sender's folder joins a history. */
+    @Tag(7)
+    record Hello(Origin origin, boolean empty) implements PeerMessage {}
+
+    /** Asks for a {@link Hello}. A member that has nothing else to send would never find out that its link is dead. */
+    @Tag(8)
+    record Who() implements PeerMessage {}
 }

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** A member's links to the others. Each sends on the links that it opened. Messages may be lost. */
@@ -23,6 +24,9 @@ final class Peers {
 
         /** The member's link to this one has closed. */
         void onLinkLost(String member);
+
+        /** What each new link starts with. */
+        PeerMessage greeting();
     }
 
     private final Env env;
@@ -39,7 +43,6 @@ final class Peers {
                 members.stream().filter(name -> !name.equals(env.self().name())).toList();
         this.listener = listener;
         env.network().serve(PROTOCOL, this::accept);
-        reconnect();
     }
 
     List<String> names() {
@@ -56,10 +59,17 @@ final class Peers {
                 unansweredBeats.remove(name);
             }
             if (link == null || !link.isOpen()) {
-                outgoing.put(name, env.network().connect(name, PROTOCOL, _ -> {}));
+                Link<PeerMessage> opened = env.network().connect(name, PROTOCOL, _ -> {});
+                opened.send(listener.greeting());
+                outgoing.put(name, opened);
                 interrupted.add(name);
             }
         }
+    }
+
+    /** Sends the greeting again, however full the links are. */
+    void greet() {
+        names.stream().map(outgoing::get).filter(Objects::nonNull).forEach(link -> link.send(listener.greeting()));
     }
 
     /** Sends the message, or drops it if the link is closed or full, so that a silent member costs bounded memory. */

@@ -6,8 +6,10 @@ import io.freshet.consensus.storage.CheckpointLog;
 import io.freshet.consensus.storage.CheckpointLog.Manifest;
 import io.freshet.consensus.storage.Ledger;
 import io.freshet.consensus.storage.LogPosition;
+import io.freshet.consensus.storage.Reigns;
 import io.freshet.runtime.disk.DiskException;
 import io.freshet.storage.Storage;
+import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,7 +18,12 @@ import org.slf4j.LoggerFactory;
  * is dropped, which leaves the member as if its disk were an old copy.
  */
 record Recovery(
-        StateMachine<?> machine, Storage storage, Applier<?> applier, CheckpointLog checkpoints, Ledger ledger) {
+        StateMachine<?> machine,
+        Storage storage,
+        Applier<?> applier,
+        CheckpointLog checkpoints,
+        Ledger ledger,
+        Runnable onLoss) {
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
     private static final int PAGE_BYTES = 1 << 20;
 
@@ -24,7 +31,7 @@ record Recovery(
     void run(Runnable done) {
         Manifest checkpoint = checkpoints.latest();
         if (checkpoint == null) {
-            rewind(LogPosition.START, done);
+            rewind(LogPosition.START, Reigns.NONE, done);
         } else {
             LOG.info(
                     "Loading a checkpoint of {} MB, with {} MB of files",
@@ -40,18 +47,19 @@ record Recovery(
                 }
                 unwatch.run();
                 restore.finish();
-                rewind(checkpoint.position(), done);
+                rewind(checkpoint.position(), Objects.requireNonNullElse(checkpoint.reigns(), Reigns.NONE), done);
             });
         }
     }
 
-    private void rewind(LogPosition position, Runnable done) {
+    private void rewind(LogPosition position, Reigns reigns, Runnable done) {
         if (ledger.keptAfter() > position.index()) {
             LOG.warn("The checkpoint is damaged or missing. Its contents will be fetched from another member."
                     + " Check the disk.");
+            onLoss.run();
         }
         LOG.info("Replaying the log after entry {}", position.index());
-        applier.restoredTo(position);
+        applier.restoredTo(position, reigns);
         ledger.rewind(position, () -> replay(done));
     }
 
@@ -65,6 +73,7 @@ record Recovery(
                         LOG.warn(
                                 "The log is damaged after entry {}. The rest will be fetched from another member. Check the disk.",
                                 ledger.last().index());
+                        onLoss.run();
                         ledger.dropUnreadable();
                         done.run();
                     } else if (page.isEmpty()) {

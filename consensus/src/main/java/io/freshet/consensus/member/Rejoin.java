@@ -64,7 +64,6 @@ final class Rejoin {
     /** Stops waiting for a member, on an operator's word that this disk has forgotten nothing. */
     void excuse(String member) {
         excused.add(member);
-        ask();
     }
 
     /** Asks those that have not answered, for as long as their answers matter. */

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 
 /** MicroRaft's state machine. It applies nothing, and only keeps the latest committed payloads for slow followers. */
 final class CommitWindow implements StateMachine {
@@ -13,11 +14,13 @@ final class CommitWindow implements StateMachine {
     private record Kept(long index, Payload payload, long bytes) {}
 
     private final long capacityBytes;
+    private final RandomGenerator random;
     private final Queue<Kept> kept = new ArrayDeque<>();
     private long keptBytes;
     private long evictedUpTo;
 
-    CommitWindow(long capacityBytes) {
+    CommitWindow(long capacityBytes, RandomGenerator random) {
+        this.random = random;
         this.capacityBytes = capacityBytes;
     }
 
@@ -47,7 +50,7 @@ final class CommitWindow implements StateMachine {
 
     @Override
     public Object getNewTermOperation() {
-        return new Payload(List.of());
+        return new Payload(List.of(), random.nextLong());
     }
 
     @Override

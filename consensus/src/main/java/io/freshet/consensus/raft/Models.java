@@ -58,7 +58,8 @@ final class Models {
     }
 
     static LogEntry fromLibrary(io.microraft.model.log.LogEntry entry) {
-        return new LogEntry(entry.getTerm(), entry.getIndex(), ((Payload) entry.getOperation()).commands());
+        Payload payload = (Payload) entry.getOperation();
+        return new LogEntry(entry.getTerm(), entry.getIndex(), payload.commands(), payload.reign());
     }
 
     /** Any prefix of a request is a valid request, so a big one is cut short. */
@@ -160,7 +161,7 @@ final class Models {
         return FACTORY.createLogEntryBuilder()
                 .setTerm(entry.term())
                 .setIndex(entry.index())
-                .setOperation(new Payload(entry.commands()))
+                .setOperation(new Payload(entry.commands(), entry.reign()))
                 .build();
     }
 }

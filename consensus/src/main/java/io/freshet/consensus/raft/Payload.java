@@ -6,10 +6,17 @@ import org.jspecify.annotations.Nullable;
 
 /** An entry's commands inside MicroRaft's log. That log is bounded only by count, so old payloads are emptied. */
 final class Payload {
+    private final @Nullable Long reign;
     private @Nullable List<byte[]> commands;
 
-    Payload(List<byte[]> commands) {
+    Payload(List<byte[]> commands, @Nullable Long reign) {
         this.commands = commands;
+        this.reign = reign;
+    }
+
+    @Nullable
+    Long reign() {
+        return reign;
     }
 
     List<byte[]> commands() {

@@ -87,7 +87,7 @@ public final class RaftEngine {
         this.host = host;
         this.clock = new RaftClock(env);
         this.executor = new LoopExecutor(env, this::afterTasks);
-        this.window = new CommitWindow(tuning.windowBytes());
+        this.window = new CommitWindow(tuning.windowBytes(), env.random());
         this.lastTermWithLeader = ledger.term();
         this.node = (RaftNodeImpl) RaftNode.newBuilder()
                 .setGroupId(Models.GROUP)
@@ -125,7 +125,8 @@ public final class RaftEngine {
 
     /** Appends an entry to the log of this member, which is the leader. */
     public void replicate(List<byte[]> commands) {
-        Check.that(!node.replicate(new Payload(commands)).isCompletedExceptionally(), "MicroRaft refused an entry");
+        Check.that(
+                !node.replicate(new Payload(commands, null)).isCompletedExceptionally(), "MicroRaft refused an entry");
     }
 
     /** Gives up the lead. */

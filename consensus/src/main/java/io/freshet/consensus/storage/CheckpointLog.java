@@ -41,6 +41,7 @@ public final class CheckpointLog {
      * @param position the last entry that it reflects
      * @param bytes of the pieces alone
      * @param maps the files of each map on disk that the pieces refer to; null in format 2
+     * @param reigns the leaderships up to its position; null before format 4
      */
     @Tag(2)
     public record Manifest(
@@ -48,7 +49,9 @@ public final class CheckpointLog {
             LogPosition position,
             long pieces,
             long bytes,
-            @Nullable List<List<DiskMap.SavedFile>> maps) implements Part {
+            @Nullable List<List<DiskMap.SavedFile>> maps,
+            @Nullable Reigns reigns)
+            implements Part {
         public List<List<DiskMap.SavedFile>> files() {
             return Objects.requireNonNullElse(maps, List.of());
         }
@@ -91,6 +94,15 @@ public final class CheckpointLog {
     /** Finds the latest whole checkpoint and verifies every piece of it. Anything else on disk is dropped. */
     public void load(Runnable done) {
         findManifest(log.lastKey(), () -> dropOtherFiles(done));
+    }
+
+    public boolean isEmpty() {
+        return log.lastKey() == 0;
+    }
+
+    /** Durably forgets every checkpoint, before {@link #load}. */
+    public void erase(Runnable done) {
+        clear(() -> log.sync(done));
     }
 
     /** Hands over the maps of the checkpoint that was just loaded or fetched. */
@@ -228,8 +240,13 @@ public final class CheckpointLog {
 
     /** Makes the pieces added the latest checkpoint. Nothing else may be written until it calls back. */
     public void finish(LogPosition position, Runnable done) {
+        finish(position, null, done);
+    }
+
+    /** The same for a group's member, which keeps the leaderships up to that position. */
+    public void finish(LogPosition position, @Nullable Reigns reigns, Runnable done) {
         long key = log.lastKey() + 1;
-        Manifest manifest = new Manifest(draftId, position, key - latestKey - 1, draftBytes, draftFiles);
+        Manifest manifest = new Manifest(draftId, position, key - latestKey - 1, draftBytes, draftFiles, reigns);
         log.append(key, PARTS.encode(manifest));
         log.sync(() -> {
             log.discardUpTo(latestKey);

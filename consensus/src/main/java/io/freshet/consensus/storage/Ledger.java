@@ -84,6 +84,18 @@ public final class Ledger {
         });
     }
 
+    /** Whether the disk holds no entry, and has discarded none. */
+    public boolean isEmpty() {
+        return entries.log.lastKey() == 0;
+    }
+
+    /** Durably forgets the log and the ballot. Nothing may have been read but the ballot. */
+    public void erase(Runnable done) {
+        entries.change().reset(0);
+        store(new Ballot(ballot.group(), 0, null, 0));
+        whenDurable(done);
+    }
+
     /** The highest term that this member knows of. */
     public int term() {
         return Math.max(ballot.term(), last().term());

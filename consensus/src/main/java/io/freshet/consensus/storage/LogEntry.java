@@ -1,9 +1,18 @@
 package io.freshet.consensus.storage;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The commands that a leader proposed together. Only the first entry of each term has none. */
-public record LogEntry(int term, long index, List<byte[]> commands) {
+/**
+ * The commands that a leader proposed together. Only the first entry of each term has none.
+ *
+ * @param reign in that first entry, a random id of the leadership; null before format 4
+ */
+public record LogEntry(
+        int term,
+        long index,
+        List<byte[]> commands,
+        @Nullable Long reign) {
     private static final int OVERHEAD_BYTES = 128;
 
     /** Where the entry is. */

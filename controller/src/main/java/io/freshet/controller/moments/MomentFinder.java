@@ -59,7 +59,7 @@ public final class MomentFinder {
 
     private final Env env;
     private final MomentLog log;
-    private final VoterClocks clocks;
+    private final MomentClock clock;
     private final LongSupplier tickMicros;
     private final Proposer proposer;
     private final List<Source> sources = new ArrayList<>();
@@ -73,7 +73,6 @@ public final class MomentFinder {
     private final Timer ticker;
     private final LongConsumer delays;
     private Frontier heads = Frontier.EMPTY;
-    private long timeMicros;
     private long movedAtMicros;
     private long lastAttemptMicros;
     private boolean closed;
@@ -87,10 +86,9 @@ public final class MomentFinder {
             Proposer proposer) {
         this.env = env;
         this.log = log;
-        this.clocks = clocks;
+        this.clock = new MomentClock(clocks, tickMicros, log);
         this.tickMicros = tickMicros;
         this.proposer = proposer;
-        this.timeMicros = log.timeMicros();
         this.holds = new HoldTurns(env, this::attempt);
         this.delays = Stage.MOMENT.recorder(env);
         probes.forEach(this::add);
@@ -160,6 +158,9 @@ public final class MomentFinder {
                 return "source " + source.name() + ", "
                         + Objects.requireNonNullElse(source.probe().trouble(), "whose primary doesn't answer");
             }
+        }
+        if (names.contains(Frontier.TIME) && clock.trouble() != null) {
+            return clock.trouble();
         }
         List<String> remedies = wanted.stream()
                 .map(source -> source.probe().remedy())
@@ -294,7 +295,7 @@ public final class MomentFinder {
 
             @Override
             public void onInstant() {
-                time = readTime();
+                time = clock.read();
             }
 
             @Override
@@ -324,16 +325,6 @@ public final class MomentFinder {
             }
         };
         new Attempt(env, waves, confirmPatience, !stopsCommits, listener).start();
-    }
-
-    /** Time is read at the moment's instant and never goes back, so it orders moments as their positions do. */
-    private OptionalLong readTime() {
-        OptionalLong median = clocks.medianMicros();
-        if (median.isEmpty()) {
-            return median;
-        }
-        timeMicros = Math.max(timeMicros, median.getAsLong());
-        return OptionalLong.of(timeMicros);
     }
 
     private boolean isWorthLogging(Frontier frontier, long startedAt) {

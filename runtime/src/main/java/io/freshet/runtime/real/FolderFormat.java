@@ -24,7 +24,9 @@ final class FolderFormat {
     private static final String UNSTAMPED = "1";
 
     private static final String PREFIX = "format-";
-    private static final Set<String> NOT_DATA = Set.of("lock", "lost+found");
+
+    /** A restore may leave its mark in a folder that is otherwise empty. */
+    private static final Set<String> NOT_DATA = Set.of("lock", "lost+found", "restored");
 
     private FolderFormat() {}
 

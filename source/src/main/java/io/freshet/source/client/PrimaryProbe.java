@@ -1,5 +1,6 @@
 package io.freshet.source.client;
 
+import io.freshet.consensus.Bookmark;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.core.Check;
 import io.freshet.runtime.Env;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -25,6 +27,8 @@ public final class PrimaryProbe implements SourceProbe {
     private final Map<Long, Round> attempts = new LinkedHashMap<>();
     private final Map<Long, Question> questions = new LinkedHashMap<>();
     private final Map<Long, Runnable> freeing = new HashMap<>();
+    private @Nullable Bookmark bookmark;
+    private boolean forgotten;
     private long nextId;
 
     public PrimaryProbe(Env env, String source) {
@@ -54,8 +58,33 @@ public final class PrimaryProbe implements SourceProbe {
     }
 
     @Override
+    public void insistOn(@Nullable Bookmark place) {
+        bookmark = place;
+        forgotten = false;
+        link.send(new ProbeProtocol.Recall(place));
+    }
+
+    @Override
+    public @Nullable Bookmark bookmark() {
+        return bookmark;
+    }
+
+    @Override
+    public boolean hasForgotten() {
+        return forgotten;
+    }
+
+    @Override
+    public @Nullable String trouble() {
+        return forgotten
+                ? "which has lost commits that views have read. Put back its voters' folders, or drop every view"
+                        + " that reads it and then create them again"
+                : null;
+    }
+
+    @Override
     public boolean isResponsive() {
-        return link.isResponsive();
+        return !forgotten && link.isResponsive();
     }
 
     @Override
@@ -120,13 +149,17 @@ public final class PrimaryProbe implements SourceProbe {
     private final class Session implements LeaderLink.Listener<ProbeProtocol.Reply> {
         @Override
         public void onConnected(String leader) {
+            link.send(new ProbeProtocol.Recall(bookmark));
             questions.keySet().forEach(id -> link.send(new ProbeProtocol.Summarize(id)));
         }
 
         @Override
         public void onMessage(ProbeProtocol.Reply reply) {
             switch (reply) {
+                case ProbeProtocol.Recalled recalled ->
+                    forgotten = !recalled.continues() && Objects.equals(recalled.bookmark(), bookmark);
                 case ProbeProtocol.Held held -> {
+                    bookmark = held.bookmark();
                     Round attempt = attempts.get(held.id());
                     if (attempt != null) {
                         attempt.position = held.position();

@@ -1,5 +1,6 @@
 package io.freshet.source.voter;
 
+import io.freshet.consensus.Bookmark;
 import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.runtime.net.Link;
 import io.freshet.source.SourceProbe;
@@ -9,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The primary's part in finding moments. Safety rests on round two alone, so a hold may end at any time. */
 final class ProbeSession implements Link.Listener<ProbeProtocol.Request> {
@@ -19,6 +21,7 @@ final class ProbeSession implements Link.Listener<ProbeProtocol.Request> {
     private final Scheduler scheduler;
     private final Consumer<Consumer<SourceProbe.Summary>> summaries;
     private final Map<Long, Acknowledgements.Hold> holds = new LinkedHashMap<>();
+    private boolean continues;
 
     ProbeSession(
             Link<ProbeProtocol.Reply> link,
@@ -38,9 +41,11 @@ final class ProbeSession implements Link.Listener<ProbeProtocol.Request> {
     @Override
     public void onMessage(ProbeProtocol.Request request) {
         switch (request) {
+            case ProbeProtocol.Recall recall -> recall(recall.bookmark());
+            case ProbeProtocol.Hold _ when !continues -> {}
             case ProbeProtocol.Hold hold -> {
                 holds.put(hold.id(), acknowledgements.hold(hold.nanos()));
-                link.send(new ProbeProtocol.Held(hold.id(), acknowledgements.acknowledged()));
+                link.send(new ProbeProtocol.Held(hold.id(), acknowledgements.acknowledged(), group.bookmark()));
                 feeds.sendNow();
             }
             case ProbeProtocol.Confirm confirm -> confirm(confirm);
@@ -67,6 +72,19 @@ final class ProbeSession implements Link.Listener<ProbeProtocol.Request> {
             group.readBarrier(leading -> link.send(new ProbeProtocol.Verdict(confirm.id(), leading)));
         } else {
             link.send(new ProbeProtocol.Verdict(confirm.id(), false));
+        }
+    }
+
+    private void recall(@Nullable Bookmark bookmark) {
+        continues = bookmark == null || group.continues(bookmark);
+        if (continues) {
+            link.send(new ProbeProtocol.Recalled(bookmark, true));
+        } else {
+            group.readBarrier(leading -> {
+                if (leading) {
+                    link.send(new ProbeProtocol.Recalled(bookmark, false));
+                }
+            });
         }
     }
 

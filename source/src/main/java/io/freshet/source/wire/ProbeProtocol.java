@@ -1,8 +1,10 @@
 package io.freshet.source.wire;
 
+import io.freshet.consensus.Bookmark;
 import io.freshet.core.codec.Tag;
 import io.freshet.runtime.net.Protocol;
 import io.freshet.source.SourceProbe;
+import org.jspecify.annotations.Nullable;
 
 /** Between a probe and the primary. An attempt lives within one session, and so within one leadership. */
 public final class ProbeProtocol {
@@ -32,11 +34,15 @@ public final class ProbeProtocol {
     @Tag(5)
     public record Free(long tableId) implements Request {}
 
+    /** Comes first in a session. A primary whose log doesn't lead through the bookmark answers no {@link Hold}. */
+    @Tag(6)
+    public record Recall(@Nullable Bookmark bookmark) implements Request {}
+
     /** What the primary sends. */
     public sealed interface Reply {}
 
     @Tag(1)
-    public record Held(long id, long position) implements Reply {}
+    public record Held(long id, long position, Bookmark bookmark) implements Reply {}
 
     @Tag(2)
     public record Verdict(long id, boolean stillTheHead) implements Reply {}
@@ -46,4 +52,8 @@ public final class ProbeProtocol {
 
     @Tag(4)
     public record Freed(long tableId) implements Reply {}
+
+    /** Only a primary that its quorum has confirmed says that its log does not continue. */
+    @Tag(5)
+    public record Recalled(@Nullable Bookmark bookmark, boolean continues) implements Reply {}
 }

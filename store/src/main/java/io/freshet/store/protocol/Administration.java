@@ -1,24 +1,34 @@
 package io.freshet.store.protocol;
 
+import io.freshet.consensus.Bookmark;
 import io.freshet.core.codec.Tag;
 import io.freshet.runtime.net.Protocol;
 import io.freshet.store.ViewStatus;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The calls that declare a shard's views and ask where they stand. */
 public final class Administration {
     /** The controller sends commands, and the leader says where the shard stands. */
-    public static final Protocol<Command, Notice> CONTROL =
-            Protocol.of("store.control", 2, Command.class, Notice.class);
+    public static final Protocol<Order, Notice> CONTROL = Protocol.of("store.control", 3, Order.class, Notice.class);
 
     public static final Protocol<Describe, Description> DESCRIBE =
             Protocol.of("store.describe", 1, Describe.class, Description.class);
 
     private Administration() {}
 
+    public sealed interface Order {}
+
+    /** Comes first in a session: the furthest that the controller has known the shard's log to go, if it has. */
+    @Tag(1)
+    public record Recall(@Nullable Bookmark bookmark) implements Order {}
+
+    @Tag(2)
+    public record Propose(Command command) implements Order {}
+
     public sealed interface Notice {}
 
-    /** The shard is new or was restored, and serves nothing until it is reopened with these marks. */
+    /** The shard is new, was restored or has forgotten steps, and serves nothing until it is reopened with these marks. */
     @Tag(1)
     public record AwaitingReopen(List<String> marks) implements Notice {}
 
@@ -34,6 +44,10 @@ public final class Administration {
     /** The shard has applied an {@link Command.Inherit}. */
     @Tag(3)
     public record Inherited(long mapVersion) implements Notice {}
+
+    /** The shard is open, and its log has come this far. */
+    @Tag(4)
+    public record Reached(Bookmark bookmark) implements Notice {}
 
     public record Describe() {}
 

@@ -1,9 +1,11 @@
 package io.freshet.store.protocol;
 
 import io.freshet.core.Moment;
+import io.freshet.core.Tombstones;
 import io.freshet.core.codec.Tag;
 import io.freshet.store.ViewRef;
 import java.util.List;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /** An entry of a shard's log. Each states its own conditions, so it is safe to send late or twice. */
@@ -115,7 +117,13 @@ public sealed interface Command {
      *
      * @param marks the restores that this accounts for
      * @param lastSeq nothing later than this moment can have been published before them
+     * @param tombstones as far as any dropped view can have been published, by its name; null before format 4
      */
     @Tag(9)
-    record Reopen(List<String> marks, long lastSeq) implements Command {}
+    record Reopen(
+            List<String> marks, long lastSeq, @Nullable SortedMap<String, Tombstones> tombstones) implements Command {
+        public Reopen(List<String> marks, long lastSeq) {
+            this(marks, lastSeq, null);
+        }
+    }
 }

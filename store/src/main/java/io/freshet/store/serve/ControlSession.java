@@ -1,16 +1,20 @@
 package io.freshet.store.serve;
 
+import io.freshet.consensus.Bookmark;
 import io.freshet.runtime.net.Link;
 import io.freshet.store.protocol.Administration;
 import io.freshet.store.protocol.Command;
 import io.freshet.store.protocol.Result;
 import io.freshet.store.shard.Shard;
+import org.jspecify.annotations.Nullable;
 
 /** Proposes the controller's commands, and tells it how far the shard has got with a move. */
-final class ControlSession implements Link.Listener<Command> {
+final class ControlSession implements Link.Listener<Administration.Order> {
     private final Leadership leadership;
     private final Link<Administration.Notice> link;
     private long toldOfMap = -1;
+    private boolean recalled;
+    private @Nullable Bookmark told;
 
     ControlSession(Leadership leadership, Link<Administration.Notice> link) {
         this.leadership = leadership;
@@ -18,7 +22,28 @@ final class ControlSession implements Link.Listener<Command> {
     }
 
     @Override
-    public void onMessage(Command command) {
+    public void onMessage(Administration.Order order) {
+        switch (order) {
+            case Administration.Recall recall -> {
+                recalled = true;
+                leadership.recall(recall.bookmark(), link);
+            }
+            case Administration.Propose(Command command) -> propose(command);
+        }
+    }
+
+    boolean isOpen() {
+        return link.isOpen();
+    }
+
+    void tellOf(Bookmark reached) {
+        if (recalled && link.isWritable() && !reached.equals(told)) {
+            told = reached;
+            link.send(new Administration.Reached(reached));
+        }
+    }
+
+    private void propose(Command command) {
         leadership.propose(command, result -> {
             if (command instanceof Command.Inherit inherit && result instanceof Result.Applied) {
                 link.send(new Administration.Inherited(inherit.mapVersion()));

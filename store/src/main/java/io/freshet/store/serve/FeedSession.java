@@ -60,6 +60,10 @@ final class FeedSession implements Link.Listener<Feed.Request> {
         pump();
     }
 
+    void close() {
+        link.close();
+    }
+
     boolean isOpen() {
         return link.isOpen();
     }

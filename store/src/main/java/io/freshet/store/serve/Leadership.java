@@ -1,11 +1,13 @@
 package io.freshet.store.serve;
 
+import io.freshet.consensus.Bookmark;
 import io.freshet.consensus.ReplicatedGroup;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.net.Link;
 import io.freshet.runtime.net.Outcome;
+import io.freshet.store.RestoreMarks;
 import io.freshet.store.ViewStatus;
 import io.freshet.store.protocol.Administration;
 import io.freshet.store.protocol.Command;
@@ -25,10 +27,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One term in which this voter leads its shard: its sessions, and the timers that only a leader runs. */
 public final class Leadership implements ShardListener {
     private static final Duration TICK = Duration.ofMillis(100);
+
+    /** How long a shard whose voters have mostly restarted waits for the controller to vouch for their disks. */
+    private static final Duration VOUCHING = Duration.ofSeconds(2);
 
     private final Env env;
     private final ReplicatedGroup<Result> group;
@@ -37,25 +43,31 @@ public final class Leadership implements ShardListener {
     private final LeaseExpiry expiry;
     private final Set<PublisherSession> publishers = new LinkedHashSet<>();
     private final Set<FeedSession> feeds = new LinkedHashSet<>();
+    private final Set<ControlSession> controllers = new LinkedHashSet<>();
     private final List<String> restoreMarks;
     private final List<Link<?>> awaitingReopen = new ArrayList<>();
     private final Timer ticker;
+    private @Nullable Timer vouching;
     private boolean regroupPending;
 
     /** Serves publishers and mirrors once the shard has been reopened after the restores that left these marks. */
     public Leadership(Env env, ReplicatedGroup<Result> group, Shard shard, List<String> restoreMarks) {
-        this.restoreMarks = restoreMarks;
+        this.restoreMarks = new ArrayList<>(restoreMarks);
         this.env = env;
         this.group = group;
         this.shard = shard;
         this.audit = new Audit(env.metrics());
         this.expiry = new LeaseExpiry(env, shard.leases(), command -> propose(command, _ -> {}));
         this.ticker = env.every(TICK, this::tick);
+        this.vouching = group.followsOutage() ? env.schedule(VOUCHING, this::endVouching) : null;
     }
 
     /** The term is over. The group closes the sessions. */
     public void end() {
         ticker.cancel();
+        if (vouching != null) {
+            vouching.cancel();
+        }
     }
 
     public Link.Listener<Publishing.Request> acceptPublisher(Link<Publishing.Reply> link) {
@@ -79,11 +91,10 @@ public final class Leadership implements ShardListener {
         return session;
     }
 
-    public Link.Listener<Command> acceptController(Link<Administration.Notice> link) {
-        if (isSealed()) {
-            link.send(new Administration.AwaitingReopen(restoreMarks));
-        }
-        return new ControlSession(this, link);
+    public Link.Listener<Administration.Order> acceptController(Link<Administration.Notice> link) {
+        ControlSession session = new ControlSession(this, link);
+        controllers.add(session);
+        return session;
     }
 
     public Administration.Description describe() {
@@ -138,13 +149,36 @@ public final class Leadership implements ShardListener {
         });
     }
 
+    /** A shard that has forgotten part of its log is like one that was restored, whatever its folders say. */
+    void recall(@Nullable Bookmark known, Link<Administration.Notice> controller) {
+        if (known != null && !group.continues(known)) {
+            restoreMarks.add(RestoreMarks.ofLoss(known));
+        }
+        endVouching();
+        if (isSealed()) {
+            List.copyOf(publishers).forEach(PublisherSession::close);
+            List.copyOf(feeds).forEach(FeedSession::close);
+            controller.send(new Administration.AwaitingReopen(List.copyOf(restoreMarks)));
+        }
+    }
+
+    private void endVouching() {
+        if (vouching != null) {
+            vouching.cancel();
+            vouching = null;
+        }
+        if (!isSealed()) {
+            releaseThoseAwaitingReopen();
+        }
+    }
+
     void releaseThoseAwaitingReopen() {
         awaitingReopen.forEach(Link::close);
         awaitingReopen.clear();
     }
 
     boolean isSealed() {
-        return !shard.isOpenAfter(restoreMarks);
+        return vouching != null || !shard.isOpenAfter(restoreMarks);
     }
 
     /** Ignores the peer, whose session is closed when the shard opens, so that it starts afresh. */
@@ -160,6 +194,10 @@ public final class Leadership implements ShardListener {
         feeds.removeIf(session -> !session.isOpen());
         List.copyOf(publishers).forEach(PublisherSession::report);
         List.copyOf(feeds).forEach(FeedSession::retryStalled);
+        controllers.removeIf(session -> !session.isOpen());
+        if (!isSealed()) {
+            controllers.forEach(session -> session.tellOf(group.bookmark()));
+        }
     }
 
     private ViewStatus status(StoredView view) {

@@ -51,6 +51,10 @@ final class PublisherSession implements Link.Listener<Publishing.Request> {
         report();
     }
 
+    void close() {
+        link.close();
+    }
+
     boolean isOpen() {
         return link.isOpen();
     }

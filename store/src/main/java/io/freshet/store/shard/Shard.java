@@ -4,6 +4,7 @@ import io.freshet.core.Moment;
 import io.freshet.storage.MapOwner;
 import io.freshet.storage.SpillingMap;
 import io.freshet.store.protocol.Command;
+import io.freshet.store.protocol.Legacy;
 import io.freshet.store.protocol.Result;
 import java.util.HashSet;
 import java.util.List;
@@ -161,6 +162,9 @@ public final class Shard implements MapOwner {
                 .distinct()
                 .toList();
         opening = new Opening(marks, Math.max(opening.floor, reopen.lastSeq() + 1));
+        if (reopen.tombstones() != null) {
+            directory.inherit(new Legacy(List.of(), reopen.tombstones()));
+        }
         leases.skipTokens(opening.floor);
         List.copyOf(leases.all()).forEach(leases::end);
         return new Result.Applied();

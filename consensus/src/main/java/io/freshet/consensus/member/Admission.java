@@ -1,0 +1,107 @@
+package io.freshet.consensus.member;
+
+import io.freshet.consensus.client.GoOnWithout;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.NodeStatus;
+import io.freshet.runtime.net.Calls;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Everything that a member waits for before it takes part: the agreement on a history, and then the rejoin rule. */
+final class Admission {
+    private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
+
+    private final Env env;
+    private final OwnFolder folder;
+    private final Peers peers;
+    private final Rejoin rejoin;
+    private final Kinship kinship;
+    private final Runnable onIdentified;
+
+    /** The members, this one included, that have started since this one last knew a leader. */
+    private final Set<String> restarted = new HashSet<>();
+
+    private boolean identified;
+
+    /** {@code onIdentified} is called once, when the folder may be read. */
+    Admission(Env env, OwnFolder folder, Peers peers, Rejoin rejoin, Runnable onIdentified) {
+        this.env = env;
+        this.folder = folder;
+        this.peers = peers;
+        this.rejoin = rejoin;
+        this.kinship = new Kinship(peers.names());
+        this.onIdentified = onIdentified;
+        restarted.add(env.self().name());
+    }
+
+    /** Notes what a message says of its sender, and returns whether the member may hear it. */
+    boolean screen(String member, PeerMessage message) {
+        if (message instanceof PeerMessage.Hello hello) {
+            kinship.heard(member, hello);
+            return false;
+        }
+        if (message instanceof PeerMessage.Who) {
+            peers.send(member, folder.hello());
+        } else if (message instanceof PeerMessage.Survey) {
+            restarted.add(member);
+        }
+        return kinship.isKin(member, folder.origin());
+    }
+
+    /** Asks again, for as long as the answers matter. */
+    void ask() {
+        if (!identified) {
+            peers.names().forEach(member -> peers.ask(member, new PeerMessage.Who()));
+            review();
+        }
+    }
+
+    /** Acts on what has been heard. The folder's ballot must have been read. */
+    void review() {
+        folder.obey(kinship.judge(folder.hello()), identified, () -> {
+            peers.greet();
+            review();
+        });
+        if (!identified && !folder.isBeingEmptied() && kinship.isSettled(folder.origin())) {
+            identified = true;
+            onIdentified.run();
+        }
+    }
+
+    /** Obeys an operator and answers with the status, or says why not. */
+    void goOnWithout(
+            GoOnWithout order, boolean hasRecovered, NodeStatus status, Calls.Responder<NodeStatus> responder) {
+        String self = env.self().name();
+        if (!peers.names().contains(order.lost())) {
+            responder.refuse(order.lost() + " is not another voter of " + self + "'s group");
+        } else if (identified && !hasRecovered) {
+            responder.refuse(self + " is still recovering from its disk");
+        } else if (folder.isIncomplete() && !order.acceptLoss()) {
+            responder.refuse(self + " has an empty or damaged folder and has not caught up, so " + order.lost()
+                    + " may have the only copy of some commits");
+        } else {
+            LOG.warn("Going on without {}, on an operator's order", order.lost());
+            kinship.excuse(order.lost());
+            rejoin.excuse(order.lost());
+            responder.accept(status);
+        }
+    }
+
+    void onLeaderKnown() {
+        restarted.clear();
+    }
+
+    boolean followsOutage() {
+        return 2 * restarted.size() > peers.names().size() + 1;
+    }
+
+    String waitingFor() {
+        return (identified ? rejoin.awaited() : kinship.awaited())
+                .stream()
+                        .map(member -> kinship.describe(member, folder.origin()))
+                        .collect(Collectors.joining(" and ", "waiting to hear from ", ""));
+    }
+}

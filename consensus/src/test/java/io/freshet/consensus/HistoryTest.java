@@ -1,0 +1,180 @@
+package io.freshet.consensus;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.consensus.client.GoOnWithout;
+import io.freshet.runtime.NodeStatus;
+import io.freshet.runtime.net.CallClient;
+import io.freshet.runtime.net.Outcome;
+import io.freshet.sim.SimDisk;
+import io.freshet.sim.SimNode;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Folders of other histories, and groups that forget. {@link SimulatedGroup} fails the run if a command is lost. */
+class HistoryTest {
+    private final SimulatedGroup group = new SimulatedGroup(3);
+    private SimNode leader;
+    private SimNode first;
+    private SimNode second;
+
+    @BeforeEach
+    void fill() {
+        group.commit(20);
+        group.settle();
+        leader = group.leader();
+        first = group.followers().get(0);
+        second = group.followers().get(1);
+    }
+
+    /** The same voter's folder in a cluster that has had more elections and commits. */
+    private SimDisk.Copy strangersFolder() {
+        SimulatedGroup other = new SimulatedGroup(4);
+        for (int i = 0; i < 4; i++) {
+            other.commit(30);
+            other.leader().restart();
+            other.sim.runFor(ofSeconds(2));
+        }
+        other.settle();
+        return other.sim.node(first.name()).disk().copy();
+    }
+
+    @Test
+    void aVoterOnAnotherClustersFolderStopsAndLeavesItAlone() {
+        nodes().forEach(SimNode::kill);
+        first.disk().restore(strangersFolder());
+        long bytes = first.disk().usedBytes();
+        nodes().forEach(SimNode::restart);
+        group.sim.runFor(ofSeconds(3));
+
+        assertThat(first.isRunning()).isFalse();
+        assertThat(first.disk().usedBytes()).isEqualTo(bytes);
+        assertThat(status(second)).contains(first.name() + ", whose folder holds another history");
+        first.disk().wipe();
+        first.restart();
+        group.commit(1);
+        group.settle();
+        assertThat(group.history).hasSize(21);
+    }
+
+    @Test
+    void anEmptyVoterDoesNotSideWithAStranger() {
+        first.kill();
+        second.kill();
+        first.disk().restore(strangersFolder());
+        second.disk().wipe();
+        first.restart();
+        second.restart();
+        group.sim.runFor(ofSeconds(3));
+
+        assertThat(group.add()).isNotInstanceOf(Outcome.Done.class);
+        assertThat(leader.isRunning()).isTrue();
+        assertThat(group.member(first.name()).numbers).isEmpty();
+    }
+
+    @Test
+    void foldersWithoutAHistoryBeginOneTogetherAndKeepTheirData() {
+        nodes().forEach(SimNode::kill);
+        nodes().forEach(node -> ReplicatedGroup.leaveHistory(node.disk()));
+        for (SimNode node : nodes()) {
+            node.restart();
+            group.sim.runFor(ofMillis(300));
+        }
+        group.commit(1);
+        group.settle();
+        assertThat(group.history).hasSize(21);
+    }
+
+    @Test
+    void aFolderWithoutAHistoryThatComesLateIsFetchedAfresh() {
+        first.kill();
+        first.disk().restore(strangersFolder());
+        ReplicatedGroup.leaveHistory(first.disk());
+        first.restart();
+        group.commit(1);
+        group.settle();
+        assertThat(group.member(first.name()).numbers).hasSize(21).isEqualTo(group.history);
+    }
+
+    @Test
+    void anEmptyVoterGoesOnWithoutAnotherOnlyIfTheLossIsAccepted() {
+        nodes().forEach(SimNode::kill);
+        first.disk().wipe();
+        first.restart();
+        second.restart();
+        group.sim.runFor(ofSeconds(1));
+        assertThat(order(second, false)).isInstanceOf(Outcome.Done.class);
+        assertThat(order(first, false)).asString().contains("may have the only copy");
+        assertThat(group.add()).isInstanceOf(Outcome.NotExecuted.class);
+
+        assertThat(order(first, true)).isInstanceOf(Outcome.Done.class);
+        group.commit(1);
+    }
+
+    @Test
+    void aVoterThatRestartsBeforeItHasCaughtUpStillKnowsThatItWasEmpty() {
+        first.kill();
+        first.disk().wipe();
+        first.restart();
+        group.sim.runUntil(() -> status(first).contains("leader"));
+        leader.kill();
+        first.restart();
+        group.sim.network().isolate(second.name());
+        group.sim.runFor(ofSeconds(1));
+        assertThat(order(first, false)).asString().contains("may have the only copy");
+    }
+
+    @Test
+    void aBookmarkOutlastsElectionsAndCheckpoints() {
+        Bookmark bookmark = group.member(leader.name()).group.bookmark();
+        for (int i = 0; i < 3; i++) {
+            group.commit(200);
+            group.leader().restart();
+        }
+        first.kill();
+        first.disk().wipe();
+        first.restart();
+        group.settle();
+        assertThat(group.names).allMatch(name -> group.member(name).group.continues(bookmark));
+    }
+
+    @Test
+    void aGroupThatHasForgottenNeverPassesABookmarkHoweverFarItGets() {
+        Bookmark shared = group.member(leader.name()).group.bookmark();
+        second.kill();
+        group.commit(10);
+        Bookmark lost = group.member(leader.name()).group.bookmark();
+        for (SimNode node : List.of(leader, first)) {
+            node.kill();
+            node.disk().wipe();
+        }
+        nodes().forEach(node -> node.start(env -> new ListNode(env, new ListNode.Observer() {})));
+        var client = group.newClient("another");
+        group.sim.runUntil(() -> client.leader() != null);
+        for (int i = 0; i < 30; i++) {
+            group.sim.<Outcome<ListNode.Size>>await(done -> client.call(new ListNode.Add(0, 0), ofSeconds(5), done));
+        }
+
+        ReplicatedGroup<Integer> successor = group.member(client.leader()).group;
+        assertThat(successor.bookmark().index()).isGreaterThan(lost.index());
+        assertThat(successor.continues(shared)).isTrue();
+        assertThat(successor.continues(lost)).isFalse();
+    }
+
+    private Outcome<NodeStatus> order(SimNode voter, boolean acceptLoss) {
+        var operator =
+                new CallClient<>(group.sim.tool("operator-" + group.sim.elapsed()), voter.name(), GoOnWithout.PROTOCOL);
+        return group.sim.await(done -> operator.call(new GoOnWithout(leader.name(), acceptLoss), ofSeconds(1), done));
+    }
+
+    private List<SimNode> nodes() {
+        return List.of(leader, first, second);
+    }
+
+    private String status(SimNode node) {
+        return group.member(node.name()).status().detail();
+    }
+}

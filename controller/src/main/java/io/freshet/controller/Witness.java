@@ -1,0 +1,84 @@
+package io.freshet.controller;
+
+import io.freshet.consensus.Bookmark;
+import io.freshet.core.Frontier;
+import io.freshet.core.Tombstones;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.ViewDef;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the controller remembers on behalf of other groups, which forget if they are restored or lose most of their disks.
+ * It is part of the replicated state.
+ */
+final class Witness {
+    /** A witness as a checkpoint holds it. */
+    record Image(Map<String, Bookmark> sources, Map<Integer, Bookmark> shards, List<DroppedView> droppedViews) {}
+
+    /** Some view of this name read these sources, and is gone. */
+    record DroppedView(String name, List<String> sources) {}
+
+    private final Map<String, Bookmark> sources = new TreeMap<>();
+    private final Map<Integer, Bookmark> shards = new TreeMap<>();
+    private final Set<DroppedView> droppedViews = new LinkedHashSet<>();
+
+    Witness(@Nullable Image image) {
+        if (image != null) {
+            sources.putAll(image.sources());
+            shards.putAll(image.shards());
+            droppedViews.addAll(image.droppedViews());
+        }
+    }
+
+    Image image() {
+        return new Image(sources, shards, List.copyOf(droppedViews));
+    }
+
+    /** For each built-in source, a place in its log at or after every position that a moment names. */
+    Map<String, Bookmark> sources() {
+        return sources;
+    }
+
+    /** For each store shard, a recent place in its log. */
+    Map<Integer, Bookmark> shards() {
+        return shards;
+    }
+
+    /** A source that no moment names and no view reads may start again from anywhere. */
+    void releaseUnread(Catalog catalog, Frontier heads) {
+        sources.keySet()
+                .removeIf(source -> !heads.has(source)
+                        && catalog.runningViews().stream()
+                                .noneMatch(view -> view.sources().contains(source)));
+    }
+
+    void noteDrops(Catalog before, Catalog after) {
+        for (ViewDef view : before.views()) {
+            if (after.viewOfRelation(view.relation()).isEmpty()) {
+                droppedViews.add(new DroppedView(view.name(), view.sources()));
+                if (view.since() != null) {
+                    view.since()
+                            .tombstones()
+                            .frontiers()
+                            .forEach(last -> droppedViews.add(new DroppedView(view.name(), last.sources())));
+                }
+            }
+        }
+    }
+
+    /** Only its shard knew how far a dropped view got, so this takes each to have reached the heads. */
+    SortedMap<String, Tombstones> tombstones(Frontier heads) {
+        SortedMap<String, Tombstones> byName = new TreeMap<>();
+        for (DroppedView view : droppedViews) {
+            Tombstones others = byName.getOrDefault(view.name(), Tombstones.NONE);
+            byName.put(view.name(), others.with(heads.restrict(view.sources())));
+        }
+        return byName;
+    }
+}

@@ -1,0 +1,207 @@
+package io.freshet.e2e.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.runtime.Node;
+import io.freshet.runtime.NodeStatus;
+import io.freshet.runtime.config.Role;
+import io.freshet.sim.SimDisk;
+import io.freshet.sim.SimNode;
+import io.freshet.sim.Simulation;
+import io.freshet.store.RestoreMarks;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Groups that lose more than they can spare, stores that are restored, and clocks that leap. */
+class ForgettingSimulationTest {
+    private final Scenario scenario = new Scenario(
+            3,
+            1,
+            config -> config.withNodes(config.nodes().stream()
+                    .filter(node -> node.role() != Role.STORE || node.shard() == 1)
+                    .toList()));
+    private final Simulation sim = scenario.sim;
+    private final SqlGateways sql = new SqlGateways(scenario);
+    private final List<SimNode> source = nodes(sim.config().sourceVoters("a"));
+    private final List<SimNode> stores = nodes(sim.config().storeVoters(1));
+    private int rows;
+
+    @BeforeEach
+    void define() {
+        scenario.loaded = false;
+        sql.run("CREATE TABLE a.ids (id int PRIMARY KEY)");
+        sql.run("CREATE MATERIALIZED VIEW total AS SELECT sum(id) FROM a.ids");
+        insert(10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void viewsOverASourceThatHasForgottenStopUntilItsFoldersAreBack(boolean controllerIsAway) {
+        List<SimDisk.Copy> old = copies(source);
+        insert(10);
+        List<SimDisk.Copy> whole = copies(source);
+        List<SimNode> away = controllerIsAway ? nodes(sim.config().names(Role.CONTROLLER)) : List.of();
+        away.forEach(SimNode::kill);
+        putBack(source, old);
+        IntStream.range(100, 130).forEach(id -> sql.run("INSERT INTO a.ids VALUES (" + id + ")"));
+        away.forEach(SimNode::restart);
+        sim.runFor(ofSeconds(5));
+
+        assertThat(sql.run("SELECT * FROM total")).isEqualTo("210");
+        assertThat(waitingFor("total")).contains("has lost commits");
+        putBack(source, whole);
+        insert(1);
+        assertThat(sql.run("SELECT * FROM total")).isEqualTo("231");
+    }
+
+    @Test
+    void aSourceThatHasForgottenServesNewViewsOnceTheOldAreDropped() {
+        List<SimDisk.Copy> old = copies(source);
+        insert(10);
+        putBack(source, old);
+        sim.runFor(ofSeconds(3));
+        sql.run("DROP TABLE a.t CASCADE");
+        sql.run("DROP MATERIALIZED VIEW total");
+        sql.run("CREATE MATERIALIZED VIEW total AS SELECT sum(id) FROM a.ids");
+        assertThat(sql.run("SELECT * FROM total")).isEqualTo("55");
+    }
+
+    @Test
+    void aShardThatHasForgottenShowsNoOlderFrontier() {
+        List<SimDisk.Copy> old = copies(stores);
+        insert(10);
+        workers().forEach(SimNode::pause);
+        putBack(stores, old);
+        assertNothingOlderIsShown("210");
+    }
+
+    @Test
+    void aStoreFolderFromBeforeARestoreIsFetchedAfresh() {
+        SimDisk.Copy backup = stores.getFirst().disk().copy();
+        insert(10);
+        SimNode odd = stores.getLast();
+        SimDisk.Copy abandoned = odd.disk().copy();
+        restore(backup);
+        insert(60);
+        workers().forEach(SimNode::pause);
+        sim.runFor(ofSeconds(1));
+        putBack(List.of(odd), List.of(abandoned));
+        sim.runUntil(scenario::areVotersReady);
+        sim.runFor(ofSeconds(1));
+
+        assertThat(stores.stream().map(store -> status(store).position()).distinct())
+                .hasSize(1);
+        while (!status(odd).leader()) {
+            stores.stream().filter(store -> status(store).leader()).forEach(SimNode::restart);
+            sim.runFor(ofSeconds(2));
+        }
+        assertNothingOlderIsShown("3240");
+    }
+
+    @Test
+    void aRemadeViewCannotBeResumedAfterARestore() {
+        SimDisk.Copy backup = stores.getFirst().disk().copy();
+        sql.run("CREATE MATERIALIZED VIEW remade AS SELECT min(id) FROM a.ids");
+        String frontier = sql.run("SELECT * FROM remade; SHOW freshet.frontier");
+        sql.run("DROP MATERIALIZED VIEW remade");
+        sql.run("CREATE MATERIALIZED VIEW remade AS SELECT max(id) FROM a.ids");
+        restore(backup);
+
+        assertThat(sql.run("SELECT * FROM remade")).isEqualTo("10");
+        String resume = "BEGIN; DECLARE c CURSOR FOR SUBSCRIBE %s AFTER '" + frontier + "'; FETCH 1 FROM c";
+        assertThat(client().run(resume.formatted("remade")).state()).isEqualTo("72000");
+        assertThat(client().run(resume.formatted("total")).state()).isNull();
+    }
+
+    @Test
+    void aBriefLeapOfEveryClockLeavesTimeAloneAndALongOneIsNamed() {
+        sql.run("CREATE TABLE a.loads (due timestamptz PRIMARY KEY)");
+        sql.run("INSERT INTO a.loads VALUES (now() + interval '2 hours')");
+        sql.run("CREATE MATERIALIZED VIEW overdue AS SELECT count(*) FROM a.loads WHERE due < now()");
+        leapADayFor(ofSeconds(3));
+        assertThat(sql.run("SELECT * FROM overdue")).isEqualTo("0");
+        assertThat(waitingFor("overdue")).isNull();
+
+        leapADayFor(ofSeconds(35));
+        assertThat(sql.run("SELECT * FROM overdue")).isEqualTo("1");
+        assertThat(waitingFor("overdue")).contains("now() stands still");
+        assertThat(waitingFor("total")).isNull();
+    }
+
+    private void leapADayFor(Duration time) {
+        List<SimNode> voters = nodes(sim.config().names(Role.CONTROLLER));
+        voters.forEach(voter -> voter.jumpClock(Duration.ofDays(1)));
+        sim.runFor(time);
+        voters.forEach(voter -> voter.jumpClock(Duration.ofDays(-1)));
+        sim.runFor(ofSeconds(3));
+    }
+
+    /** Asks a gateway that has no copy of the view. */
+    private void assertNothingOlderIsShown(String total) {
+        sim.config().names(Role.GATEWAY).forEach(gateway -> sim.node(gateway).restart());
+        sim.after(ofSeconds(5), () -> workers().forEach(SimNode::resume));
+        assertThat(sql.run("SELECT * FROM total")).isEqualTo(total);
+    }
+
+    private void restore(SimDisk.Copy backup) {
+        stores.forEach(SimNode::kill);
+        for (SimNode store : stores) {
+            store.disk().restore(backup);
+            store.disk().open(RestoreMarks.path(7)).close();
+        }
+        stores.forEach(SimNode::restart);
+    }
+
+    private void insert(int count) {
+        for (int i = 0; i < count; i++) {
+            sql.run("INSERT INTO a.ids VALUES (" + ++rows + ") ON CONFLICT DO NOTHING");
+            sim.runFor(ofMillis(50));
+        }
+        String expected = Integer.toString(rows * (rows + 1) / 2);
+        for (int tries = 0; !expected.equals(sql.run("SELECT * FROM total")); tries++) {
+            assertThat(tries).as("waits for the view").isLessThan(40);
+            sim.runFor(ofMillis(500));
+        }
+        sim.runFor(ofSeconds(1));
+    }
+
+    private @Nullable String waitingFor(String view) {
+        return scenario.clients()
+                .controller()
+                .waitingFor(sql.catalog().view(view).orElseThrow().id());
+    }
+
+    private SqlClient client() {
+        return SqlClient.patient(sim, sql, "gateway-1");
+    }
+
+    private static void putBack(List<SimNode> nodes, List<SimDisk.Copy> copies) {
+        nodes.forEach(SimNode::kill);
+        IntStream.range(0, nodes.size()).forEach(i -> nodes.get(i).disk().restore(copies.get(i)));
+        nodes.forEach(SimNode::restart);
+    }
+
+    private static List<SimDisk.Copy> copies(List<SimNode> nodes) {
+        return nodes.stream().map(node -> node.disk().copy()).toList();
+    }
+
+    private static NodeStatus status(SimNode node) {
+        return node.instance(Node.class).status();
+    }
+
+    private List<SimNode> workers() {
+        return nodes(sim.config().names(Role.WORKER));
+    }
+
+    private List<SimNode> nodes(List<String> names) {
+        return names.stream().map(sim::node).toList();
+    }
+}

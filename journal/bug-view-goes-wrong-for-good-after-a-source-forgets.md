@@ -1,0 +1,17 @@
+# Views went on over a source that had forgotten
+
+**How it showed.** Two voters lost their disks, and the third was behind. The source used positions again, and a view applied the new changes to the
+old rows, with a lag near 0. A store that forgot showed older frontiers.
+
+**Cause.** The controller only waited for the old head to be passed. Nothing tied a position to the log that it was read from.
+
+**Fix.** Each leadership has a random id, and the controller logs a bookmark with every moment. A primary whose log doesn't lead through it gives no
+moments. The controller stops the source's runs, and its views say why, until the folders are back or the views are dropped. A shard that fails the same
+check is reopened as after a restore.
+
+**Tests.** `ForgettingSimulationTest`, with the controller up and away, and `HistoryTest` for bookmarks.
+
+**Cost.** About 20 bytes a source in each logged moment. After most of a shard's voters restart, reads wait for the controller, for up to 2 s.
+
+**Left.** These all need two bad disks in one group. The source still takes writes at used positions. While the controller is away, a worker that is behind
+could read the new history up to a moment that it already has, and a shard serves unchecked after its 2 s.
