@@ -2,6 +2,7 @@ package io.freshet.source;
 
 import io.freshet.consensus.Bookmark;
 import io.freshet.core.codec.Tag;
+import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
 import io.freshet.source.client.PrimaryProbe;
 import java.time.Duration;
@@ -54,6 +55,15 @@ public interface SourceProbe {
     default boolean hasForgotten() {
         return false;
     }
+
+    /**
+     * Hears, a few times a second, of each table that has been {@linkplain Operation.Fence fenced} for too long. The
+     * definition is the source's. A source that only follows its tables has no fences.
+     */
+    default void onOverdueFence(Consumer<TableDef> listener) {}
+
+    /** Tells the source, if it has a primary, of a definition that the catalog has. */
+    default void announce(TableDef table) {}
 
     /** Whether a primary has been heard from in the last 300 ms or so. If not, an attempt is futile. */
     boolean isResponsive();

@@ -3,6 +3,7 @@ package io.freshet.source.client;
 import io.freshet.consensus.Bookmark;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.core.Check;
+import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import io.freshet.source.SourceProbe;
@@ -29,6 +30,7 @@ public final class PrimaryProbe implements SourceProbe {
     private final Map<Long, Runnable> freeing = new HashMap<>();
     private @Nullable Bookmark bookmark;
     private boolean forgotten;
+    private Consumer<TableDef> onOverdueFence = _ -> {};
     private long nextId;
 
     public PrimaryProbe(Env env, String source) {
@@ -80,6 +82,16 @@ public final class PrimaryProbe implements SourceProbe {
                 ? "which has lost commits that views have read. Put back its voters' folders, or drop every view"
                         + " that reads it and then create them again"
                 : null;
+    }
+
+    @Override
+    public void onOverdueFence(Consumer<TableDef> listener) {
+        onOverdueFence = listener;
+    }
+
+    @Override
+    public void announce(TableDef table) {
+        link.send(new ProbeProtocol.Announce(table));
     }
 
     @Override
@@ -167,6 +179,7 @@ public final class PrimaryProbe implements SourceProbe {
                     }
                 }
                 case ProbeProtocol.Verdict verdict -> conclude(verdict.id(), verdict.stillTheHead());
+                case ProbeProtocol.FenceOverdue(TableDef table) -> onOverdueFence.accept(table);
                 case ProbeProtocol.Freed(long tableId) ->
                     Optional.ofNullable(freeing.remove(tableId)).ifPresent(Runnable::run);
                 case ProbeProtocol.Summarized summarized -> answer(summarized.id(), Optional.of(summarized.summary()));

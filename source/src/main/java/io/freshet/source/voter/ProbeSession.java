@@ -19,6 +19,7 @@ final class ProbeSession implements Link.Listener<ProbeProtocol.Request> {
     private final Acknowledgements acknowledgements;
     private final Feeds feeds;
     private final Scheduler scheduler;
+    private final Runnable unwatchFences;
     private final Consumer<Consumer<SourceProbe.Summary>> summaries;
     private final Map<Long, Acknowledgements.Hold> holds = new LinkedHashMap<>();
     private boolean continues;
@@ -36,6 +37,7 @@ final class ProbeSession implements Link.Listener<ProbeProtocol.Request> {
         this.scheduler = scheduler;
         this.summaries = summaries;
         this.acknowledgements = acknowledgements;
+        this.unwatchFences = scheduler.watchFences(table -> link.send(new ProbeProtocol.FenceOverdue(table)));
     }
 
     @Override
@@ -51,6 +53,7 @@ final class ProbeSession implements Link.Listener<ProbeProtocol.Request> {
             case ProbeProtocol.Confirm confirm -> confirm(confirm);
             case ProbeProtocol.Release release -> release(release.id());
             case ProbeProtocol.Summarize summarize -> summarize(summarize.id());
+            case ProbeProtocol.Announce announce -> scheduler.learn(announce.table());
             case ProbeProtocol.Free(long tableId) ->
                 scheduler.free(tableId, () -> link.send(new ProbeProtocol.Freed(tableId)));
         }
@@ -58,6 +61,7 @@ final class ProbeSession implements Link.Listener<ProbeProtocol.Request> {
 
     @Override
     public void onClosed() {
+        unwatchFences.run();
         List.copyOf(holds.keySet()).forEach(this::release);
     }
 

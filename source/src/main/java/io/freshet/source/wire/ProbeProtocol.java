@@ -2,6 +2,7 @@ package io.freshet.source.wire;
 
 import io.freshet.consensus.Bookmark;
 import io.freshet.core.codec.Tag;
+import io.freshet.plan.TableDef;
 import io.freshet.runtime.net.Protocol;
 import io.freshet.source.SourceProbe;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,10 @@ public final class ProbeProtocol {
     @Tag(6)
     public record Recall(@Nullable Bookmark bookmark) implements Request {}
 
+    /** The catalog has this definition. */
+    @Tag(20)
+    public record Announce(TableDef table) implements Request {}
+
     /** What the primary sends. */
     public sealed interface Reply {}
 
@@ -56,4 +61,8 @@ public final class ProbeProtocol {
     /** Only a primary that its quorum has confirmed says that its log does not continue. */
     @Tag(5)
     public record Recalled(@Nullable Bookmark bookmark, boolean continues) implements Reply {}
+
+    /** Nobody has told the source what became of the DDL that fenced this table. */
+    @Tag(20)
+    public record FenceOverdue(TableDef table) implements Reply {}
 }
