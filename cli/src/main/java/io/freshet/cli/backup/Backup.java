@@ -12,6 +12,7 @@ import io.freshet.core.Frontier;
 import io.freshet.core.Moment;
 import io.freshet.plan.Catalog;
 import io.freshet.runtime.NodeStatus;
+import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.real.FileTrees;
 import io.freshet.source.SourceReader.TableRows;
 import java.io.IOException;
@@ -30,35 +31,42 @@ public final class Backup {
 
     private Backup() {}
 
-    /** Writes the backup to a folder that doesn't exist yet. If that fails, no folder is left. */
+    /** Writes the backup to a folder that doesn't exist yet, and reads it back. If that fails, no folder is left. */
     public static Summary take(LocalCluster cluster, Path to) throws IOException {
         require(!Files.exists(to), to + " exists already");
-        require(cluster.isRunning(), "the cluster isn't running: start it, or copy its whole folder");
-        BackupFolder backup = new BackupFolder(ClusterFolder.create(to).root());
         try (Admin admin = new Admin(cluster.config())) {
-            cluster.config().save(backup.configFile());
-            Manifest manifest = findMoment(admin.controller());
-            long rows = 0;
-            for (String source : cluster.config().sources()) {
-                rows += dump(admin, source, manifest, backup);
+            require(!admin.statuses().isEmpty(), "the cluster isn't running: start it, or copy its whole folder");
+            BackupFolder backup = new BackupFolder(ClusterFolder.create(to).root());
+            try {
+                return write(cluster, admin, backup);
+            } catch (IOException | RuntimeException e) {
+                FileTrees.delete(backup.root());
+                throw e;
             }
-            for (int shard : cluster.config().shardMap().shards()) {
+        }
+    }
+
+    private static Summary write(LocalCluster cluster, Admin admin, BackupFolder backup) throws IOException {
+        ClusterConfig config = admin.config();
+        config.save(backup.configFile());
+        Manifest manifest = findMoment(admin.controller());
+        long rows = 0;
+        for (String source : config.sources()) {
+            rows += dump(admin, source, manifest, backup);
+        }
+        for (int shard : config.shardMap().shards()) {
+            // Views can be computed again, so a backup does without a shard whose voters are not at hand.
+            if (cluster.isRunning() && cluster.holds(config.storeVoters(shard))) {
                 copyShard(cluster, admin, shard, backup);
             }
-            FileTrees.sync(backup.root());
-            try (RecordFile<Manifest> file = new RecordFile<>(backup.manifestFile(), Manifest.class)) {
-                file.append(manifest);
-            }
-            FileTrees.sync(backup.root());
-            return new Summary(
-                    rows,
-                    manifest.catalog().tables().size(),
-                    manifest.catalog().views().size(),
-                    manifest.frontier());
-        } catch (IOException | RuntimeException e) {
-            FileTrees.delete(backup.root());
-            throw e;
         }
+        backup.finish(manifest);
+        require(WholeBackup.open(backup.root()).verifyRows() == rows, "the backup does not read as it was written");
+        return new Summary(
+                rows,
+                manifest.catalog().tables().size(),
+                manifest.catalog().views().size(),
+                manifest.frontier());
     }
 
     /** A moment of every built-in source, and the catalog as it was then. */
@@ -97,7 +105,7 @@ public final class Backup {
     private static void copyShard(LocalCluster cluster, Admin admin, int shard, BackupFolder backup)
             throws IOException {
         Map<String, NodeStatus> statuses = admin.statuses();
-        List<String> followers = cluster.config().storeVoters(shard).stream()
+        List<String> followers = admin.config().storeVoters(shard).stream()
                 .filter(voter -> isReadyFollower(statuses.get(voter)))
                 .toList();
         require(followers.size() >= 2, "store shard " + shard + " can't spare a voter to copy: start all three first");

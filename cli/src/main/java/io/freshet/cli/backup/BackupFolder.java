@@ -1,18 +1,14 @@
 package io.freshet.cli.backup;
 
-import static io.freshet.cli.CommandException.require;
-
 import io.freshet.core.Frontier;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.TableDef;
-import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.real.FileTrees;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 
-/** Where things are in a backup. The manifest is written last, so a backup that has one is whole. */
+/** Where things are in a backup. */
 record BackupFolder(Path root) {
     /** The catalog, and the moment at which the tables were read. */
     record Manifest(Catalog.Snapshot catalog, Frontier frontier, long timeMicros) {
@@ -39,14 +35,16 @@ record BackupFolder(Path root) {
         return root.resolve("manifest.gz");
     }
 
-    ClusterConfig config() throws IOException {
-        require(Files.exists(manifestFile()), root + " holds no finished backup");
-        return ClusterConfig.load(configFile());
+    /** Adds the manifest and then the checksums, without which nothing is restored. */
+    void finish(Manifest manifest) throws IOException {
+        try (RecordFile<Manifest> file = new RecordFile<>(manifestFile(), Manifest.class)) {
+            file.append(manifest);
+        }
+        FileTrees.sync(root);
+        Checksums.write(root, nameOf(manifestFile()));
     }
 
-    Manifest manifest() throws IOException {
-        List<Manifest> only = new ArrayList<>();
-        RecordFile.read(manifestFile(), Manifest.class, only::add);
-        return only.getFirst();
+    String nameOf(Path file) {
+        return root.relativize(file).toString();
     }
 }

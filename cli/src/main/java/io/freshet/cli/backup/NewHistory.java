@@ -1,9 +1,12 @@
 package io.freshet.cli.backup;
 
 import static io.freshet.cli.CommandException.require;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.freshet.cli.CommandException;
 import io.freshet.cli.backup.BackupFolder.Manifest;
+import io.freshet.cli.cluster.ClusterFolder;
 import io.freshet.cli.cluster.Layout;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.status.Admin;
@@ -14,12 +17,14 @@ import io.freshet.postgres.server.Urls;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.ClusterSetting;
+import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.real.Durably;
 import io.freshet.runtime.real.FileTrees;
 import io.freshet.source.Operation;
-import io.freshet.source.SourceReader.TableRows;
 import io.freshet.source.SourceWriter;
 import io.freshet.source.TransactionResult;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -28,16 +33,16 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Starts a new cluster with the tables and views of a backup. Whatever was committed after the backup is not in it. */
 public final class NewHistory {
-
-    private final BackupFolder backup;
+    private final WholeBackup backup;
     private final ClusterConfig original;
     private final Manifest manifest;
 
     public NewHistory(Path from) throws IOException {
-        backup = new BackupFolder(from);
+        backup = WholeBackup.open(from);
         original = backup.config();
         manifest = backup.manifest();
     }
@@ -47,29 +52,70 @@ public final class NewHistory {
         return Layout.of(original);
     }
 
-    /** Makes the cluster in a folder that doesn't exist yet, and leaves it running. If that fails, no folder is left. */
+    /**
+     * Makes the cluster in a new folder, and leaves it running. If that fails, no folder is left. If it is interrupted, the
+     * folder stays marked as unfinished: no client has got in, nothing starts it, and the same command begins it afresh.
+     */
     public LocalCluster start(Path dir, Layout layout) throws IOException {
-        require(!Files.exists(dir), dir + " exists already, and a new history needs a new folder");
-        for (String source : original.sources()) {
-            RecordFile.read(backup.rowsFile(source), TableRows.class, _ -> {});
-        }
+        require(
+                !Files.exists(dir) || isEmpty(dir) || Files.exists(new ClusterFolder(dir).unfinishedMark()),
+                dir + " exists already, and a new history needs a new folder");
+        backup.verifyRows();
         ClusterConfig fresh = ClusterConfig.of(layout.nodes());
-        ClusterConfig config =
-                new ClusterConfig(fresh.version(), fresh.secret(), false, original.settings(), fresh.nodes());
-        LocalCluster cluster =
-                LocalCluster.create(dir, config.withSetting(ClusterSetting.HISTORY_BASE.name(), freshBase()));
+        ClusterConfig config = new ClusterConfig(
+                        fresh.version(), fresh.secret(), false, original.settings(), fresh.nodes())
+                .withSetting(ClusterSetting.HISTORY_BASE.name(), freshBase());
+        ClusterFolder folder = ClusterFolder.create(dir);
+        try (FileChannel mark = FileChannel.open(folder.unfinishedMark(), CREATE, WRITE)) {
+            require(mark.tryLock() != null, "another restore is running in " + dir);
+            Durably.syncWithName(folder.unfinishedMark());
+            clear(folder);
+            try {
+                fill(LocalCluster.create(dir, config));
+            } catch (IOException | RuntimeException e) {
+                clear(folder);
+                FileTrees.delete(dir);
+                throw e;
+            }
+            Durably.delete(folder.unfinishedMark());
+        }
+        LocalCluster cluster = LocalCluster.open(dir);
+        cluster.up();
+        return cluster;
+    }
+
+    private void fill(LocalCluster cluster) throws IOException {
+        Thread stop = new Thread(() -> cluster.processes()
+                .kill(cluster.config().nodes().stream().map(NodeSpec::name).toList()));
+        Runtime.getRuntime().addShutdownHook(stop);
         try (Admin admin = new Admin(cluster.config())) {
-            cluster.up();
+            cluster.upWithoutGateways();
             for (String source : original.sources()) {
                 load(admin.env(), source);
             }
-            // The catalog comes last, so that no client sees a table that is half loaded.
             admin.controller().changeCatalog(definitions(cluster.config())).join();
-            return cluster;
-        } catch (IOException | RuntimeException e) {
-            cluster.down();
-            FileTrees.delete(dir);
-            throw e;
+        } finally {
+            Runtime.getRuntime().removeShutdownHook(stop);
+        }
+    }
+
+    private static boolean isEmpty(Path dir) throws IOException {
+        try (Stream<Path> entries = Files.list(dir)) {
+            return entries.findAny().isEmpty();
+        }
+    }
+
+    /** Stops and deletes all that an attempt has made, but for its mark. */
+    private static void clear(ClusterFolder folder) throws IOException {
+        if (Files.exists(folder.configFile())) {
+            LocalCluster.open(folder.root()).down();
+        }
+        try (Stream<Path> entries = Files.list(folder.root())) {
+            for (Path entry : entries.toList()) {
+                if (!entry.equals(folder.unfinishedMark())) {
+                    FileTrees.delete(entry);
+                }
+            }
         }
     }
 
@@ -79,7 +125,7 @@ public final class NewHistory {
     private long freshBase() {
         long last = Arrays.stream(manifest.frontier().positions()).max().orElse(0);
         long micros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
-        require(micros > last && micros > manifest.timeMicros(), "this machine's clock is behind the backup's time");
+        require(micros > last, "this machine's clock is behind that of the restore which began the backup's history");
         return micros;
     }
 
@@ -87,7 +133,7 @@ public final class NewHistory {
         List<TableDef> tables = manifest.tablesOf(source);
         SourceWriter writer = CompletableFuture.supplyAsync(() -> SourceWriter.connect(env, source), env)
                 .join();
-        RecordFile.read(backup.rowsFile(source), TableRows.class, chunk -> {
+        backup.readRows(source, chunk -> {
             Operation rows = new Operation.Load(tables.get(chunk.table()), chunk.rows());
             CompletableFuture<TransactionResult> result = new CompletableFuture<>();
             env.execute(() -> writer.begin().commit(List.of(rows), result::complete));

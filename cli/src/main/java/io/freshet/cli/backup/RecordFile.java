@@ -18,8 +18,8 @@ import java.util.zip.ZipException;
 
 /** Writes a gzip file of a format version and then records, each after its length. Gzip's checksum covers it all. */
 final class RecordFile<T> implements Closeable {
-    /** Version 1 has the records of format 2, which the codec still reads. */
-    private static final int VERSION = 2;
+    /** Versions 1 and 2 have the records of folder formats 2 and 3, which the codec still reads. */
+    static final int VERSION = 3;
 
     private static final int END = -1;
     private static final int BUFFER_BYTES = 1 << 16;
@@ -37,8 +37,8 @@ final class RecordFile<T> implements Closeable {
         out.writeInt(VERSION);
     }
 
-    /** Damage may show only at the end, after some records were handed over. */
-    static <T> void read(Path file, Class<T> type, Consumer<T> consumer) throws IOException {
+    /** Gives the file's version. Damage may show only at the end, after some records were handed over. */
+    static <T> int read(Path file, Class<T> type, Consumer<T> consumer) throws IOException {
         Codec<T> codec = Codec.of(type);
         try (DataInputStream in = new DataInputStream(
                 new BufferedInputStream(new GZIPInputStream(Files.newInputStream(file), BUFFER_BYTES)))) {
@@ -53,6 +53,7 @@ final class RecordFile<T> implements Closeable {
             if (in.read() >= 0) {
                 throw new ZipException("data follows the last record");
             }
+            return version;
         } catch (ZipException | EOFException | CodecException e) {
             throw new IOException(file + " is damaged: " + e, e);
         }

@@ -3,10 +3,12 @@ package io.freshet.cli.backup;
 import static io.freshet.cli.CommandException.require;
 
 import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.cli.status.Admin;
 import io.freshet.runtime.config.ClusterConfig;
-import io.freshet.runtime.real.FileTrees;
+import io.freshet.runtime.real.Durably;
 import io.freshet.store.RestoreMarks;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -16,48 +18,53 @@ import java.util.List;
 public final class StoreRestore {
     private StoreRestore() {}
 
-    /** The cluster may be running or stopped, and is left so. */
+    /** The cluster may be running or stopped, and is left so. Nothing changes until every copy has been verified. */
     public static void run(LocalCluster cluster, Path from) throws IOException {
-        BackupFolder backup = new BackupFolder(from);
-        ClusterConfig config = cluster.config();
+        WholeBackup backup = WholeBackup.open(from);
         require(
-                backup.config().secret().equals(config.secret()),
+                backup.config().secret().equals(cluster.config().secret()),
                 from + " is a backup of another cluster, so it can only start a new one, with --new-history");
+        try (FileChannel _ = cluster.folder().lockForAgent().channel()) {
+            restore(cluster, backup);
+        }
+    }
+
+    private static void restore(LocalCluster cluster, WholeBackup backup) throws IOException {
+        ClusterConfig config = cluster.config();
         List<Integer> shards = config.shardMap().shards();
         require(
                 backup.config().shardMap().shards().containsAll(shards),
                 "the cluster has a shard that joined after the backup");
+        List<String> voters = shards.stream()
+                .flatMap(shard -> config.storeVoters(shard).stream())
+                .toList();
+        requireHere(cluster, voters);
         boolean wasRunning = cluster.isRunning();
-        for (int shard : shards) {
-            List<String> voters = config.storeVoters(shard);
-            replaceFolders(cluster, voters, backup.shardFolder(shard));
-            for (String voter : wasRunning ? voters : List.<String>of()) {
-                cluster.start(voter);
+        long restore = new SecureRandom().nextLong();
+        cluster.replaceFolders(voters, (voter, folder) -> {
+            if (backup.copyShard(config.node(voter).shard(), folder)) {
+                Path mark = folder.resolve(RestoreMarks.path(restore));
+                Files.createDirectories(mark.getParent());
+                Files.createFile(mark);
+            } else {
+                Files.createDirectory(folder, Durably.PRIVATE_FOLDER);
             }
+        });
+        for (String voter : wasRunning && config.layout() == null ? voters : List.<String>of()) {
+            cluster.start(voter);
         }
     }
 
-    /** Each folder gets its mark before it takes its place, so no crash leaves an old copy that isn't marked as one. */
-    private static void replaceFolders(LocalCluster cluster, List<String> voters, Path copy) throws IOException {
-        Path staging = cluster.folder().root().resolve("restoring");
-        FileTrees.delete(staging);
-        Files.createDirectory(staging);
-        String mark = RestoreMarks.path(new SecureRandom().nextLong());
-        for (String voter : voters) {
-            FileTrees.copy(copy, staging.resolve(voter));
-            Path markFile = staging.resolve(voter).resolve(mark);
-            Files.createDirectories(markFile.getParent());
-            Files.createFile(markFile);
+    /** Folders that are elsewhere, or under a node that something else has started, can't be switched from here. */
+    private static void requireHere(LocalCluster cluster, List<String> voters) {
+        try (Admin admin = new Admin(cluster.config())) {
+            require(
+                    cluster.holds(voters)
+                            && admin.reports(voters).keySet().stream()
+                                    .allMatch(voter ->
+                                            cluster.processes().find(voter).isPresent()),
+                    "the view stores don't all run from this folder: to have a shard's views computed again, stop its"
+                            + " three voters and start them on empty folders");
         }
-        FileTrees.sync(staging);
-        cluster.processes().kill(voters);
-        for (String voter : voters) {
-            Path folder = cluster.folder().nodeFolder(voter);
-            if (Files.exists(folder)) {
-                Files.move(folder, staging.resolve(voter + ".old"));
-            }
-            Files.move(staging.resolve(voter), folder);
-        }
-        FileTrees.delete(staging);
     }
 }

@@ -3,18 +3,22 @@ package io.freshet.cli.cluster;
 import static io.freshet.cli.CommandException.require;
 
 import io.freshet.cli.CommandException;
+import io.freshet.cli.machines.LayoutDrift;
 import io.freshet.cli.status.Logins;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.Membership;
+import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.real.Durably;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -34,10 +38,8 @@ public record ClusterFolder(Path root) {
     /** A folder that may not exist yet. If it is made here, only its owner can enter it. */
     public static ClusterFolder create(Path path) throws IOException {
         require(!Files.exists(path) || Files.isDirectory(path), path + " is not a folder");
-        if (!Files.exists(path)) {
-            Files.setPosixFilePermissions(Files.createDirectories(path), PosixFilePermissions.fromString("rwx------"));
-        }
-        return new ClusterFolder(path.toRealPath());
+        return new ClusterFolder(
+                Durably.createFolder(path, Durably.PRIVATE_FOLDER).toRealPath());
     }
 
     public Path configFile() {
@@ -53,7 +55,16 @@ public record ClusterFolder(Path root) {
     }
 
     public Path logFile(String node) {
-        return root.resolve("logs").resolve(node + ".log");
+        return logFolder().resolve(node + ".log");
+    }
+
+    Path logFolder() {
+        return root.resolve("logs");
+    }
+
+    /** It exists until {@code restore --new-history} has loaded everything. */
+    public Path unfinishedMark() {
+        return root.resolve("unfinished-restore");
     }
 
     Path pidFile(String node) {
@@ -66,49 +77,77 @@ public record ClusterFolder(Path root) {
 
     /** Waits for other commands that start or stop this cluster's nodes. Closing the channel lets the next one in. */
     FileChannel lock() throws IOException {
-        Path file = Files.createDirectories(root.resolve("run")).resolve("lock");
+        Path file = Durably.createFolder(root.resolve("run")).resolve("lock");
         FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         channel.lock();
         return channel;
     }
 
-    /** Keeps a second agent out of the folder, until the lock's channel is closed. */
+    /** Keeps agents out of the folder, until the lock's channel is closed. */
     public FileLock lockForAgent() throws IOException {
-        Path file = Files.createDirectories(root.resolve("run")).resolve("agent.lock");
+        Path file = Durably.createFolder(root.resolve("run")).resolve("agent.lock");
         FileChannel channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         FileLock lock = channel.tryLock();
         if (lock == null) {
             channel.close();
-            throw new CommandException("another agent is running in " + root);
+            throw new CommandException(
+                    "an agent is running in " + root + ": stop that first, and its nodes stop with it");
         }
         return lock;
     }
 
-    /** Puts the membership in the cluster file, unless that has a later one, and returns the file. The rest is kept. */
+    /** Saves a new cluster's file, unless the folder has anything of another cluster. */
+    public void found(ClusterConfig config) throws IOException {
+        require(!Files.exists(configFile()), root + " holds a cluster already");
+        for (NodeSpec node : config.nodes()) {
+            Path data = nodeFolder(node.name());
+            require(!Files.exists(data), data + " exists, but " + ClusterConfig.FILE_NAME + " is missing beside it");
+        }
+        config.save(configFile());
+    }
+
+    /**
+     * Puts the membership in the cluster file, unless that has a later one, and returns the file. Nodes that have left are
+     * stopped and set aside first, since only the file as it was still names them.
+     */
     public ClusterConfig saveMembership(Membership membership) throws IOException {
         try (FileChannel _ = lock()) {
             ClusterConfig file = ClusterConfig.load(configFile());
-            if (membership.isNewsTo(file.membership())) {
-                file = file.with(file.membership().merge(membership));
-                file.save(configFile());
+            if (!membership.isNewsTo(file.membership())) {
+                return file;
             }
-            return file;
+            ClusterConfig next = LayoutDrift.follow(file, file.membership().merge(membership));
+            List<String> left = file.nodes().stream()
+                    .filter(node -> next.find(node.name())
+                            .filter(heir -> heir.joined() == node.joined())
+                            .isEmpty())
+                    .map(NodeSpec::name)
+                    .toList();
+            new NodeProcesses(this).kill(left);
+            for (String node : left) {
+                setAside(node);
+            }
+            if (Files.exists(urlFile())) {
+                saveUrl(next);
+            }
+            next.save(configFile());
+            return next;
         }
     }
 
     /** Renames a node's folder, if it has one, so that a later node of that name starts empty. */
     public Optional<Path> setAside(String node) throws IOException {
         Path aside = root.resolve(node + ".left-" + Instant.now().toEpochMilli());
-        return Files.exists(nodeFolder(node)) ? Optional.of(Files.move(nodeFolder(node), aside)) : Optional.empty();
+        return Files.exists(nodeFolder(node)) ? Optional.of(Durably.move(nodeFolder(node), aside)) : Optional.empty();
     }
 
     public void saveUrl(ClusterConfig config) throws IOException {
-        writePrivately(urlFile(), Logins.url(config) + "\n");
+        Durably.writePrivately(urlFile(), (Logins.url(config) + "\n").getBytes(StandardCharsets.UTF_8));
     }
 
-    /** Replaces a file at once. Only its owner can read it. */
-    static void writePrivately(Path file, String text) throws IOException {
+    /** Replaces a file at once. A pid means nothing after a loss of power, so it is not synced. */
+    static void writePid(Path file, long pid) throws IOException {
         Path draft = Files.createTempFile(file.getParent(), "draft", ".tmp");
-        Files.move(Files.writeString(draft, text), file, StandardCopyOption.ATOMIC_MOVE);
+        Files.move(Files.writeString(draft, pid + "\n"), file, StandardCopyOption.ATOMIC_MOVE);
     }
 }

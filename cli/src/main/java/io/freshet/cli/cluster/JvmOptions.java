@@ -38,6 +38,7 @@ final class JvmOptions {
                 : whole.asRoomyAsFor(MemoryPlan.neighbours(node, config).size());
         List<String> options = new ArrayList<>(List.of(
                 "-Xmx" + (heapMb + REQUEST_ROOM_MB) + "m",
+                "-Xss8m", // Planning recurses, and frames are biggest before the compilers have finished.
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:+UnlockDiagnosticVMOptions",
                 "-XX:-ReduceAllocationMerges", // It miscompiles: see journal/gateway.md.

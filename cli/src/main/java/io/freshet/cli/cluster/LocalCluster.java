@@ -7,7 +7,9 @@ import io.freshet.cli.CommandException;
 import io.freshet.cli.node.NodeMain;
 import io.freshet.cli.status.Readiness;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.config.Role;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -19,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -52,14 +55,7 @@ public final class LocalCluster {
         Ports.requireFree(config.nodes());
         ClusterFolder folder = ClusterFolder.create(path);
         try (FileChannel _ = folder.lock()) {
-            require(!Files.exists(folder.configFile()), path + " holds a cluster already");
-            for (NodeSpec node : config.nodes()) {
-                Path data = folder.nodeFolder(node.name());
-                require(
-                        !Files.exists(data),
-                        data + " exists, but " + ClusterConfig.FILE_NAME + " is missing beside it");
-            }
-            config.save(folder.configFile());
+            folder.found(config);
         }
         return new LocalCluster(folder, config);
     }
@@ -79,6 +75,14 @@ public final class LocalCluster {
     public boolean isRunning() {
         return config.nodes().stream()
                 .anyMatch(node -> processes.find(node.name()).isPresent());
+    }
+
+    /** Whether these nodes keep their data here, and not on other machines or in folders that something else has chosen. */
+    public boolean holds(List<String> nodes) {
+        Predicate<String> hasFolder = node -> Files.exists(folder.nodeFolder(node));
+        return nodes.stream().allMatch(hasFolder)
+                || (config.runsInOneFolder()
+                        && config.names(Role.CONTROLLER).stream().anyMatch(hasFolder));
     }
 
     /** This cluster with a changed file. Nodes read it when they start, so none may be running. */
@@ -119,29 +123,73 @@ public final class LocalCluster {
 
     /** Starts every node that isn't running, and returns when the cluster serves. */
     public void up() throws IOException {
+        requireFinished();
+        up(_ -> true);
+    }
+
+    /** The same without the gateways, so that no client gets in. */
+    public void upWithoutGateways() throws IOException {
+        up(node -> node.role() != Role.GATEWAY);
+    }
+
+    /** A change of the membership may have outlived its command, and then the cluster's file is behind the controller. */
+    private void up(Predicate<NodeSpec> wanted) throws IOException {
+        List<NodeSpec> nodes = config.nodes().stream().filter(wanted).toList();
         Map<String, Process> started;
         try (FileChannel _ = folder.lock()) {
             folder.saveUrl(config);
-            started = spawn(config.nodes().stream()
+            started = spawn(nodes.stream()
                     .filter(node -> processes.find(node.name()).isEmpty())
                     .toList());
         }
-        try (Readiness readiness = new Readiness(config)) {
-            await(started, readiness::whyNotServing);
+        Optional<Membership> news;
+        try (Readiness readiness = Readiness.following(config)) {
+            await(started, () -> readiness.news().isPresent() ? Optional.empty() : readiness.whyNotServing(wanted));
+            news = readiness.news();
         }
-        // An earlier command may have been interrupted between starting a node and keeping it.
-        keep(config.nodes().stream().map(NodeSpec::name).toList());
+        if (news.isPresent()) {
+            with(folder.saveMembership(news.get())).up(wanted);
+        } else {
+            // An earlier command may have been interrupted between starting a node and keeping it.
+            keep(nodes.stream().map(NodeSpec::name).toList());
+        }
+    }
+
+    /** Stops these nodes and gives them new folders: all of them or, if this fails or is interrupted early, none. */
+    public void replaceFolders(List<String> nodes, FolderSwitch.Builder builder) throws IOException {
+        try (FileChannel _ = folder.lock()) {
+            FolderSwitch change = new FolderSwitch(folder);
+            change.prepare(nodes, builder);
+            processes.kill(nodes);
+            change.decide();
+            change.finish();
+        }
+    }
+
+    /** Makes the folders fit to start nodes on, after a restore that was interrupted. */
+    public void settleFolders() throws IOException {
+        requireFinished();
+        try (FileChannel _ = folder.lock()) {
+            new FolderSwitch(folder).finish();
+        }
+    }
+
+    private void requireFinished() {
+        require(
+                !Files.exists(folder.unfinishedMark()),
+                folder.root() + " holds a restore that has not finished: run that command again");
     }
 
     /** Returns when the cluster serves, whoever starts its nodes. */
     public void awaitServing() {
         try (Readiness readiness = new Readiness(config)) {
-            await(Map.of(), readiness::whyNotServing);
+            await(Map.of(), () -> readiness.whyNotServing(_ -> true));
         }
     }
 
     /** Starts one node, and returns when it answers. It may still have to catch up, which can take its peers. */
     public void start(String name) throws IOException {
+        requireFinished();
         NodeSpec node = config.node(name);
         Map<String, Process> started;
         try (FileChannel _ = folder.lock()) {
@@ -149,7 +197,10 @@ public final class LocalCluster {
             started = spawn(List.of(node));
         }
         try (Readiness readiness = new Readiness(config)) {
-            await(started, () -> readiness.whyNotAnswering(name));
+            await(started, () -> {
+                require(started.values().stream().noneMatch(LocalCluster::hasLeft), name + " has left the cluster");
+                return readiness.whyNotAnswering(name);
+            });
         }
         processes.keep(name);
     }
@@ -164,6 +215,7 @@ public final class LocalCluster {
 
     private Map<String, Process> spawn(List<NodeSpec> nodes) throws IOException {
         require(config.layout() == null, "this cluster's nodes are started by freshet agent, on each of its machines");
+        new FolderSwitch(folder).finish();
         processes.dismissKeepers(nodes.stream().map(NodeSpec::name).toList());
         if (!Poll.until(() -> Ports.problem(nodes).isEmpty(), DYING_LIMIT)) {
             Ports.requireFree(nodes);
@@ -202,8 +254,12 @@ public final class LocalCluster {
         }
     }
 
+    private static boolean hasLeft(Process node) {
+        return !node.isAlive() && node.exitValue() == 0;
+    }
+
     private void requireAlive(String node, Process process) {
-        if (!process.isAlive()) {
+        if (!process.isAlive() && !hasLeft(process)) {
             Path log = folder.logFile(node);
             throw new CommandException(
                     node + " stopped with status " + process.exitValue() + " (see " + log + "): " + lastWords(log));

@@ -4,6 +4,7 @@ import io.freshet.cli.CommandException;
 import io.freshet.cli.node.NodeMain;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.real.Durably;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,7 +13,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,7 +56,7 @@ public final class NodeProcesses {
     /** Starts a node in a session of its own, where the terminal's signals don't reach it. */
     public Process spawn(NodeSpec spec, ClusterConfig config) throws IOException {
         Process process = spawn(spec, config, List.of(), List.of());
-        ClusterFolder.writePrivately(folder.pidFile(spec.name()), process.pid() + "\n");
+        ClusterFolder.writePid(folder.pidFile(spec.name()), process.pid());
         return process;
     }
 
@@ -76,7 +76,7 @@ public final class NodeProcesses {
     void keep(String node) throws IOException {
         Optional<ProcessHandle> keeper = find(node).flatMap(ProcessHandle::parent);
         if (keeper.isPresent()) {
-            ClusterFolder.writePrivately(folder.keeperFile(node), keeper.get().pid() + "\n");
+            ClusterFolder.writePid(folder.keeperFile(node), keeper.get().pid());
         }
     }
 
@@ -91,11 +91,9 @@ public final class NodeProcesses {
             throws IOException {
         String node = spec.name();
         Path log = folder.logFile(node);
-        Files.createDirectories(log.getParent());
+        Durably.createFolder(folder.logFolder());
         trimLog(node);
-        Files.createDirectories(
-                folder.nodeFolder(node),
-                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        Durably.createFolder(folder.nodeFolder(node), Durably.PRIVATE_FOLDER);
         List<String> command = new ArrayList<>(List.of("setsid"));
         command.addAll(prefix);
         Machine machine = Machine.current().plannedFor(config);

@@ -9,6 +9,7 @@ import io.freshet.cli.machines.Steering;
 import io.freshet.runtime.config.Blueprint;
 import io.freshet.runtime.config.ClusterConfig;
 import java.io.IOException;
+import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -40,10 +41,11 @@ final class ApplyCommand extends ClusterCommand {
         require(!isNew, "the cluster file has no layout to place nodes by");
         try (Steering steering = new Steering(cluster, out()::println)) {
             ClusterConfig now = steering.refresh();
-            Blueprint layout = size.over(written == null ? Placer.layoutOf(now) : written);
+            ClusterConfig refreshed = cluster().config();
+            Blueprint layout = size.over(Objects.requireNonNullElseGet(refreshed.layout(), () -> Placer.layoutOf(now)));
             Placer.change(layout, now);
             if (written != null) {
-                now.withLayout(layout).save(cluster.folder().configFile());
+                refreshed.withLayout(layout).save(cluster.folder().configFile());
             }
             steering.apply(layout);
         }

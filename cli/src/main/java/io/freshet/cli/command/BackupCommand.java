@@ -15,7 +15,10 @@ final class BackupCommand extends ClusterCommand {
     void run() throws IOException {
         Backup.Summary saved = Backup.take(cluster(), to);
         out().printf(
-                        "Saved %d rows of %d tables, and %d views, at %s%n",
-                        saved.rows(), saved.tables(), saved.views(), saved.frontier());
+                        "Saved %d rows of %d tables, and %d views%s%n",
+                        saved.rows(),
+                        saved.tables(),
+                        saved.views(),
+                        saved.frontier().positions().length == 0 ? "." : ", at " + saved.frontier());
     }
 }

@@ -2,6 +2,7 @@ package io.freshet.cli.command;
 
 import static io.freshet.cli.CommandException.require;
 
+import io.freshet.runtime.real.Durably;
 import io.freshet.runtime.tls.Identity;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -44,9 +45,9 @@ final class CertificateCommand extends BaseCommand {
         }
         Identity authority = authority();
         for (List<String> hosts : names) {
-            Path own = Files.createDirectory(folder.resolve(hosts.getFirst()));
+            Path own = Durably.createFolder(folder.resolve(hosts.getFirst()));
             authority.issue(hosts).save(own.resolve("tls.crt"), own.resolve("tls.key"));
-            Files.copy(folder.resolve("ca.crt"), own.resolve("ca.crt"));
+            Durably.syncWithName(Files.copy(folder.resolve("ca.crt"), own.resolve("ca.crt")));
             out().printf("Made %s%n", own);
         }
         out().printf(
@@ -55,12 +56,13 @@ final class CertificateCommand extends BaseCommand {
     }
 
     private Identity authority() throws IOException {
-        Path certificate = Files.createDirectories(folder).resolve("ca.crt");
+        Path certificate = Durably.createFolder(folder).resolve("ca.crt");
         Path key = folder.resolve("ca.key");
         if (Files.exists(certificate)) {
             require(Files.exists(key), certificate + " is there without its key, ca.key");
             return Identity.load(certificate, key);
         }
+        require(!Files.exists(key), key + " is there without its certificate, ca.crt");
         Identity made = Identity.authority();
         made.save(certificate, key);
         return made;

@@ -1,7 +1,5 @@
 package io.freshet.cli.command;
 
-import io.freshet.cli.cluster.LocalCluster;
-import io.freshet.cli.machines.Placer;
 import io.freshet.cli.machines.Steering;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
@@ -43,12 +41,6 @@ final class DrainCommand extends ClusterCommand {
                     Map.of());
             steering.drain(leaving);
         }
-        LocalCluster after = cluster();
-        if (after.config().layout() != null) {
-            after.config()
-                    .withLayout(Placer.layoutOf(after.config()))
-                    .save(after.folder().configFile());
-        }
-        out().printf("The cluster has %d nodes.%n", after.config().nodes().size());
+        out().printf("The cluster has %d nodes.%n", cluster().config().nodes().size());
     }
 }

@@ -3,6 +3,7 @@ package io.freshet.cli.command;
 import static io.freshet.cli.CommandException.require;
 
 import io.freshet.cli.status.Admin;
+import io.freshet.consensus.client.GoOnWithout;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
 import java.io.IOException;
@@ -34,7 +35,7 @@ final class GoOnCommand extends ClusterCommand {
                     config.groupOf(lost).stream().filter(answering::contains).toList();
             require(!survivors.isEmpty(), "no other voter of " + name + "'s group is answering");
             for (String voter : survivors) {
-                admin.goOnWithout(voter, name);
+                admin.goOn(voter, new GoOnWithout(name));
             }
             out().println(String.join(" and ", survivors) + " will go on without " + name + ".");
         }

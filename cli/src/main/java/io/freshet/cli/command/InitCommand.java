@@ -14,7 +14,9 @@ import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.Role;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,7 +77,8 @@ final class InitCommand extends ClusterCommand {
         require(!Files.exists(dir.resolve(ClusterConfig.FILE_NAME)), dir + " holds a cluster already");
         sources = Layout.named(sources);
         Layout.requireSourceNames(sources);
-        List<Blueprint.Pool> pools = machines.stream().map(this::pool).toList();
+        List<Blueprint.Pool> pools = new ArrayList<>();
+        machines.forEach(text -> pools.add(pool(text, Host.of(pools).size())));
         List<Host> hosts = Host.of(pools);
         int workers = (int) Math.max(
                 2, hosts.stream().filter(host -> host.takes(Role.WORKER)).count());
@@ -90,19 +93,22 @@ final class InitCommand extends ClusterCommand {
         }
         config.checked();
         ClusterFolder folder = ClusterFolder.create(dir);
-        config.save(folder.configFile());
+        folder.found(config);
         folder.saveUrl(config);
         out().printf(
                         "%d nodes are placed on %d machines. Copy %s to each, and run freshet agent there.%n",
                         config.nodes().size(), hosts.size(), folder.configFile());
     }
 
-    private Blueprint.Pool pool(String text) {
+    /** The zones go on being dealt where the earlier hosts left off. */
+    private Blueprint.Pool pool(String text, int earlierHosts) {
+        List<String> dealt = new ArrayList<>(zones);
+        Collections.rotate(dealt, -earlierHosts);
         String[] parts = text.split("=", 2);
         List<Role> roles = parts.length == 1
                 ? List.of()
                 : Arrays.stream(parts[1].split(",")).map(InitCommand::role).toList();
-        return new Blueprint.Pool(parts[0], zones, roles);
+        return new Blueprint.Pool(parts[0], dealt, roles);
     }
 
     private static Role role(String label) {

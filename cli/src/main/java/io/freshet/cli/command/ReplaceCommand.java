@@ -2,17 +2,24 @@ package io.freshet.cli.command;
 
 import static io.freshet.cli.CommandException.require;
 
+import io.freshet.cli.CommandException;
 import io.freshet.cli.cluster.LocalCluster;
+import io.freshet.cli.cluster.Poll;
 import io.freshet.cli.status.Admin;
+import io.freshet.cli.status.Readiness;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.Membership;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
+import io.freshet.runtime.real.FileTrees;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -20,6 +27,9 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "replace", description = "Replace a node that is lost for good with an empty one of the same name.")
 final class ReplaceCommand extends ClusterCommand {
+    /** Time enough for the others to elect a leader, if the lost node led them. */
+    private static final Duration ELECTION = Duration.ofSeconds(10);
+
     @Parameters(paramLabel = "NODE", description = "The lost node.")
     private String name;
 
@@ -36,9 +46,11 @@ final class ReplaceCommand extends ClusterCommand {
         try (Admin admin = new Admin(cluster.config())) {
             ClusterConfig config = admin.config();
             NodeSpec lost = config.node(name);
-            Map<String, NodeStatus> answering = admin.statuses();
-            requireReplaceable(lost, config, answering);
-            Membership next = admit(heirOf(lost, config), admin, answering);
+            requireReplaceable(lost, config, admin.statuses());
+            if (lost.role().isVoter() && !isKnownToBeGone(cluster)) {
+                requireOthersCaughtUp(lost, admin);
+            }
+            Membership next = admit(heirOf(lost, config), admin, admin.statuses());
             cluster.folder().saveMembership(next);
             admin.client().announce(next);
         }
@@ -97,5 +109,26 @@ final class ReplaceCommand extends ClusterCommand {
                         voter + " is not answering either, and the new " + name + " needs it: start it first");
             }
         }
+    }
+
+    /** A voter that has not caught up may have an old or empty folder, and then the lost one's may be the only copy of some commits. */
+    private void requireOthersCaughtUp(NodeSpec lost, Admin admin) {
+        List<String> others = admin.config().groupOf(lost).stream()
+                .filter(voter -> !voter.equals(name))
+                .toList();
+        Supplier<Optional<String>> obstacle = () -> Readiness.whyNotReady(others, admin.statuses());
+        if (!Poll.until(() -> obstacle.get().isEmpty(), ELECTION)) {
+            obstacle.get().ifPresent(reason -> {
+                throw new CommandException(
+                        name + " may have the only copy of some commits, since " + reason + ". Start " + name
+                                + " if you can, or vouch for the others with freshet go-on, and then replace it");
+            });
+        }
+    }
+
+    /** Whether this is where the node's folder would be, and it has nothing. */
+    private boolean isKnownToBeGone(LocalCluster cluster) throws IOException {
+        return cluster.holds(List.of(name))
+                && FileTrees.files(cluster.folder().nodeFolder(name)).isEmpty();
     }
 }

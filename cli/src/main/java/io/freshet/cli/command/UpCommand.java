@@ -5,6 +5,7 @@ import io.freshet.cli.cluster.Layout;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.cli.cluster.Machine;
 import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.real.Durably;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
@@ -35,7 +36,8 @@ final class UpCommand extends ClusterCommand {
 
     @Override
     void run() throws IOException {
-        LocalCluster cluster = Files.exists(dir.resolve(ClusterConfig.FILE_NAME))
+        boolean exists = Files.exists(dir.resolve(ClusterConfig.FILE_NAME));
+        LocalCluster cluster = exists
                 ? existing()
                 : LocalCluster.create(
                         dir,
@@ -51,10 +53,14 @@ final class UpCommand extends ClusterCommand {
             }
             throw e;
         }
-        int port = Layout.of(cluster.config()).port();
+        if (!exists) {
+            Durably.syncFileSystem(dir);
+        }
+        ClusterConfig running = cluster().config();
+        int port = Layout.of(running).port();
         out().printf(
                         "%d nodes are up, with SQL on port %d and HTTP on port %d.%n",
-                        cluster.config().nodes().size(), port, port + 1);
+                        running.nodes().size(), port, port + 1);
         out().printf(
                         "Connect with: psql \"$(cat '%s')\"%n",
                         cluster.folder().urlFile().toString().replace("'", "'\\''"));

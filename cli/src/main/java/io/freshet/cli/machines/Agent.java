@@ -71,6 +71,7 @@ public final class Agent implements AutoCloseable {
         this.machine = machine == null ? ThisMachine.among(machinesOf(config)) : machine;
         this.log = log;
         this.sole = folder.lockForAgent();
+        cluster.settleFolders();
         this.admin = new Admin(config);
         admin.followMembership();
     }

@@ -24,7 +24,8 @@ import java.util.stream.Stream;
  * Works out which nodes must join and drain for a cluster to match a layout. A node that exists is never moved.
  *
  * <p>Nodes that stand in for each other (a group's voters, a source's replicas, the gateways) go to different machines,
- * and then to different zones, as far as there is a choice. Otherwise each goes to the machine with the least to do.
+ * and then to different zones, as far as there is a choice. No machine gets over half of the workers while another has
+ * fewer. Otherwise each goes to the machine with the least to do.
  */
 public final class Placer {
     private static final int VOTERS = 3;
@@ -90,11 +91,11 @@ public final class Placer {
         return new Membership.Change(placer.joining, placer.draining, List.of());
     }
 
-    /** The layout that the cluster has now. Its machines are the file's, or else those of its nodes. */
+    /** The layout that drains none of the cluster's nodes. Its machines are the file's, or else those of its nodes. */
     public static Blueprint layoutOf(ClusterConfig config) {
         Blueprint written = config.layout();
         List<NodeSpec> gateways = config.active(Role.GATEWAY);
-        List<String> sources = config.foundingSources();
+        NodeCounts counts = NodeCounts.of(config.nodes());
         return new Blueprint(
                 written != null
                         ? written.machines()
@@ -102,16 +103,11 @@ public final class Placer {
                                 .map(node -> new Blueprint.Pool(node.host(), List.of(node.zone()), List.of()))
                                 .distinct()
                                 .toList(),
-                sources,
-                sources.stream()
-                        .mapToInt(source -> (int) config.replicas(source).stream()
-                                .filter(config::isActive)
-                                .count())
-                        .min()
-                        .orElse(1),
-                ShardMap.shardsOf(config.active(Role.STORE)).size(),
-                config.active(Role.WORKER).size(),
-                gateways.size(),
+                config.foundingSources(),
+                counts.replicas(),
+                counts.shards(),
+                counts.workers(),
+                counts.gateways(),
                 written != null
                         ? written.port()
                         : gateways.stream().mapToInt(NodeSpec::sqlPort).min().orElse(1));
@@ -180,9 +176,14 @@ public final class Placer {
         Comparator<Seat> apart = Comparator.<Seat>comparingInt(seat -> seat.alike.getOrDefault(node.group(), 0))
                 .thenComparingInt(seat -> alikeInZone.getOrDefault(node.group() + seat.zone, 0));
         Comparator<Seat> idlest = Comparator.comparingInt(seat -> seat.load);
+        int half = Math.max(1, layout.workers() / 2);
+        Comparator<Seat> underHalf = Comparator.comparing(seat -> seat.alike.getOrDefault(node.group(), 0) >= half);
         Seat seat = seats.values().stream()
                 .filter(each -> each.host.takes(node.role()))
-                .min(node.role() == Role.WORKER ? idlest.thenComparing(apart) : apart.thenComparing(idlest))
+                .min(
+                        node.role() == Role.WORKER
+                                ? underHalf.thenComparing(idlest).thenComparing(apart)
+                                : apart.thenComparing(idlest))
                 .orElseThrow(() -> new CommandException(
                         "no machine may run a " + node.role().label() + " node"));
         int sqlPort = 0;

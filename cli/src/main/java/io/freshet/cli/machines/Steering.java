@@ -84,7 +84,6 @@ public final class Steering implements AutoCloseable {
             progress.accept("Draining: " + describe(names));
             commit(Membership.Change.draining(names));
         }
-        List<String> leaving = draining();
         await(() -> {
             ShardMap map = admin.config().shardMap();
             if (map.phase() != ShardMap.Phase.SETTLED
@@ -94,12 +93,6 @@ public final class Steering implements AutoCloseable {
             return Optional.of(draining()).filter(left -> !left.isEmpty()).map(left -> describe(left) + " to drain");
         });
         folder.saveMembership(admin.config().membership());
-        if (admin.config().runsInOneFolder()) {
-            cluster.processes().kill(leaving);
-            for (String node : leaving) {
-                folder.setAside(node);
-            }
-        }
     }
 
     /**

@@ -51,7 +51,8 @@ public final class Rehearsal {
         }
         try (Readiness readiness = new Readiness(config)) {
             CommandException.require(
-                    Poll.until(() -> readiness.whyNotServing().isEmpty(), Duration.ofMinutes(1)), "no cluster formed");
+                    Poll.until(() -> readiness.whyNotServing(_ -> true).isEmpty(), Duration.ofMinutes(1)),
+                    "no cluster formed");
         }
         play(Logins.gateways(config).firstEntry().getValue());
         System.exit(RootCommand.commandLine().execute("status", "--json", "--dir", args[0]));

@@ -3,12 +3,16 @@ package io.freshet.cli.status;
 import io.freshet.cli.CommandException;
 import io.freshet.consensus.client.GoOnWithout;
 import io.freshet.controller.client.ControllerClient;
+import io.freshet.plan.SourceDef;
+import io.freshet.postgres.log.CaptureProtocol;
 import io.freshet.runtime.Env;
+import io.freshet.runtime.ForwardingEnv;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.admin.AdminClient;
 import io.freshet.runtime.admin.Grapevine;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.config.Role;
 import io.freshet.runtime.net.CallClient;
 import io.freshet.runtime.net.Outcome;
 import io.freshet.runtime.real.NettyEnv;
@@ -153,11 +157,20 @@ public final class Admin implements AutoCloseable {
         return statuses;
     }
 
-    /** Orders a voter to stop waiting to hear from a lost one. */
-    public void goOnWithout(String voter, String lost) {
+    /** Orders a voter to stop waiting to hear from a lost one. A capture node is a voter of every PostgreSQL source. */
+    public void goOn(String voter, GoOnWithout order) {
+        if (config().node(voter).role() == Role.CAPTURE) {
+            for (SourceDef source : controller().refreshCatalog().join().followed()) {
+                send(ForwardingEnv.withInstances(env, _ -> CaptureProtocol.instanceOf(source)), voter, order);
+            }
+        } else {
+            send(env, voter, order);
+        }
+    }
+
+    private static void send(Env env, String voter, GoOnWithout order) {
         CompletableFuture<Outcome<NodeStatus>> outcome = new CompletableFuture<>();
-        env.execute(() -> new CallClient<>(env, voter, GoOnWithout.PROTOCOL)
-                .call(new GoOnWithout(lost), PATIENCE, outcome::complete));
+        env.execute(() -> new CallClient<>(env, voter, GoOnWithout.PROTOCOL).call(order, PATIENCE, outcome::complete));
         switch (outcome.join()) {
             case Outcome.Done<NodeStatus> _ -> {}
             case Outcome.NotExecuted(String reason) -> throw new CommandException(reason);

@@ -5,11 +5,9 @@ import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import io.freshet.cli.cluster.LocalCluster;
 import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.ClusterConfig;
-import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.runtime.config.NodeSpec;
 import io.freshet.runtime.config.Role;
 import io.freshet.runtime.roll.Heard;
-import io.freshet.runtime.tls.Tls;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -31,8 +29,11 @@ public record ClusterStatus(List<Node> nodes, List<Source> sources, List<ViewSta
     private static final int GATEWAYS_ASKED = 4;
     private static final Duration ROLL_PATIENCE = Duration.ofMillis(200);
 
-    /** On a small machine, a new JVM takes seconds over its first TLS handshake. */
-    private static final Duration TLS_ALLOWANCE = Duration.ofSeconds(5);
+    /**
+     * The deadline is for silent nodes. A gateway that has said that it is ready takes a second at most over the views, so
+     * anything longer is a machine that is short of CPU, and giving up would only report a healthy cluster wrongly.
+     */
+    private static final Duration FOR_A_READY_GATEWAY = Duration.ofSeconds(15);
 
     /**
      * One node.
@@ -65,11 +66,9 @@ public record ClusterStatus(List<Node> nodes, List<Source> sources, List<ViewSta
 
     public static ClusterStatus of(LocalCluster cluster, Admin admin, Deadline deadline) {
         CompletableFuture<Optional<List<ViewStatus>>> asking = admin.latestConfig()
-                .thenComposeAsync(latest -> ViewStatus.ask(
-                        Logins.gateways(latest).values().stream()
-                                .limit(GATEWAYS_ASKED)
-                                .toList(),
-                        deadline.left().plus(encrypts(latest) ? TLS_ALLOWANCE : Duration.ZERO)));
+                .thenComposeAsync(latest -> ViewStatus.ask(Logins.gateways(latest).values().stream()
+                        .limit(GATEWAYS_ASKED)
+                        .toList()));
         Map<String, NodeStatus> answers = admin.statuses(deadline);
         ClusterConfig config = admin.config();
         List<Node> nodes = config.nodes().stream()
@@ -80,14 +79,16 @@ public record ClusterStatus(List<Node> nodes, List<Source> sources, List<ViewSta
                         followed(config, admin, answers, deadline))
                 .sorted(Comparator.comparing(Source::name))
                 .toList();
-        boolean anyGateway = config.names(Role.GATEWAY).stream().anyMatch(answers::containsKey);
-        Optional<List<ViewStatus>> views = anyGateway ? asking.join() : asking.getNow(Optional.empty());
+        List<NodeStatus> gateways = config.names(Role.GATEWAY).stream()
+                .limit(GATEWAYS_ASKED)
+                .map(answers::get)
+                .filter(Objects::nonNull)
+                .toList();
+        Deadline forViews =
+                gateways.stream().anyMatch(NodeStatus::ready) ? Deadline.after(FOR_A_READY_GATEWAY) : deadline;
+        Optional<List<ViewStatus>> views =
+                gateways.isEmpty() ? asking.getNow(Optional.empty()) : forViews.await(asking, Optional.empty());
         return new ClusterStatus(nodes, sources, views.orElse(List.of()), views.isPresent());
-    }
-
-    private static boolean encrypts(ClusterConfig config) {
-        return config.names(Role.GATEWAY).stream()
-                .anyMatch(name -> Tls.isOn(ClusterSetting.CLIENT_TLS, config.node(name), config));
     }
 
     private static Node node(LocalCluster cluster, NodeSpec node, @Nullable NodeStatus answer) {

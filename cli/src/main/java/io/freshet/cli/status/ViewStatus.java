@@ -31,13 +31,12 @@ public record ViewStatus(
 
     /**
      * Asks all the gateways, since one may be dead, paused or cut off, and takes the answer in which the fewest views
-     * wait. The result is empty if none answers in time.
+     * wait. The result is empty if every one fails.
      */
-    static CompletableFuture<Optional<List<ViewStatus>>> ask(Collection<Endpoint> gateways, Duration limit) {
+    static CompletableFuture<Optional<List<ViewStatus>>> ask(Collection<Endpoint> gateways) {
         List<CompletableFuture<Optional<List<ViewStatus>>>> answers = gateways.stream()
                 .map(gateway -> CompletableFuture.supplyAsync(
-                                () -> query(gateway), Thread.ofPlatform().daemon()::start)
-                        .completeOnTimeout(Optional.empty(), limit.toMillis(), TimeUnit.MILLISECONDS))
+                        () -> query(gateway), Thread.ofPlatform().daemon()::start))
                 .toList();
         CompletableFuture<Void> enough = CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new));
         for (CompletableFuture<Optional<List<ViewStatus>>> answer : answers) {

@@ -14,18 +14,24 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Opens what {@code scripts/keep-folder} kept of an earlier build. If this fails, a change has made users' data
  * unreadable: keep the old format readable, rather than making the folder again.
  */
 @Timeout(300)
+@ParameterizedClass
+@ValueSource(ints = {2, 3})
 class KeptFolderTest {
-    private static final Path ARCHIVE =
-            Path.of(System.getProperty("freshet.root"), "e2e/src/test/resources/folders/format-2.tar.gz");
     private static final String KINDS = """
             1|é|-12.34|0.1|t|2024-02-29|2024-02-29 01:02:03.5+00|1 mon 2 days|00000000-0000-0001-0000-000000000002|\\x00ff|{"a": [1, null]}|{x,NULL}|7
             2|b|1.50||||||||||8""";
+
+    @Parameter
+    int format;
 
     @TempDir
     Path folder;
@@ -35,7 +41,8 @@ class KeptFolderTest {
 
     @BeforeEach
     void unpack() throws IOException {
-        Program.run(List.of("tar", "-xzf", ARCHIVE.toString(), "-C", folder.toString()))
+        Path archive = Program.ROOT.resolve("e2e/src/test/resources/folders/format-" + format + ".tar.gz");
+        Program.run(List.of("tar", "-xzf", archive.toString(), "-C", folder.toString()))
                 .succeeded();
         cluster = folder.resolve("cluster");
         port = TestCluster.moveToFreePorts(cluster);
@@ -51,6 +58,11 @@ class KeptFolderTest {
         Program.freshet("up", "--dir", cluster).succeeded();
         checkContents("a");
         checkContents("b");
+
+        Program.freshet("restore", "--from", folder.resolve("backup"), "--dir", cluster)
+                .succeeded();
+        assertThat(psql("freshet:kept", "TABLE ranked_a ORDER BY 2").succeeded())
+                .isEqualTo("é|1\nb|2");
     }
 
     @Test

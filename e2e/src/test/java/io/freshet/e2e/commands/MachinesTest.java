@@ -79,6 +79,7 @@ class MachinesTest {
 
         aKilledNodeComesBack();
         theFourthMachineJoinsWithItsOldFile();
+        commandsWorkOrRefuseInEveryFolder();
         freshet("drain", "store-1-1", "worker-1", "shop-r1").succeeded();
         assertServes();
         assertThat(freshet("drain", "shop-2").failed()).contains("only all together");
@@ -112,6 +113,22 @@ class MachinesTest {
                 .anyMatch(node -> node.host().equals("127.0.0.5"));
         assertThat(config(1).shardMap().to()).containsExactly(1, 2);
         assertServes();
+    }
+
+    private void commandsWorkOrRefuseInEveryFolder() throws IOException {
+        Map<String, Long> before = pids();
+        Program.freshet("apply", "--gateways", 2, "--dir", folder(2)).succeeded();
+        for (int machine : List.of(1, 2)) {
+            Path backup = root.resolve("backup" + machine);
+            assertThat(Program.freshet("backup", "--to", backup, "--dir", folder(machine))
+                            .succeeded())
+                    .contains(rows + " rows", "8 views");
+            Program.freshet("restore", "--from", backup, "--dir", folder(machine))
+                    .failed();
+            assertThat(Program.freshet("down", "--dir", folder(machine)).failed())
+                    .contains("agent");
+        }
+        assertThat(pids()).isEqualTo(before);
     }
 
     private void assertServes() throws IOException, SQLException {

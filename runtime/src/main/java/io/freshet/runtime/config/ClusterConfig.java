@@ -10,13 +10,10 @@ import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.freshet.runtime.real.Durably;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -116,17 +113,9 @@ public record ClusterConfig(
         return String.valueOf(failure.getMessage());
     }
 
-    /** Replaces the file atomically. Only its owner can read it, because it holds the secret. */
+    /** Replaces the file atomically and durably. Only its owner can read it, because it holds the secret. */
     public void save(Path file) throws IOException {
-        Path draft = Files.createTempFile(file.toAbsolutePath().getParent(), "cluster", ".tmp");
-        try (FileChannel channel = FileChannel.open(draft, StandardOpenOption.WRITE)) {
-            ByteBuffer content = ByteBuffer.wrap(json().writeValueAsBytes(this));
-            while (content.hasRemaining()) {
-                channel.write(content);
-            }
-            channel.force(true);
-        }
-        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        Durably.writePrivately(file, json().writeValueAsBytes(this));
     }
 
     /** This cluster with faults allowed or forbidden. */

@@ -1,7 +1,6 @@
 package io.freshet.runtime.real;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -28,10 +27,19 @@ public final class FileTrees {
     /** Returns when it would all survive a loss of power. */
     public static void sync(Path root) throws IOException {
         for (Path path : walk(root)) {
-            try (FileChannel file = FileChannel.open(path)) {
-                file.force(true);
-            }
+            Durably.sync(path);
         }
+        Durably.syncWithName(root);
+    }
+
+    /** The files in a folder at any depth, in order of their names. A file stands for itself, and a missing one for none. */
+    public static List<Path> files(Path root) throws IOException {
+        return Files.exists(root)
+                ? walk(root).stream()
+                        .filter(path -> !Files.isDirectory(path))
+                        .sorted()
+                        .toList()
+                : List.of();
     }
 
     private static List<Path> walk(Path root) throws IOException {

@@ -1,11 +1,13 @@
 package io.freshet.runtime.tls;
 
 import io.freshet.core.Check;
+import io.freshet.runtime.real.Durably;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -66,17 +68,18 @@ public record Identity(PrivateKey key, X509Certificate certificate) {
         return new Identity(files.privateKey(), files.leaf());
     }
 
-    /** Writes two new PEM files. Only its owner can read the key. */
+    /** Durably writes two PEM files, the certificate last. Only its owner can read the key. */
     public void save(Path certificateFile, Path keyFile) throws IOException {
-        Files.createFile(keyFile, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        writePem(keyFile, new JcaPKCS8Generator(key, null));
-        writePem(Files.createFile(certificateFile), certificate);
+        Durably.writePrivately(keyFile, pem(new JcaPKCS8Generator(key, null)));
+        Durably.syncWithName(Files.write(certificateFile, pem(certificate)));
     }
 
-    private static void writePem(Path file, Object content) throws IOException {
-        try (JcaPEMWriter pem = new JcaPEMWriter(Files.newBufferedWriter(file))) {
+    private static byte[] pem(Object content) throws IOException {
+        StringWriter text = new StringWriter();
+        try (JcaPEMWriter pem = new JcaPEMWriter(text)) {
             pem.writeObject(content);
         }
+        return text.toString().getBytes(StandardCharsets.US_ASCII);
     }
 
     /** Without hosts it is an authority, and without an issuer it signs itself. */

@@ -1,0 +1,103 @@
+package io.freshet.cli.machines;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.cli.command.RootCommand;
+import io.freshet.runtime.config.Blueprint;
+import io.freshet.runtime.config.ClusterConfig;
+import io.freshet.runtime.config.Membership;
+import io.freshet.runtime.config.NodeSpec;
+import io.freshet.runtime.config.Role;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The layout that {@code init} writes, and what {@code apply} makes of it once the cluster has changed. */
+class LayoutDriftTest {
+    private final ClusterConfig first =
+            ClusterConfig.of(Placer.found(layout("m[1-3]", 2, 3), List.of())).withLayout(layout("m[1-3]", 2, 3));
+
+    @TempDir
+    private Path dir;
+
+    @Test
+    void anotherCopyOfTheFileAsksForNoChange() {
+        Membership grown = first.membership().apply(Placer.change(layout("m[1-4]", 3, 6), first));
+
+        ClusterConfig copy = LayoutDrift.follow(first, grown);
+
+        assertThat(copy.nodes()).anyMatch(node -> node.host().equals("m4"));
+        assertThat(Placer.change(copy.layout(), copy)).isEqualTo(Membership.Change.joining(List.of()));
+    }
+
+    @Test
+    void anEditThatHasNotBeenAppliedStays() {
+        Membership grown = first.membership().apply(Placer.change(layout("m[1-3]", 3, 3), first));
+
+        assertThat(LayoutDrift.follow(first.withLayout(layout("m[1-3]", 2, 9)), grown)
+                        .layout())
+                .isEqualTo(layout("m[1-3]", 3, 9));
+    }
+
+    @Test
+    void nodesThatStandInForThoseOfADroppedMachineRaiseNoNumber() {
+        ClusterConfig grown =
+                LayoutDrift.follow(first, first.membership().apply(Placer.change(layout("m[1-4]", 2, 6), first)));
+        ClusterConfig edited = grown.withLayout(layout("m[1-3]", 2, 6));
+        List<NodeSpec> standIns = Placer.change(edited.layout(), edited).join();
+
+        assertThat(standIns).isNotEmpty();
+        assertThat(LayoutDrift.follow(edited, edited.membership().apply(Membership.Change.joining(standIns)))
+                        .layout())
+                .isEqualTo(edited.layout());
+    }
+
+    @Test
+    void drainingOneSourcesReplicaCostsTheOthersNone() {
+        ClusterConfig drained =
+                LayoutDrift.follow(first, first.membership().apply(Membership.Change.removing(List.of("a-r2"))));
+
+        assertThat(Placer.change(drained.layout(), drained).drain()).isEmpty();
+        assertThat(Placer.change(Placer.layoutOf(drained), drained).drain()).isEmpty();
+    }
+
+    @Test
+    void initSpreadsWorkersOverMachines() throws IOException {
+        assertThat(init("--machines", "m[1-3]").active(Role.WORKER))
+                .map(NodeSpec::host)
+                .containsExactlyInAnyOrder("m1", "m2", "m3");
+    }
+
+    @Test
+    void initDealsZonesAcrossItsOptions() throws IOException {
+        ClusterConfig config = init("--machines", "m1", "--machines", "m2", "--machines", "m3", "--zones", "a,b,c");
+
+        assertThat(config.active(Role.CONTROLLER)).map(NodeSpec::zone).containsExactlyInAnyOrder("a", "b", "c");
+    }
+
+    private ClusterConfig init(String... options) throws IOException {
+        String[] arguments = Stream.concat(Stream.of("init", "--dir", dir.toString()), Stream.of(options))
+                .toArray(String[]::new);
+        assertThat(RootCommand.commandLine()
+                        .setOut(new PrintWriter(new StringWriter()))
+                        .execute(arguments))
+                .isZero();
+        return ClusterConfig.load(dir.resolve(ClusterConfig.FILE_NAME));
+    }
+
+    private static Blueprint layout(String hosts, int replicas, int workers) {
+        return new Blueprint(
+                List.of(new Blueprint.Pool(hosts, List.of(), List.of())),
+                List.of("a", "b"),
+                replicas,
+                1,
+                workers,
+                2,
+                6543);
+    }
+}
