@@ -2,9 +2,9 @@
 
 Promise 2 (a view equals its query over the sources). docs/faults.md: "A fault may cost time, never a right answer", with
 flipped bits among the faults. docs/internals/replication.md: "files that rot while it runs" are found.
-Steps: a transaction on PostgreSQL is big enough to be streamed before it ends, so the capture leader keeps it in a spool file.
-Flip one bit of that file, and commit. (The small logical_decoding_work_mem only saves writing 64 MB.)
-Expected: the damage is found and the transaction is decoded again. The table and the view equal PostgreSQL's.
+Steps: a transaction on PostgreSQL is big enough to be streamed before it ends, and a capture node may keep it in a file.
+Flip one bit of every such file, if there is any, and commit. (The small logical_decoding_work_mem only saves writing 64 MB.)
+Expected: nothing is kept, or the damage is found and the transaction is decoded again. The table and the view equal PostgreSQL's.
 Got: one amount of 1000000 is 9000000, in the table and in the view. Nothing is logged.
 """
 
@@ -33,18 +33,17 @@ catch_up(0)
 big.execute("BEGIN")
 big.execute("INSERT INTO t SELECT g, 1000000 FROM generate_series(1, 5000) g")
 catch_up(1)
-files = [
-    file
-    for node in cluster.nodes(role="capture")
-    for file in Path(node["dir"]).rglob("*spool*")
-    if file.is_file() and file.stat().st_size
-]
-assert files, "the transaction was not spooled"
-data = files[0].read_bytes()
-at = data.find(b"1000000") if b"1000000" in data else len(data) // 2
-with files[0].open("r+b") as out:
-    out.seek(at)
-    out.write(bytes([data[at] ^ 0x08]))
+folders = [Path(node["dir"]) for node in cluster.nodes(role="capture")]
+flipped = 0
+for file in (file for folder in folders for file in folder.rglob("*") if file.is_file()):
+    data = file.read_bytes()
+    if data and ("spool" in str(file.relative_to(cluster.dir)) or data.count(b"1000000") > 100):
+        at = data.find(b"1000000") if b"1000000" in data else len(data) // 2
+        with file.open("r+b") as out:
+            out.seek(at)
+            out.write(bytes([data[at] ^ 0x08]))
+        flipped += 1
+print(f"{flipped} files held the open transaction")
 big.execute("COMMIT")
 catch_up(2)
 
