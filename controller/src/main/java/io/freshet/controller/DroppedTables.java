@@ -1,17 +1,21 @@
 package io.freshet.controller;
 
 import io.freshet.controller.ControllerState.Command;
+import io.freshet.plan.CatalogChange;
+import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
 import io.freshet.source.SourceProbe;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 
 /**
  * Sees to it that sources free the tables that the catalog has dropped. The gateway that dropped one tells its source
- * too, and has a period's start, but it may die first or find no primary.
+ * too, and has a period's start, but it may die first or find no primary. For the same reason it decides the DDL
+ * behind a fence that a source has had for too long.
  */
 final class DroppedTables {
     private static final Duration PERIOD = Duration.ofSeconds(5);
@@ -27,10 +31,23 @@ final class DroppedTables {
         this.probes = probes;
         this.log = log;
         this.ticker = env.every(PERIOD, this::tellSources);
+        probes.values().forEach(probe -> probe.onOverdueFence(fenced -> decide(probe, fenced)));
     }
 
     void close() {
         ticker.cancel();
+    }
+
+    /** The source asks until it has an answer. If the table is gone, that comes with the order to free it. */
+    private void decide(SourceProbe probe, TableDef fenced) {
+        state.catalog().table(fenced.id()).ifPresent(table -> {
+            if (table.generation() > fenced.generation()) {
+                probe.announce(table);
+            } else {
+                log.accept(new Command.ChangeCatalog(
+                        List.of(new CatalogChange.PassFence(table.id(), table.generation()))));
+            }
+        });
     }
 
     private void tellSources() {

@@ -26,10 +26,10 @@ class DroppedTableSimulationTest {
         SourceProbe probe = SourceProbe.connect(sim.tool("probe"), "a");
         SqlClient client = SqlClient.patient(sim, gateways, "gateway-1");
 
-        sim.network().cut((from, to) -> from.equals("gateway-1") && to.startsWith("a-"));
-        sim.after(ofSeconds(1), sim.node("gateway-1")::kill);
-        client.run("DROP TABLE a.doomed");
-        sim.network().heal();
+        client.query("DROP TABLE a.doomed", _ -> {});
+        sim.runUntil(() -> gateways.catalog().table("a", "doomed").isEmpty());
+        sim.node("gateway-1").kill();
+        sim.runFor(ofSeconds(1));
         assertThat(rowCounts(sim, probe)).contains(7L, 5L);
         if (controllersRestart) {
             sim.config().names(Role.CONTROLLER).forEach(name -> sim.node(name).restart());

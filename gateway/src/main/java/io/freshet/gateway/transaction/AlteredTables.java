@@ -1,48 +1,65 @@
 package io.freshet.gateway.transaction;
 
-import io.freshet.consensus.client.LeaderWriter;
 import io.freshet.core.SqlError;
-import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Expr;
-import io.freshet.expr.Exprs;
 import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.cluster.Cluster;
-import io.freshet.plan.CatalogChange;
-import io.freshet.plan.ColumnDef;
+import io.freshet.plan.Catalog;
 import io.freshet.plan.TableDef;
 import io.freshet.source.Operation;
+import io.freshet.source.SourceWriter;
+import io.freshet.source.TransactionResult;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** What the sources must check and hear when a transaction's ALTER TABLEs commit. */
+/** What the sources must check and hear when a transaction that alters or drops tables commits. */
 final class AlteredTables {
+    /** A slow failover makes a commit lapse, and news is safe to repeat. */
+    private static final int TELLING_ATTEMPTS = 2;
+
     private final Cluster cluster;
     private final Map<Long, Alteration> byTable = new LinkedHashMap<>();
 
-    private record Alteration(TableDef before, TableDef after) {
-        /** The first added column that existing rows have no valid value for. */
-        Optional<Integer> required() {
-            return after.visiblePlaces().stream()
-                    .filter(place -> place >= before.columns().size()
-                            && after.columns().get(place).notNull()
-                            && !after.neverNull(place))
-                    .findFirst();
+    /**
+     * @param after null if the table is dropped
+     * @param isNew whether the transaction itself made the table, so that nobody else has a plan of it
+     */
+    private record Alteration(TableDef before, @Nullable TableDef after, boolean isNew) {
+        /** The added columns that existing rows have no valid value for. */
+        Stream<Integer> required() {
+            TableDef table = after;
+            return table == null
+                    ? Stream.of()
+                    : table.visiblePlaces().stream()
+                            .filter(place -> place >= before.columns().size()
+                                    && table.columns().get(place).notNull()
+                                    && !table.neverNull(place));
         }
 
-        /** Whether the table would look as it did if this column were dropped again. */
-        boolean onlyAdds(int place) {
-            return visibleColumns(after.withoutColumn(place)).equals(visibleColumns(before));
+        boolean voidsPlans() {
+            return !isNew
+                    && (after == null
+                            || !after.visiblePlaces().containsAll(before.visiblePlaces())
+                            || required().findAny().isPresent());
         }
 
-        private static List<ColumnDef> visibleColumns(TableDef table) {
-            return table.visiblePlaces().stream().map(table.columns()::get).toList();
+        TableDef latest() {
+            return after == null ? before : after;
+        }
+
+        SqlError containsNulls(int place) {
+            return new SqlError(
+                    SqlState.NOT_NULL_VIOLATION,
+                    "column \"" + latest().columns().get(place).name() + "\" of relation \"" + before.name()
+                            + "\" contains null values");
         }
     }
 
@@ -50,78 +67,78 @@ final class AlteredTables {
         this.cluster = cluster;
     }
 
-    void add(TableDef before, TableDef after) {
-        byTable.merge(after.id(), new Alteration(before, after), (first, _) -> new Alteration(first.before, after));
+    /** @param after null if the table is dropped */
+    void add(TableDef before, @Nullable TableDef after, boolean isNew) {
+        byTable.merge(
+                before.id(),
+                new Alteration(before, after, isNew),
+                (first, _) -> new Alteration(first.before, after, isNew));
     }
 
-    void remove(long table) {
-        byTable.remove(table);
+    /** What must commit at the sources before the catalog changes, for tables as the committed catalog has them. */
+    List<Operation.Fence> fences(Catalog committed) {
+        return byTable.values().stream()
+                .filter(Alteration::voidsPlans)
+                .flatMap(table -> committed.table(table.before.id()).stream()
+                        .map(present -> new Operation.Fence(
+                                present,
+                                table.required()
+                                        .findFirst()
+                                        .map(table::containsNulls)
+                                        .orElse(null))))
+                .toList();
     }
 
-    /** Fails with 23502 if a table with rows would get a NOT NULL column that has no default. */
-    CompletableFuture<?> check(Job job) {
+    /** Fails with 23502 if a new table's rows, which have been committed but which nobody sees yet, lack a required value. */
+    CompletableFuture<?> checkNewTables(Job job) {
         return Futures.all(byTable.values().stream()
-                .flatMap(table -> table.required().stream()
-                        .map(place -> hasRow(job, table.before, Exprs.TRUE).thenApply(found -> {
-                            if (found) {
-                                throw containsNulls(table.after, place, null);
-                            }
-                            return Done.DONE;
-                        })))
+                .filter(Alteration::isNew)
+                .flatMap(table -> table.required().map(place -> checkFilled(job, table, place)))
                 .toList());
     }
 
-    /** Tells the sources, after the catalog has changed. The change stands even if they can't be reached.
-     *
-     * @param alone whether the transaction made only one change
-     */
-    CompletableFuture<?> announce(Job job, boolean alone) {
+    /** Tells the sources what the catalog has become. That lifts the fences, and frees the dropped tables' rows. */
+    CompletableFuture<?> announce(Job job, Catalog changed) {
         return Futures.all(byTable.values().stream()
-                .map(table -> Definitions.tell(cluster, job, table.after, new Operation.Alter(table.after))
-                        .thenCompose(_ -> table.required()
-                                .map(place -> recheck(job, table.after, place, alone && table.onlyAdds(place)))
-                                .orElse(Futures.done())))
+                .map(table -> {
+                    Optional<TableDef> present = changed.table(table.before.id());
+                    Operation news = present.<Operation>map(Operation.Alter::new)
+                            .orElseGet(() -> new Operation.Drop(table.before));
+                    return tell(job, table.before.source(), news);
+                })
                 .toList());
     }
 
-    /** The source now refuses rows without the column. If one got in since the check, the column has to go again. */
-    private CompletableFuture<Done> recheck(Job job, TableDef table, int place, boolean isAll) {
+    private CompletableFuture<Done> checkFilled(Job job, Alteration alteration, int place) {
+        TableDef table = alteration.latest();
         Expr isNull = new Expr.IsNull(new Expr.Column(place, table.types().get(place)));
-        CatalogChange undo = new CatalogChange.AlterTable(table.withoutColumn(place));
-        return hasRow(job, table, isNull)
-                .thenCompose(found -> found
-                        ? Definitions.changeCatalog(cluster, job, List.of(undo), null)
-                                .thenCompose(_ -> Definitions.tell(
-                                        cluster, job, table, new Operation.Alter(table.withoutColumn(place))))
-                                .thenApply(_ -> true)
-                        : CompletableFuture.completedFuture(false))
-                .handle((undone, failure) -> {
-                    if (failure != null) {
-                        throw LeaderWriter.unknown(Futures.toError(failure)).toException();
-                    }
-                    if (undone) {
-                        SqlException refusal = containsNulls(
-                                table, place, "A row was inserted meanwhile, so the column was dropped again.");
-                        throw isAll
-                                ? refusal
-                                : new SqlException(
-                                        SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                                        "the transaction's other changes stand, but a column was dropped again: "
-                                                + refusal.error().message());
+        Operation read = new Operation.Read(new Operation.Scan(table, isNull, List.of(), 1), new byte[0], 0);
+        return SourceWork.executeAlone(cluster, job, table.source(), List.of(read))
+                .thenApply(effects -> {
+                    if (effects.getFirst().count() > 0) {
+                        throw alteration.containsNulls(place).toException();
                     }
                     return Done.DONE;
                 });
     }
 
-    private CompletableFuture<Boolean> hasRow(Job job, TableDef table, Expr where) {
-        Operation read = new Operation.Read(new Operation.Scan(table, where, List.of(), 1), new byte[0], 0);
-        return SourceWork.executeAlone(cluster, job, table.source(), List.of(read))
-                .thenApply(effects -> effects.getFirst().count() > 0);
+    /**
+     * The change has committed, so this goes on even if the client stops waiting, and its failure is not the client's: the
+     * controller tells the source instead.
+     */
+    private CompletableFuture<Done> tell(Job job, String source, Operation news) {
+        CompletableFuture<Done> told = new CompletableFuture<>();
+        tell(cluster.writer(source), news, TELLING_ATTEMPTS, told);
+        return Futures.attempt(() -> job.await(told)).exceptionally(_ -> Done.DONE);
     }
 
-    private static SqlException containsNulls(TableDef table, int place, @Nullable String detail) {
-        String message = "column \"" + table.columns().get(place).name() + "\" of relation \"" + table.name()
-                + "\" contains null values";
-        return new SqlError(SqlState.NOT_NULL_VIOLATION, message, detail).toException();
+    private static void tell(SourceWriter source, Operation news, int attempts, CompletableFuture<Done> told) {
+        source.begin().commit(List.of(news), result -> {
+            if (attempts > 1 && result instanceof TransactionResult.Failed) {
+                tell(source, news, attempts - 1, told);
+            } else {
+                told.complete(Done.DONE);
+            }
+        });
     }
 }

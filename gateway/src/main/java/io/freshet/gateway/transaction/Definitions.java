@@ -14,12 +14,12 @@ import io.freshet.plan.CatalogChange;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import io.freshet.source.Operation;
-import io.freshet.source.SourceWriter;
-import io.freshet.source.TransactionResult;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -27,15 +27,12 @@ import org.jspecify.annotations.Nullable;
 public final class Definitions {
     private static final Duration POLL_PERIOD = Duration.ofMillis(5);
 
-    /** A slow failover makes a commit lapse, and this one is safe to repeat. */
-    private static final int TELLING_ATTEMPTS = 2;
-
     private final Cluster cluster;
     private final List<CatalogChange> changes = new ArrayList<>();
-    private final List<TableDef> droppedTables = new ArrayList<>();
     private final AlteredTables altered;
     private final ReplacedViews replaced;
     private final List<Long> droppedViews = new ArrayList<>();
+    private List<Operation.Fence> fences = List.of();
     private Catalog base;
     private Catalog overlaid;
 
@@ -68,10 +65,9 @@ public final class Definitions {
         changes.addAll(more);
         for (CatalogChange change : more) {
             if (change instanceof CatalogChange.DropTable(long id)) {
-                before.table(id).ifPresent(droppedTables::add);
-                altered.remove(id);
+                before.table(id).ifPresent(table -> altered.add(table, null, created(id)));
             } else if (change instanceof CatalogChange.AlterTable(TableDef table)) {
-                altered.add(before.table(table.id()).orElseThrow(), table);
+                altered.add(before.table(table.id()).orElseThrow(), table, created(table.id()));
             } else if (change instanceof CatalogChange.ReplaceView(ViewDef view)) {
                 replaced.add(view);
             } else if (change instanceof CatalogChange.DropView(long relation)) {
@@ -114,23 +110,29 @@ public final class Definitions {
         return base.view(view.name()).filter(named -> named.id() == view.id()).isPresent();
     }
 
-    /** Adds what the sources must do for the DDL to the transaction's work there, which commits before the catalog does. */
+    /**
+     * Adds fences to the transaction's work at the sources, which commits before the catalog does. From then on nobody
+     * uses those tables until the DDL is decided, so what the transaction read of them still holds when it commits.
+     */
     CompletableFuture<Done> prepare(Job job, SourceWork sources) {
-        return Futures.done();
+        var _ = catalog();
+        fences = altered.fences(base);
+        Map<String, List<Operation>> bySource = new TreeMap<>();
+        for (Operation.Fence fence : fences) {
+            bySource.computeIfAbsent(fence.table().source(), _ -> new ArrayList<>())
+                    .add(fence);
+        }
+        return bySource.isEmpty() ? Futures.done() : sources.prepare(job, bySource);
     }
 
-    /** The transaction has ended. */
-    void close() {}
-
     CompletableFuture<Done> commit(Job job, @Nullable TransactionId id) {
-        return altered.check(job)
-                .thenCompose(_ -> changeCatalog(cluster, job, changes, id))
-                // This frees a dropped table's rows, and makes its source refuse a gateway that still has the old
-                // catalog.
-                .thenCompose(_ -> Futures.all(droppedTables.stream()
-                        .map(table -> tell(cluster, job, table, new Operation.Drop(table)))
-                        .toList()))
-                .thenCompose(_ -> altered.announce(job, changes.size() == 1))
+        List<CatalogChange> guarded = new ArrayList<>();
+        fences.forEach(fence -> guarded.add(
+                new CatalogChange.PassFence(fence.table().id(), fence.table().generation())));
+        guarded.addAll(changes);
+        return altered.checkNewTables(job)
+                .thenCompose(_ -> changeCatalog(cluster, job, guarded, id))
+                .thenCompose(changed -> altered.announce(job, changed))
                 .thenCompose(_ -> awaitViewsGone(job))
                 .thenCompose(_ -> replaced.awaitSwitch(
                         job, changes.stream().allMatch(CatalogChange.ReplaceView.class::isInstance)));
@@ -162,24 +164,5 @@ public final class Definitions {
                                         ? Futures.againAfter(job.sleep(POLL_PERIOD))
                                         : Futures.stop()))
                 .exceptionally(_ -> Done.DONE);
-    }
-
-    /**
-     * Tells a table's source of a change to the catalog. That has committed, so this goes on even if the client stops waiting, and its failure is not the client's.
-     */
-    static CompletableFuture<Done> tell(Cluster cluster, Job job, TableDef table, Operation news) {
-        CompletableFuture<Done> told = new CompletableFuture<>();
-        tell(cluster.writer(table.source()), news, TELLING_ATTEMPTS, told);
-        return Futures.attempt(() -> job.await(told)).exceptionally(_ -> Done.DONE);
-    }
-
-    private static void tell(SourceWriter source, Operation news, int attempts, CompletableFuture<Done> told) {
-        source.begin().commit(List.of(news), result -> {
-            if (attempts > 1 && result instanceof TransactionResult.Failed) {
-                tell(source, news, attempts - 1, told);
-            } else {
-                told.complete(Done.DONE);
-            }
-        });
     }
 }

@@ -1,0 +1,182 @@
+package io.freshet.e2e.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.freshet.sim.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Acknowledged writes and DDL have one serial order. */
+class DdlAndWritesSimulationTest {
+    private Simulation sim;
+    private SqlGateways gateways;
+    private SqlClient one;
+    private SqlClient two;
+
+    private void start(long seed) {
+        Scenario scenario = new Scenario(seed);
+        scenario.loaded = false;
+        sim = scenario.sim;
+        gateways = new SqlGateways(scenario);
+        one = SqlClient.patient(sim, gateways, "gateway-1");
+        two = SqlClient.patient(sim, gateways, "gateway-2");
+        succeed(one, "CREATE TABLE a.old (id int PRIMARY KEY, x int, y int)");
+        succeed(two, "INSERT INTO a.old VALUES (0, 0, 0)");
+    }
+
+    private static String succeed(SqlClient client, String sql) {
+        SqlClient.Answer answer = client.run(sql);
+        assertThat(answer.state()).as("%s: %s", sql, answer.message()).isNull();
+        return answer.value();
+    }
+
+    private static List<SqlClient.Answer> send(SqlClient client, String sql) {
+        List<SqlClient.Answer> answers = new ArrayList<>();
+        client.query(sql, answers::add);
+        return answers;
+    }
+
+    private SqlClient.Answer await(List<SqlClient.Answer> answers) {
+        sim.runUntil(() -> !answers.isEmpty());
+        return answers.getFirst();
+    }
+
+    @Test
+    void aTableIsNotDroppedWithoutItsSource() {
+        start(1);
+        sim.network().isolate("gateway-2", "a-1", "a-2", "a-3");
+        assertThat(one.run("DROP TABLE a.old").state()).isEqualTo("57P03");
+        succeed(two, "INSERT INTO a.old VALUES (1, 1, 1)");
+        sim.network().heal();
+        assertThat(succeed(one, "SELECT count(*) FROM a.old")).isEqualTo("2");
+    }
+
+    @Test
+    void aStaleGatewayUsesEveryColumnButOneThatWasDropped() {
+        start(1);
+        sim.network().cut((from, to) -> from.startsWith("controller-") && to.equals("gateway-2"));
+        succeed(one, "ALTER TABLE a.old DROP x, ADD x bigint");
+
+        assertThat(two.run("UPDATE a.old SET x = 7").state()).isEqualTo("42703");
+        succeed(two, "UPDATE a.old SET y = 7");
+        succeed(two, "INSERT INTO a.old (id, y) VALUES (1, 7)");
+        assertThat(succeed(one, "SELECT sum(y) FROM a.old WHERE x IS NULL")).isEqualTo("14");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void noWriteLandsBetweenACopyAndItsDrop(String source) {
+        start(1);
+        succeed(one, "BEGIN; CREATE TABLE " + source + ".new (id int PRIMARY KEY)");
+        succeed(one, "INSERT INTO " + source + ".new SELECT id FROM a.old; DROP TABLE a.old");
+        sim.network().cut((from, to) -> from.equals("gateway-1") && to.startsWith("controller-"));
+        List<SqlClient.Answer> commit = send(one, "COMMIT");
+        sim.runFor(ofMillis(200));
+        List<SqlClient.Answer> insert = send(two, "INSERT INTO a.old VALUES (1, 1, 1)");
+        sim.runFor(ofMillis(200));
+        sim.network().heal();
+
+        assertThat(await(commit).state()).isNull();
+        assertThat(await(insert).state()).isEqualTo("42P01");
+    }
+
+    @Test
+    void ddlWhoseGatewayIsHeldUpBehindItsFenceIsAborted() {
+        start(1);
+        succeed(one, "BEGIN; DROP TABLE a.old");
+        sim.network().cut((from, to) -> from.equals("gateway-1") && to.startsWith("controller-"));
+        List<SqlClient.Answer> commit = send(one, "COMMIT");
+        sim.runFor(ofMillis(200));
+        succeed(two, "INSERT INTO a.old VALUES (1, 1, 1)");
+        sim.network().heal();
+
+        assertThat(await(commit).state()).isIn("40001", "57P03");
+        assertThat(succeed(one, "SELECT count(*) FROM a.old")).isEqualTo("2");
+    }
+
+    @Test
+    void aNewTableMayGainARequiredColumnThatItsRowsHave() {
+        start(1);
+        String create = "CREATE TABLE a.new (id int PRIMARY KEY); ";
+        String alter = "ALTER TABLE a.new ADD x int NOT NULL; ";
+        assertThat(one.run(create + "INSERT INTO a.new VALUES (1); " + alter).state())
+                .isEqualTo("23502");
+        succeed(one, create + alter + "INSERT INTO a.new VALUES (1, 2)");
+        assertThat(succeed(two, "SELECT x FROM a.new")).isEqualTo("2");
+    }
+
+    static LongStream seeds() {
+        return LongStream.rangeClosed(1, Long.getLong("ddl.seeds", 4));
+    }
+
+    /** A table is copied and made again, over and over, beside inserts and faults. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void everyAcknowledgedRowSurvivesMigrations(long seed) {
+        start(seed);
+        List<Integer> acknowledged = new ArrayList<>();
+        List<SqlClient.Answer> migrations = new ArrayList<>();
+        long end = sim.elapsed().plusSeconds(25).toNanos();
+        BooleanSupplier goesOn = () -> sim.elapsed().toNanos() < end;
+        insert(new SqlClient(sim, gateways), 1, acknowledged, goesOn);
+        insert(new SqlClient(sim, gateways), 1_000_000, acknowledged, goesOn);
+        migrate(new SqlClient(sim, gateways), migrations, goesOn);
+        migrate(one, migrations, goesOn);
+        migrate(two, migrations, goesOn);
+        while (goesOn.getAsBoolean()) {
+            strike();
+        }
+        sim.runFor(ofSeconds(25));
+
+        assertThat(migrations).anyMatch(SqlClient.Answer::succeeded);
+        assertThat(acknowledged).isNotEmpty();
+        assertThat(gateways.run("SELECT string_agg(id::text, ',') FROM a.old").split(","))
+                .containsAll(acknowledged.stream().map(String::valueOf).toList());
+    }
+
+    private void strike() {
+        List<String> victims = List.of("a-1", "a-2", "a-3", "controller-1", "controller-2", "gateway-1", "gateway-2");
+        String victim = victims.get(sim.random().nextInt(victims.size()));
+        switch (sim.random().nextInt(3)) {
+            case 0 -> sim.node(victim).restart();
+            case 1 -> sim.network().isolate(victim);
+            default -> sim.network().cut((from, to) -> from.startsWith("controller-") && to.equals(victim));
+        }
+        sim.runFor(ofMillis(sim.random().nextInt(3000)));
+        sim.network().heal();
+        sim.runFor(ofMillis(sim.random().nextInt(2000)));
+    }
+
+    private void insert(SqlClient client, int id, List<Integer> acknowledged, BooleanSupplier goesOn) {
+        client.query("INSERT INTO a.old (id) VALUES (" + id + ")", answer -> {
+            if (answer.succeeded()) {
+                acknowledged.add(id);
+            }
+            again(goesOn, () -> insert(client, id + 1, acknowledged, goesOn));
+        });
+    }
+
+    private void migrate(SqlClient client, List<SqlClient.Answer> answers, BooleanSupplier goesOn) {
+        client.query("""
+                CREATE TABLE a.copy (id int PRIMARY KEY); INSERT INTO a.copy SELECT id FROM a.old; DROP TABLE a.old;
+                CREATE TABLE a.old (id int PRIMARY KEY); INSERT INTO a.old SELECT id FROM a.copy; DROP TABLE a.copy
+                """, answer -> {
+            answers.add(answer);
+            again(goesOn, () -> migrate(client, answers, goesOn));
+        });
+    }
+
+    private void again(BooleanSupplier goesOn, Runnable step) {
+        if (goesOn.getAsBoolean()) {
+            sim.after(ofMillis(sim.random().nextInt(200)), step);
+        }
+    }
+}
