@@ -92,11 +92,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
     private final Counter leasedSteps;
     private final RangeCheckpoints checkpoints;
     private final CheckpointPace pace;
-    /** What each definition reads itself. */
-    private final Map<Long, Set<Long>> scannedBy;
-
-    private final Set<Long> dropped = new TreeSet<>();
-
+    private final DroppedViews dropped;
     /** The versions after which the state is to be saved. */
     private final LongSet saveAt = new LongOpenHashSet();
 
@@ -130,9 +126,8 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
         this.dataflow = group.open(range.index(), limits);
         checkpoints.load(dataflow, ending::checkpoint);
         this.checkpoints = checkpoints;
-        this.scannedBy = checkpoints.definitions().stream()
-                .collect(Collectors.toMap(ViewDef::id, view -> view.plan().scannedIds()));
-        this.pace = new CheckpointPace(env, run);
+        this.dropped = new DroppedViews(run.views(), checkpoints.definitions());
+this.pace = new CheckpointPace(env, run);
         this.meter = new LoadMeter(env, group.newKeySampler(), limits.stateBytes());
         this.operators = new OperatorMeter(env, group, dataflow, views);
         this.reportsShares = range.index() < ViewShares.REPORTING_RANGES;
@@ -199,8 +194,8 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
     void setStanding(Work.Standing standing) {
         if (dropped.addAll(standing.dropped())) {
             // They are evicted before the next pass, so nothing that lacks their tables' changes is published.
-            dataflow.evict(List.copyOf(dropped));
-            gate.keepOnly(readByLiveViews());
+            dataflow.evict(dropped.all());
+            gate.keepOnly(dropped.stillRead());
         }
         if (lead != null) {
             lead.setStanding(standing);
@@ -256,20 +251,6 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
             turnScheduled = true;
             env.schedule(Duration.ZERO, this::turn);
         }
-    }
-
-    /** The ids of the tables and views that the views which are left read, at any depth. */
-    private Set<Long> readByLiveViews() {
-        Set<Long> read = new HashSet<>();
-        Deque<Long> open = new ArrayDeque<>(run.views());
-        open.removeAll(dropped);
-        while (!open.isEmpty()) {
-            long id = open.pop();
-            if (read.add(id)) {
-                open.addAll(scannedBy.getOrDefault(id, Set.of()));
-            }
-        }
-        return read;
     }
 
     private void turn() {

@@ -72,7 +72,7 @@ class PostgresChangesTest {
                     "BEGIN",
                     "INSERT INTO t VALUES (0, 'kept')",
                     "SAVEPOINT attempt",
-                    "INSERT INTO t SELECT i, repeat('x', 100000) FROM generate_series(1, 20) i");
+                    "INSERT INTO t VALUES (1, repeat('x', 10000000))");
             source.assertSame("undone_v", ids);
             Following.rows(open, "ROLLBACK TO attempt", "COMMIT");
             assertThat(source.read("TABLE undone_v")).containsExactly("0");
@@ -150,7 +150,9 @@ class PostgresChangesTest {
                 "DROP PUBLICATION freshet; CREATE PUBLICATION freshet FOR TABLE t WHERE (100 / id > 1)")) {
             source.createView("unsent_v", ALL);
             source.assertSame("unsent_v", ALL);
-            source.write("INSERT INTO t VALUES (0)", "DELETE FROM t WHERE id = 0");
+            source.write("INSERT INTO t VALUES (3)");
+ source.assertSame("unsent_v", ALL);
+ source.write("INSERT INTO t VALUES (0)", "DELETE FROM t WHERE id = 0");
             source.awaitStatus("waiting_for", "can't send a change");
             for (int i = 0; i < 30; i++) {
                 assertThat(source.status("state")).isEqualTo("stopped");

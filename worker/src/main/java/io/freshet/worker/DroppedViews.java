@@ -1,0 +1,47 @@
+package io.freshet.worker;
+
+import java.util.TreeSet;
+import java.util.ArrayDeque;
+import io.freshet.plan.ViewDef;
+import java.util.stream.Collectors;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.Map;
+import java.util.Deque;
+import java.util.List;
+/** The views that a run has been told to give up, and what its others still read. None of them ever comes back. */
+final class DroppedViews {
+    private final List<Long> views;
+    private final Map<Long, Set<Long>> scannedBy;
+    private final Set<Long> dropped = new TreeSet<>();
+
+    /** The definitions are those of the views, and of all that they read. */
+    DroppedViews(List<Long> views, List<ViewDef> definitions) {
+        this.views = views;
+        this.scannedBy =
+                definitions.stream().collect(Collectors.toMap(ViewDef::id, view -> view.plan().scannedIds()));
+    }
+
+    /** Returns whether any of them is news. */
+    boolean addAll(List<Long> more) {
+        return dropped.addAll(more);
+    }
+
+    List<Long> all() {
+        return List.copyOf(dropped);
+    }
+
+    /** The ids of the tables and views that the other views read, at any depth. */
+    Set<Long> stillRead() {
+        Set<Long> read = new HashSet<>();
+        Deque<Long> open = new ArrayDeque<>(views);
+        open.removeAll(dropped);
+        while (!open.isEmpty()) {
+            long id = open.pop();
+            if (read.add(id)) {
+                open.addAll(scannedBy.getOrDefault(id, Set.of()));
+            }
+        }
+        return read;
+    }
+}
