@@ -1,14 +1,15 @@
 package io.freshet.worker;
 
-import java.util.TreeSet;
-import java.util.ArrayDeque;
 import io.freshet.plan.ViewDef;
-import java.util.stream.Collectors;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.Map;
+import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
 /** The views that a run has been told to give up, and what its others still read. None of them ever comes back. */
 final class DroppedViews {
     private final List<Long> views;
@@ -18,8 +19,8 @@ final class DroppedViews {
     /** The definitions are those of the views, and of all that they read. */
     DroppedViews(List<Long> views, List<ViewDef> definitions) {
         this.views = views;
-        this.scannedBy =
-                definitions.stream().collect(Collectors.toMap(ViewDef::id, view -> view.plan().scannedIds()));
+        this.scannedBy = definitions.stream()
+                .collect(Collectors.toMap(ViewDef::id, view -> view.plan().scannedIds()));
     }
 
     /** Returns whether any of them is news. */

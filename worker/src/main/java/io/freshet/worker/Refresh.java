@@ -27,14 +27,8 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,7 +121,7 @@ final class Refresh implements Gate.Listener, Exchange.Listener {
         checkpoints.load(dataflow, ending::checkpoint);
         this.checkpoints = checkpoints;
         this.dropped = new DroppedViews(run.views(), checkpoints.definitions());
-this.pace = new CheckpointPace(env, run);
+        this.pace = new CheckpointPace(env, run);
         this.meter = new LoadMeter(env, group.newKeySampler(), limits.stateBytes());
         this.operators = new OperatorMeter(env, group, dataflow, views);
         this.reportsShares = range.index() < ViewShares.REPORTING_RANGES;

@@ -128,7 +128,9 @@ class PostgresChangesTest {
                 "DROP PUBLICATION freshet; CREATE PUBLICATION freshet FOR TABLE t WHERE (live)")) {
             source.createView("entering_v", digests);
             source.assertSame("entering_v", digests);
-            source.write("UPDATE t SET live = true WHERE id < 4");
+            source.write(
+                    "UPDATE t SET live = true WHERE id < 3",
+                    "BEGIN; SAVEPOINT s; UPDATE t SET live = true WHERE id = 3; COMMIT");
             source.assertSame("entering_v", digests);
             assertThat(source.copies()).isEmpty();
 
@@ -151,8 +153,8 @@ class PostgresChangesTest {
             source.createView("unsent_v", ALL);
             source.assertSame("unsent_v", ALL);
             source.write("INSERT INTO t VALUES (3)");
- source.assertSame("unsent_v", ALL);
- source.write("INSERT INTO t VALUES (0)", "DELETE FROM t WHERE id = 0");
+            source.assertSame("unsent_v", ALL);
+            source.write("INSERT INTO t VALUES (0)", "DELETE FROM t WHERE id = 0");
             source.awaitStatus("waiting_for", "can't send a change");
             for (int i = 0; i < 30; i++) {
                 assertThat(source.status("state")).isEqualTo("stopped");

@@ -1,10 +1,12 @@
 package io.freshet.e2e.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import io.freshet.testkit.PostgresCluster;
+
 import io.freshet.e2e.TestCluster;
-import org.junit.jupiter.api.Test;
+import io.freshet.testkit.PostgresCluster;
 import java.util.List;
+import org.junit.jupiter.api.Test;
+
 class PostgresDiskTest {
     @Test
     void aSourceTakesNoRowsWhileTheCaptureNodesHaveLessDiskThanTheirReserve() {

@@ -119,6 +119,28 @@ class PostgresHistoriesTest {
         }
     }
 
+    /** No commit and no slot can prove the new standby's history, but its primary has been running all along. */
+    @Test
+    void aStandbyThatIsLostJustAfterTheFirstSnapshotCanBeReplaced() {
+        try (PostgresCluster servers = new PostgresCluster();
+                Following source =
+                        Following.prepare("replaced", servers, TABLE, "CREATE TABLE big (id int PRIMARY KEY)")) {
+            source.write("INSERT INTO big SELECT generate_series(1, 300000)");
+            source.awaitStandby();
+            run(servers.createSource("replaced"));
+            source.awaitStatus("snapshot_rows > 0 OR state = 'streaming'", "t");
+            servers.standby().execute("postgres", "SELECT pg_wal_replay_pause()");
+            source.createView("replaced_v", ALL);
+            source.awaitStatus("state", "streaming");
+
+            run("ALTER SOURCE replaced SET (primary '%s', standby '%s')"
+                    .formatted(
+                            servers.url(servers.primary(), "replaced"),
+                            servers.url(servers.addStandby("fresh"), "replaced")));
+            insertAndCheck(source, 2);
+        }
+    }
+
     @Test
     void preparedDdlThatHasNotCommittedHoldsNothingUp() {
         try (PostgresCluster servers = new PostgresCluster("max_prepared_transactions = 5");

@@ -5,8 +5,6 @@ import io.freshet.core.row.RowBuilder;
 import io.freshet.postgres.log.Mark;
 import io.freshet.postgres.log.Standing;
 import io.freshet.postgres.server.CodePage;
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
@@ -22,9 +20,6 @@ final class Decoder implements Senders.Findings {
     static final int CHANGE_HEADER_BYTES = 1 + Integer.BYTES;
 
     private static final int PIECE_BYTES = 128 << 10;
-
-    /** Each takes a query, so for more in one transaction their table is copied. */
-    private static final int MOST_ENTERING_ROWS = 1000;
 
     /** Waits until the outbox has room, and no look at the catalog is outstanding. */
     interface Room {
@@ -42,8 +37,8 @@ final class Decoder implements Senders.Findings {
     private final Fields oldFields = new Fields();
     private final Fields newFields = new Fields();
     private final LongSet doubted = new LongOpenHashSet();
-    /** How many of each table's rows have been read from the server for this transaction. */
-    private final Long2IntMap entered = new Long2IntOpenHashMap();
+    /** The tables of which rows have been read from the server for this transaction. */
+    private final LongSet entered = new LongOpenHashSet();
 
     private boolean inTransaction;
     private boolean inPieces;
@@ -162,7 +157,7 @@ final class Decoder implements Senders.Findings {
             message.position(message.position() + (old == null ? 0 : 1));
             newFields.readTuple(message, codePage);
         }
-        if (type == 'U' && old != null && entered.containsKey(sender.table().id())) {
+        if (type == 'U' && old != null && entered.contains(sender.table().id())) {
             doubt(sender.table(), "keys were changed after rows had entered its filter");
         }
         if (type == 'I' && sender.encoder() != null && newFields.hasUnchanged()) {
@@ -190,10 +185,8 @@ final class Decoder implements Senders.Findings {
     }
 
     private void enter(Followed table, Map<String, String> key) throws InterruptedException {
-        if (!doubted.contains(table.id())
-                && (key.isEmpty()
-                        || entered.mergeInt(table.id(), 1, Integer::sum) > MOST_ENTERING_ROWS
-                        || !entering.insert(table, key, xid, edits))) {
+        entered.add(table.id());
+        if (!doubted.contains(table.id()) && (key.isEmpty() || !entering.insert(table, key, xid, commitStart, edits))) {
             doubt(table, "a row entered its filter without its long values, which REPLICA IDENTITY FULL would send");
         }
     }

@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * its last command, so a failure anywhere before that leaves the tables as they were, and the next try starts afresh.
  */
 final class Snapshot {
+    private static final Duration PATIENCE = Duration.ofSeconds(4);
+
     private final Workbench bench;
     private final LogWriter log;
     private final Sessions sessions;
@@ -62,6 +64,7 @@ final class Snapshot {
         bench.progress()
                 .accept(Progress.snapshotting(
                         server, title + " waits for the transactions that were running to end", null));
+        Survey earlier = bench.servers().ask(PATIENCE);
         try (Session exporter = sessions.openForReplication(server, Duration.ZERO);
                 Export export =
                         new Export(bench, sessions, server, () -> bench.slot().create(exporter, true))) {
@@ -83,6 +86,7 @@ final class Snapshot {
                     position,
                     new Origin(history.timeline(), bench.source().resyncs(), position, ledger.encode())
                             .on(history)
+                            .seeing(earlier.runsOvertakenBy(history, position))
                             .seeing(List.of(control.startedAt()))));
             log.flush();
         }

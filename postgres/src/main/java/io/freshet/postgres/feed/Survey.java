@@ -95,6 +95,16 @@ record Survey(
                 || primary.history().shares(history) >= position;
     }
 
+    /** The runs that have this history, if it has since passed every server, which a stranded standby's never does. */
+    List<Long> runsOvertakenBy(History history, long position) {
+        return answering.stream().anyMatch(seen -> seen.position() >= position)
+                ? List.of()
+                : answering.stream()
+                        .filter(seen -> seen.history().shares(history) == Long.MAX_VALUE)
+                        .map(Sighting::startedAt)
+                        .toList();
+    }
+
     /** Whether a standby has not followed the latest promotion, which it may never do. */
     boolean isStranded(Sighting seen) {
         return seen.standby() && primary != null && primary.timeline().isAfter(seen.timeline());

@@ -1,6 +1,7 @@
 package io.freshet.postgres.server;
 
 import io.freshet.postgres.log.Mark;
+import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -10,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,6 +31,14 @@ public record WalFiles(Session session, int timeline) {
     // The kind of a record is in the third word of its header: its operation, and then whose it is.
     private static final long KIND_BITS = 0xffff_ff70L;
     private static final long COMMIT = 0x100;
+    private static final long COMMIT_PREPARED = 0x130;
+    private static final long HAS_FLAGS = 0x80;
+    private static final int LONGEST_RECORD = 1 << 24;
+    // What may come between a commit's header and its body, and the flags of what that holds.
+    private static final byte ORIGIN_PART = (byte) 253;
+    private static final byte SHORT_BODY_PART = (byte) 255;
+    private static final int HAS_DATABASE = 1;
+    private static final int HAS_SUBTRANSACTIONS = 2;
 
     /** More than a transaction's id, the longest name of a prepared one, and its end. */
     private static final int RECENT_BYTES = 256;
@@ -63,7 +73,7 @@ public record WalFiles(Session session, int timeline) {
     public Finding find(Mark commit) throws SQLException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try {
-            read(commit.start(), commit.end(), (_, next) -> bytes.write(next));
+            read(commit.start(), position -> position < commit.end(), (_, next) -> bytes.write(next));
         } catch (SQLException e) {
             if (Sessions.isOutage(e)) {
                 throw e;
@@ -78,12 +88,12 @@ public record WalFiles(Session session, int timeline) {
         return hasTime ? Finding.PRESENT : Finding.ABSENT;
     }
 
-    /** A digest of the header of the record that starts here, and so of its checksum; null if that part of the log is gone. */
+    /** A digest of the record that starts here, or null if that part of the log is gone. */
     @Nullable
     Long digestAt(long start) throws SQLException {
         CRC32C digest = new CRC32C();
         try {
-            read(start, WalPages.of(session).after(start, RECORD_HEADER_BYTES), (_, next) -> digest.update(next));
+            digest.update(recordAt(start));
         } catch (SQLException e) {
             if (Sessions.isOutage(e)) {
                 throw e;
@@ -91,6 +101,31 @@ public record WalFiles(Session session, int timeline) {
             return null;
         }
         return digest.getValue();
+    }
+
+    /** The ids that the savepoints of a transaction had, from its commit record, which starts here. */
+    public Set<Integer> subtransactionsAt(long start) throws SQLException {
+        ByteBuffer record = recordAt(start);
+        long kind = record.getInt(2 * Long.BYTES);
+        if ((kind & HAS_FLAGS) == 0 || ((kind & KIND_BITS) != COMMIT && (kind & KIND_BITS) != COMMIT_PREPARED)) {
+            return Set.of();
+        }
+        record.position(RECORD_HEADER_BYTES);
+        if (record.get(record.position()) == ORIGIN_PART) {
+            record.position(record.position() + 1 + Short.BYTES);
+        }
+        int lengthBytes = record.get() == SHORT_BODY_PART ? 1 : Integer.BYTES;
+        // The body starts with the commit's time.
+        int flags =
+                record.position(record.position() + lengthBytes + Long.BYTES).getInt();
+        if ((flags & HAS_DATABASE) != 0) {
+            record.getLong();
+        }
+        Set<Integer> ids = new HashSet<>();
+        for (int count = (flags & HAS_SUBTRANSACTIONS) == 0 ? 0 : record.getInt(); count > 0; count--) {
+            ids.add(record.getInt());
+        }
+        return ids;
     }
 
     /** The ids of those of these transactions that may have committed between two records' ends. */
@@ -102,7 +137,7 @@ public record WalFiles(Session session, int timeline) {
         Set<Integer> found = new HashSet<>();
         long[] header = new long[3];
         ByteBuffer recent = ByteBuffer.allocate(2 * RECENT_BYTES).position(RECENT_BYTES);
-        read(after, upto, (position, next) -> {
+        read(after, position -> position < upto, (position, next) -> {
             if (!recent.hasRemaining()) {
                 recent.position(RECENT_BYTES).compact();
             }
@@ -132,17 +167,36 @@ public record WalFiles(Session session, int timeline) {
         return Arrays.equals(bytes.array(), bytes.position() - end.length, bytes.position(), end, 0, end.length);
     }
 
-    /** Gives the records' bytes, without the pages' headers. */
-    private void read(long start, long end, Bytes reader) throws SQLException {
+    private ByteBuffer recordAt(long start) throws SQLException {
+        ByteArrayList bytes = new ByteArrayList(RECORD_HEADER_BYTES);
+        read(
+                start,
+                _ -> bytes.size() < RECORD_HEADER_BYTES || bytes.size() < lengthOf(bytes),
+                (_, next) -> bytes.add(next));
+        return ByteBuffer.wrap(bytes.toByteArray()).order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    /** A record starts with its length. Read in the other order of bytes, that is huge, and only the header is taken. */
+    private static int lengthOf(ByteArrayList record) {
+        int length = ByteBuffer.wrap(record.elements())
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .getInt();
+        return length < LONGEST_RECORD ? length : 0;
+    }
+
+    /** Gives the records' bytes, without the pages' headers, for as long as the next position is wanted. */
+    private void read(long start, LongPredicate wanted, Bytes reader) throws SQLException {
         WalPages pages = WalPages.of(session);
         CopyDual copy =
                 session.copies().copyDual("START_REPLICATION PHYSICAL " + Session.lsn(start) + " TIMELINE " + timeline);
-        for (long position = start; position < end; ) {
+        for (long position = start; wanted.test(position); ) {
             byte[] frame = copy.readFromCopy();
             if (frame == null) {
-                throw new SQLException("the timeline ends before position " + end);
+                throw new SQLException("the timeline ends at position " + position);
             }
-            for (int i = DATA_HEADER_BYTES; frame[0] == 'w' && i < frame.length && position < end; i++, position++) {
+            for (int i = DATA_HEADER_BYTES;
+                    frame[0] == 'w' && i < frame.length && wanted.test(position);
+                    i++, position++) {
                 if (!pages.isInHeader(position)) {
                     reader.accept(position, frame[i]);
                 }

@@ -21,15 +21,6 @@ public record WalPages(long pageBytes, long segmentBytes) {
         return inserted % pageBytes == headerAt(inserted) ? inserted - headerAt(inserted) : inserted;
     }
 
-    /** Where so many bytes of records end that start here. */
-    long after(long start, int bytes) {
-        long position = start;
-        for (int left = bytes; left > 0; position++) {
-            left -= isInHeader(position) ? 0 : 1;
-        }
-        return position;
-    }
-
     boolean isInHeader(long position) {
         return position % pageBytes < headerAt(position);
     }
