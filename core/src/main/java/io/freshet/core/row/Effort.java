@@ -31,6 +31,21 @@ public final class Effort {
 
     private long stepsLeft = LIGHT_STEPS;
 
+    /** Gathers the steps of one computation. What is too little to be spent is free, as ordinary rows should be. */
+    public static final class Tab {
+        private long steps;
+
+        /** Like {@link #spend}. */
+        public void add(long more) {
+            steps += more;
+            if (steps >= GATHERED_STEPS) {
+                long gathered = steps;
+                steps = 0;
+                spend(gathered);
+            }
+        }
+    }
+
     /** Counts steps. It throws if the work is to be broken off. */
     public static void spend(long steps) {
         METER.get().accept(steps);
@@ -48,6 +63,11 @@ public final class Effort {
         } catch (Stopped _) {
             return Optional.empty();
         }
+    }
+
+    /** Runs work of any weight, and lets whatever the watch throws pass as it is. */
+    public static <T extends @Nullable Object> T watched(Runnable watch, Supplier<T> work) {
+        return metered(work, _ -> watch.run());
     }
 
     /** Runs work of any weight, and ends it with whatever the checkpoint throws. */

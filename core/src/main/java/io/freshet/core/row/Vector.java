@@ -75,6 +75,11 @@ public final class Vector {
         return (int) words[row];
     }
 
+    /** The length of a value that lies in the heap, and 0 for any other. */
+    public int payloadBytes(int row) {
+        return tags[row] <= RowFormat.WORD ? 0 : length(row);
+    }
+
     public byte[] bytes(int row) {
         return Arrays.copyOfRange(heap, offset(row), offset(row) + length(row));
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.freshet.core.row.RowBatch;
 import io.freshet.dataflow.Limits;
 import io.freshet.dataflow.OneShot;
+import io.freshet.plan.Plan;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.ViewDef;
 import java.util.List;
@@ -41,22 +42,29 @@ class LongChainsTest {
     /** Frames are counted, since their size depends on what has been compiled. Uncut, a join adds ten. */
     @Test
     void theStackHoldsOnlyAPartOfTheChain() {
-        ViewDef view = view("SELECT x.id FROM s.t x %");
+        database.define("CREATE TABLE s.u (id integer PRIMARY KEY, a integer)");
+        ViewDef view = view("SELECT x.id FROM s.u x %");
         var _ = database.replace(table(), rows(4));
         LongSummaryStatistics depths = new LongSummaryStatistics();
         Limits counting = new Limits(
                 Long.MAX_VALUE, _ -> depths.accept(StackWalker.getInstance().<Long>walk(Stream::count)));
 
-        RowBatch result = OneShot.evaluate(view.plan(), _ -> List.of(database.contents(table())), counting);
+        OneShot query = new OneShot(view.plan(), counting);
+        // Every join has its other side by the time that the rows of s.u come, so they pass through them all at once.
+        for (String name : List.of("t", "u")) {
+            query.feed(
+                    new Plan.TableScan(database.catalog().table("s", name).orElseThrow()), database.contents(table()));
+        }
+        RowBatch result = query.finish();
 
         assertThat(result.size()).isEqualTo(4);
-        assertThat(depths.getMax() - depths.getMin()).isBetween(1L, 4L * JOINS);
+        assertThat(depths.getMax() - depths.getMin()).isBetween(100L, 4L * JOINS);
     }
 
     private ViewDef view(String query) {
         database.define("CREATE TABLE s.t (id integer PRIMARY KEY, a integer)");
         String joins = IntStream.range(0, JOINS)
-                .mapToObj(i -> " JOIN s.t t# ON t#.id = x.id + # - #".replace("#", String.valueOf(i)))
+                .mapToObj(i -> " LEFT JOIN s.t t# ON t#.id = x.id + # - # AND t#.a > 0".replace("#", String.valueOf(i)))
                 .collect(Collectors.joining("", "JOIN s.t u ON u.id = x.id", ""));
         return database.bindView("CREATE MATERIALIZED VIEW deep AS " + query.replace("%", joins), 100);
     }

@@ -17,6 +17,8 @@ final class CallKernel implements Kernel {
     /** Each value is limited too, but a thousand long ones, such as series that are yet to be expanded, could fill the heap. */
     private static final int MAX_BATCH_BYTES = 256 << 20;
 
+    private static final int STEPS_OF_A_CALL = 4;
+
     private final Body body;
     private final CallSite site;
     private final List<Operand> operands;
@@ -36,13 +38,14 @@ final class CallKernel implements Kernel {
             inputs[i] = operands.get(i).run(batch);
         }
         Vector out = new Vector(batch.rows());
-        Arguments arguments = new Arguments(site, inputs, masks);
+        Arguments arguments = new Arguments(site, inputs, masks, batch.effort());
         LongBinaryOperator words = body.words();
         for (int row = 0; row < out.size(); row++) {
             if (words != null) {
                 row = computeWords(words, inputs[0], inputs[inputs.length - 1], row, out);
             }
             if (row < out.size()) {
+                batch.effort().add(STEPS_OF_A_CALL);
                 computeRow(arguments, inputs, row, out);
                 if (out.heap().length > MAX_BATCH_BYTES) {
                     throw Errors.limitExceeded(

@@ -4,45 +4,45 @@ import io.freshet.core.row.Vector;
 import java.util.List;
 
 /**
- * CASE. A branch that any row takes is computed for the whole batch, and its ERRORs in other rows are ignored.
+ * CASE. Each condition and branch is computed only for the rows that reach it.
  *
  * @param operands each condition followed by its result, and then the ELSE
  */
 record CaseKernel(List<Operand> operands) implements Kernel {
     @Override
     public Vector run(Batch batch) {
-        Vector[] computed = new Vector[operands.size()];
         Vector out = new Vector(batch.rows());
-        for (int row = 0; row < out.size(); row++) {
-            int chosen = choose(batch, computed, row);
-            out.set(
-                    row,
-                    values(batch, computed, chosen),
-                    row & operands.get(chosen).mask());
+        int[] open = batch.all();
+        int[] taken = new int[open.length];
+        int count = open.length;
+        for (int i = 0; i < operands.size() - 1 && count > 0; i += 2) {
+            Vector verdicts = operands.get(i).run(batch.only(open, count));
+            int mask = operands.get(i).mask();
+            int left = 0;
+            int chosen = 0;
+            for (int at = 0; at < count; at++) {
+                if (Evaluator.isTrue(verdicts, at & mask)) {
+                    taken[chosen++] = open[at];
+                } else if (verdicts.isError(at & mask)) {
+                    out.set(open[at], verdicts, at & mask);
+                } else {
+                    open[left++] = open[at];
+                }
+            }
+            count = left;
+            fill(out, operands.get(i + 1), batch, taken, chosen);
         }
+        fill(out, operands.getLast(), batch, open, count);
         return out;
     }
 
-    /** The operand that is the row's result: a branch, the ELSE, or a condition that failed. */
-    private int choose(Batch batch, Vector[] computed, int row) {
-        int otherwise = computed.length - 1;
-        for (int i = 0; i < otherwise; i += 2) {
-            Vector condition = values(batch, computed, i);
-            int at = row & operands.get(i).mask();
-            if (Evaluator.isTrue(condition, at)) {
-                return i + 1;
-            }
-            if (condition.isError(at)) {
-                return i;
+    /** Gives the first {@code count} of the rows an operand's values. */
+    static void fill(Vector out, Operand operand, Batch batch, int[] rows, int count) {
+        if (count > 0) {
+            Vector values = operand.run(batch.only(rows, count));
+            for (int at = 0; at < count; at++) {
+                out.set(rows[at], values, at & operand.mask());
             }
         }
-        return otherwise;
-    }
-
-    private Vector values(Batch batch, Vector[] computed, int index) {
-        if (computed[index] == null) {
-            computed[index] = operands.get(index).run(batch);
-        }
-        return computed[index];
     }
 }

@@ -3,22 +3,21 @@ package io.freshet.expr.eval;
 import io.freshet.core.row.Vector;
 import java.util.List;
 
-/** COALESCE, which stops as soon as no row is NULL. */
+/** COALESCE. Each operand is computed only for the rows that are still NULL. */
 record CoalesceKernel(List<Operand> operands) implements Kernel {
     @Override
     public Vector run(Batch batch) {
         Vector out = new Vector(batch.rows());
-        boolean anyNull = true;
-        for (int i = 0; i < operands.size() && anyNull; i++) {
-            Vector values = operands.get(i).run(batch);
-            int mask = operands.get(i).mask();
-            anyNull = false;
-            for (int row = 0; row < out.size(); row++) {
-                if (out.isNull(row)) {
-                    out.set(row, values, row & mask);
-                    anyNull |= out.isNull(row);
-                }
+        int[] open = batch.all();
+        int count = open.length;
+        for (int i = 0; i < operands.size() && count > 0; i++) {
+            CaseKernel.fill(out, operands.get(i), batch, open, count);
+            int left = 0;
+            for (int at = 0; at < count; at++) {
+                open[left] = open[at];
+                left += out.isNull(open[at]) ? 1 : 0;
             }
+            count = left;
         }
         return out;
     }

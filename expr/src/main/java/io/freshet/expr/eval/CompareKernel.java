@@ -1,5 +1,6 @@
 package io.freshet.expr.eval;
 
+import io.freshet.core.row.Effort;
 import io.freshet.core.row.RowFormat;
 import io.freshet.core.row.Vector;
 import io.freshet.expr.Comparison;
@@ -38,9 +39,10 @@ final class CompareKernel implements Kernel {
         if (kind.isPlainWord()) {
             compareWords(a, b, out);
         } else if (equatesBytes) {
-            equateBytes(a, b, out);
+            equateBytes(a, b, out, batch.effort());
         } else {
             for (int row = 0; row < out.size(); row++) {
+                batch.effort().add((long) a.payloadBytes(row & left.mask()) + b.payloadBytes(row & right.mask()));
                 compareRow(a, b, row, out);
             }
         }
@@ -59,12 +61,13 @@ final class CompareKernel implements Kernel {
         }
     }
 
-    private void equateBytes(Vector a, Vector b, Vector out) {
+    private void equateBytes(Vector a, Vector b, Vector out, Effort.Tab effort) {
         for (int row = 0; row < out.size(); row++) {
             int i = row & left.mask();
             int j = row & right.mask();
             if (a.tag(i) == RowFormat.BYTES && b.tag(j) == RowFormat.BYTES) {
                 int length = a.length(i);
+                effort.add(length / Long.BYTES);
                 boolean equal = length == b.length(j)
                         && Arrays.equals(
                                 a.heap(),

@@ -1,6 +1,7 @@
 package io.freshet.expr.eval;
 
 import io.freshet.core.SqlException;
+import io.freshet.core.row.Effort;
 import io.freshet.core.row.RowFormat;
 import io.freshet.core.row.Vector;
 import io.freshet.expr.Datum;
@@ -27,7 +28,7 @@ public final class Evaluator {
      * changed, since for a bare column it is the input's own vector. Columns that aren't read may be null.
      */
     public Vector evaluate(Vector[] columns, int rows, Bindings bindings) {
-        Vector result = root.run(new Kernel.Batch(columns, rows, bindings));
+        Vector result = root.run(new Kernel.Batch(columns, null, rows, bindings, new Effort.Tab()));
         return root.mask() == 0 ? result.repeat(0, rows) : result;
     }
 

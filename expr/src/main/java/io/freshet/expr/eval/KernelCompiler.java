@@ -27,16 +27,18 @@ final class KernelCompiler {
         }
         List<Kernel.Operand> operands = new ArrayList<>();
         int mask = expr instanceof Expr.Column ? -1 : 0;
+        boolean calls = expr instanceof Expr.Call || expr instanceof Expr.Cast;
         for (Expr child : expr.children()) {
             operands.add(compile(child));
             mask |= operands.getLast().mask();
+            calls |= operands.getLast().calls();
         }
-        return new Kernel.Operand(kernel(expr, operands), mask);
+        return new Kernel.Operand(kernel(expr, operands), mask, calls);
     }
 
     private static Kernel kernel(Expr expr, List<Kernel.Operand> operands) {
         return switch (expr) {
-            case Expr.Column column -> batch -> batch.columns()[column.index()];
+            case Expr.Column column -> batch -> batch.column(column.index());
             case Expr.Literal literal -> {
                 Vector value = single(literal.value());
                 yield _ -> value;
@@ -108,7 +110,7 @@ final class KernelCompiler {
                 .map(test -> ((Expr.Literal) test.children().getLast()).value())
                 .toList();
         Kernel.Operand key = compile(Exprs.key(sought));
-        return new Kernel.Operand(MembershipKernel.of(key, constants, sought.type()), key.mask());
+        return new Kernel.Operand(MembershipKernel.of(key, constants, sought.type()), key.mask(), key.calls());
     }
 
     private static Vector single(Datum value) {

@@ -42,6 +42,7 @@ final class MembershipKernel implements Kernel {
     static Kernel ofArray(Operand key, Operand array, SqlType elementType) {
         return batch -> {
             Vector value = array.run(batch);
+            batch.effort().add(value.payloadBytes(0));
             return value.tag(0) == RowFormat.BYTES
                     ? of(key, ArrayValues.elements(Datum.of(value, 0)), elementType)
                             .run(batch)
@@ -55,6 +56,7 @@ final class MembershipKernel implements Kernel {
         Vector out = new Vector(batch.rows());
         for (int row = 0; row < out.size(); row++) {
             int at = row & key.mask();
+            batch.effort().add(keys.payloadBytes(at) / Long.BYTES);
             if (keys.isError(at) || (keys.isNull(at) && !isEmpty)) {
                 out.set(row, keys, at);
             } else if (contains(keys, at)) {

@@ -26,9 +26,10 @@ record QuantifiedKernel(Kernel test, Operand left, Operand array, long deciding)
             } else if (arrays.tag(arrayRow) != RowFormat.BYTES) {
                 out.set(row, arrays, arrayRow);
             } else {
+                batch.effort().add(arrays.length(arrayRow));
                 Vector elements = elements(Datum.of(arrays, arrayRow));
                 Vector[] pairs = {lefts.repeat(leftRow, elements.size()), elements};
-                Vector results = test.run(new Batch(pairs, elements.size(), batch.bindings()));
+                Vector results = test.run(new Batch(pairs, null, elements.size(), batch.bindings(), batch.effort()));
                 out.setWord(row, 1 - deciding);
                 for (int i = 0; i < elements.size(); i++) {
                     JunctionKernel.merge(out, row, results, i, deciding);

@@ -1,6 +1,7 @@
 package io.freshet.expr.function;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.freshet.core.row.Effort;
 import io.freshet.core.row.Vector;
 import io.freshet.expr.Collation;
 import io.freshet.expr.Datum;
@@ -14,15 +15,17 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.function.Function;
 
-/** A cursor over a call's arguments, read where they lie in their vectors. */
+/** A cursor over a call's arguments, read where they lie in their vectors. Each byte that is read counts as a step of effort. */
 public final class Arguments {
     private final CallSite site;
     private final Vector[] vectors;
     private final int[] masks;
+    private final Effort.Tab effort;
     private int row;
 
     /** @param masks 0 for an argument whose one value serves every row, and -1 for the others */
-    public Arguments(CallSite site, Vector[] vectors, int[] masks) {
+    public Arguments(CallSite site, Vector[] vectors, int[] masks, Effort.Tab effort) {
+        this.effort = effort;
         this.site = site;
         this.vectors = vectors;
         this.masks = masks;
@@ -30,6 +33,16 @@ public final class Arguments {
 
     public void moveTo(int row) {
         this.row = row;
+    }
+
+    /** For work that takes longer than reading the arguments does. */
+    Effort.Tab effort() {
+        return effort;
+    }
+
+    private Vector charged(int index) {
+        effort.add(vectors[index].payloadBytes(row & masks[index]));
+        return vectors[index];
     }
 
     int count() {
@@ -61,7 +74,7 @@ public final class Arguments {
     }
 
     Datum get(int index) {
-        return Datum.of(vectors[index], row & masks[index]);
+        return Datum.of(charged(index), row & masks[index]);
     }
 
     long word(int index) {
@@ -86,11 +99,11 @@ public final class Arguments {
     }
 
     byte[] bytes(int index) {
-        return vectors[index].bytes(row & masks[index]);
+        return charged(index).bytes(row & masks[index]);
     }
 
     String text(int index) {
-        return vectors[index].text(row & masks[index]);
+        return charged(index).text(row & masks[index]);
     }
 
     /** An argument that the caller may leave out. */

@@ -5,8 +5,11 @@ import io.freshet.core.SqlState;
 import io.freshet.expr.Datum;
 import io.freshet.expr.value.ArrayValues;
 import io.freshet.expr.value.ValueType;
+import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -129,7 +132,15 @@ final class ArrayFunctions {
         Comparator<Datum> nullsLast = Comparator.comparing(Datum::isNull);
         Comparator<Datum> nulls = a.count() > 1 && a.bool(a.count() - 1) ? nullsLast.reversed() : nullsLast;
         return edit(
-                a, elements -> elements.sorted(nulls.thenComparing((x, y) -> x.isNull() ? 0 : order.compare(x, y))));
+                a,
+                elements -> elements.sorted(nulls.thenComparing((x, y) -> {
+                    a.effort().add(size(x) + size(y));
+                    return x.isNull() ? 0 : order.compare(x, y);
+                })));
+    }
+
+    private static long size(Datum element) {
+        return element instanceof Datum.Bytes(byte[] bytes) ? bytes.length : 1;
     }
 
     private static Stream<Datum> positions(Arguments a) {
@@ -173,7 +184,11 @@ final class ArrayFunctions {
     }
 
     private static Predicate<Datum> memberOf(Arguments a, int index) {
-        return keys(a, index).filter(key -> !key.isNull()).collect(Collectors.toSet())::contains;
+        // A hash set stays quick under colliding keys only if they are comparable, which buffers are.
+        Function<Datum, ByteBuffer> encoding = key -> ByteBuffer.wrap(Datum.toRow(List.of(key)));
+        Set<ByteBuffer> members =
+                keys(a, index).filter(key -> !key.isNull()).map(encoding).collect(Collectors.toSet());
+        return key -> members.contains(encoding.apply(key));
     }
 
     private static Datum toText(Arguments a) {

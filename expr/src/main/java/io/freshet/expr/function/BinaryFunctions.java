@@ -36,8 +36,8 @@ final class BinaryFunctions {
         library.strict(
                 "position(bytea, bytea) int4",
                 a -> Datum.of(1L
-                        + new String(a.bytes(0), StandardCharsets.ISO_8859_1)
-                                .indexOf(new String(a.bytes(1), StandardCharsets.ISO_8859_1))));
+                        + new TextSearch(new String(a.bytes(1), StandardCharsets.ISO_8859_1))
+                                .in(new String(a.bytes(0), StandardCharsets.ISO_8859_1), 0)));
         library.strict("crc32(bytea) int8", a -> checksum(new CRC32(), a));
         library.strict("crc32c(bytea) int8", a -> checksum(new CRC32C(), a));
         library.strict("get_byte(bytea, int4) int4", BinaryFunctions::getByte);

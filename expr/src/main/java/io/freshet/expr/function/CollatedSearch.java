@@ -2,6 +2,7 @@ package io.freshet.expr.function;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.freshet.core.row.Effort;
 import io.freshet.expr.Collation;
 import io.freshet.expr.locale.TextOrder;
 import io.freshet.expr.value.Errors;
@@ -21,6 +22,7 @@ final class CollatedSearch {
 
     private final TextOrder order;
     private final byte[] text;
+    private final Effort.Tab effort = new Effort.Tab();
     private long comparedBytes;
 
     CollatedSearch(Collation collation, byte[] text) {
@@ -33,6 +35,7 @@ final class CollatedSearch {
         BitSet reached = new BitSet();
         reached.set(0);
         for (int p = 0; p < pattern.length && !reached.isEmpty(); ) {
+            effort.add(reached.cardinality() + (pattern[p] == '%' ? text.length : reached.length() / Long.SIZE));
             BitSet next = new BitSet();
             if (pattern[p] == '%') {
                 for (int at = reached.nextSetBit(0); at <= text.length; at = Utf8.next(text, at)) {
@@ -47,9 +50,10 @@ final class CollatedSearch {
                 p = readLiteral(pattern, p, literal);
                 // What ends the pattern must match all that is left.
                 int leastEnd = p == pattern.length ? text.length : 0;
+                byte[] sought = literal.toByteArray();
                 reached.stream()
                         .filter(at -> at < text.length)
-                        .forEach(at -> ends(at, leastEnd, literal.toByteArray()).forEach(next::set));
+                        .forEach(at -> ends(at, leastEnd, sought).forEach(next::set));
             }
             reached = next;
         }
@@ -86,12 +90,16 @@ final class CollatedSearch {
 
     /** Where the matches that begin at {@code start} end. */
     private IntStream ends(int start, int leastEnd, byte[] sought) {
-        return IntStream.iterate(start, end -> end <= text.length, end -> Utf8.next(text, end))
+        return IntStream.iterate(
+                        leastEnd == text.length ? leastEnd : start,
+                        end -> end <= text.length,
+                        end -> Utf8.next(text, end))
                 .filter(end -> end >= leastEnd && matches(start, end, sought));
     }
 
     private boolean matches(int start, int end, byte[] sought) {
         comparedBytes += end - start + sought.length;
+        effort.add(16L + end - start + sought.length);
         if (comparedBytes > MAX_COMPARED_BYTES) {
             throw Errors.limitExceeded("this text is too long to search under a nondeterministic collation");
         }

@@ -77,7 +77,7 @@ public final class Conversions {
         CallSite site = new CallSite(List.of(from), from);
         return Body.of(a -> {
             Vector one = new Vector(1);
-            Arguments element = new Arguments(site, new Vector[] {one}, new int[1]);
+            Arguments element = new Arguments(site, new Vector[] {one}, new int[1], a.effort());
             return ArrayValues.map(a.get(0), value -> {
                 value.setIn(one, 0);
                 return conversion.row().apply(element);

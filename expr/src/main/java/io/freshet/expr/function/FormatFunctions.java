@@ -2,6 +2,7 @@ package io.freshet.expr.function;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.core.row.Allowance;
 import io.freshet.expr.Datum;
 import io.freshet.expr.TypeKind;
 import io.freshet.expr.value.Errors;
@@ -11,6 +12,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class FormatFunctions {
     private static final Pattern SPECIFIER =
             Pattern.compile("%(?:%|(?:(\\d{1,9})\\$)?(-*)(\\d{0,9})(.?))", Pattern.DOTALL);
+
+    private static final int KEPT_TEMPLATE_CHARACTERS = 1024;
+    private static final long BYTES_OF_A_PART = 128;
 
     private FormatFunctions() {}
 
@@ -58,7 +63,7 @@ final class FormatFunctions {
                 "to_number(text, text) numeric",
                 a -> a.text(1).isEmpty()
                         ? Datum.NULL
-                        : a.remembered(a.text(1), NumberTemplate::new).read(a.text(0)));
+                        : template(a, NumberTemplate::new).read(a.text(0)));
         library.strict(
                 "to_date(text, text) date",
                 a -> Datum.of(TimeScanner.scan(a.text(0), template(a), a.zone()).date()));
@@ -68,7 +73,17 @@ final class FormatFunctions {
     }
 
     private static List<TimeTemplate.Part> template(Arguments a) {
-        return a.remembered(a.text(1), TimeTemplate::parse);
+        return template(a, TimeTemplate::parse);
+    }
+
+    /** Each character of a template may become an object, so a long one is counted, and is not kept. */
+    private static <T> T template(Arguments a, Function<String, T> parser) {
+        String text = a.text(1);
+        if (text.length() <= KEPT_TEMPLATE_CHARACTERS) {
+            return a.remembered(text, parser);
+        }
+        Allowance.require(BYTES_OF_A_PART * text.length());
+        return parser.apply(text);
     }
 
     private static Datum orNull(@Nullable String text) {
@@ -77,7 +92,7 @@ final class FormatFunctions {
 
     private static Datum number(Arguments a) {
         TypeKind kind = a.type(0).kind();
-        NumberTemplate template = a.remembered(a.text(1), NumberTemplate::new);
+        NumberTemplate template = template(a, NumberTemplate::new);
         if (kind.isInteger()) {
             return Datum.of(template.format(BigDecimal.valueOf(a.word(0))));
         }

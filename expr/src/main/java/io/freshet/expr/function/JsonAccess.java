@@ -30,7 +30,7 @@ final class JsonAccess {
         for (String type : List.of("json", "jsonb")) {
             define(library, "->", "->>", type, "text", a -> member(a.text(0), a.text(1)));
             define(library, "->", "->>", type, "int4", a -> element(asArray(a), a.integer(1)));
-            define(library, "#>", "#>>", type, "text[]", a -> follow(a.text(0), a.elements(1)));
+            define(library, "#>", "#>>", type, "text[]", a -> follow(a, a.elements(1)));
             define(
                     library,
                     type + "_extract_path",
@@ -38,8 +38,7 @@ final class JsonAccess {
                     type,
                     "text...",
                     a -> follow(
-                            a.text(0),
-                            IntStream.range(1, a.count()).mapToObj(a::get).toList()));
+                            a, IntStream.range(1, a.count()).mapToObj(a::get).toList()));
             library.strict(
                     type + "_typeof(" + type + ") text",
                     a -> Datum.of(Ascii.lower(a.json(0).getNodeType().name())));
@@ -160,12 +159,13 @@ final class JsonAccess {
         return wraps ? "[" + json + "]" : json;
     }
 
-    private static @Nullable String follow(String json, List<Datum> path) {
-        String part = Ascii.trim(json);
+    private static @Nullable String follow(Arguments a, List<Datum> path) {
+        String part = Ascii.trim(a.text(0));
         for (Datum step : path) {
             if (part == null || step.isNull()) {
                 return null;
             }
+            a.effort().add(part.length());
             Integer index = part.startsWith("[") ? index(step.text()) : null;
             part = index != null ? element(part, index) : member(part, step.text());
         }

@@ -6,11 +6,13 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.core.row.Effort;
 import io.freshet.expr.Datum;
 import io.freshet.expr.TypeKind;
 import io.freshet.expr.value.Errors;
 import io.freshet.expr.value.JsonText;
 import io.freshet.expr.value.Jsonb;
+import io.freshet.expr.value.Numerics;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -37,8 +39,12 @@ final class JsonFunctions {
                     "jsonb_build_object" + parameters + " jsonb",
                     a -> normalised(buildObject(a, SqlState.INVALID_PARAMETER_VALUE)));
         }
-        library.strict("@> jsonb_contains(jsonb, jsonb) bool", a -> Datum.of(containsDocument(a.json(0), a.json(1))));
-        library.strict("<@ jsonb_contained(jsonb, jsonb) bool", a -> Datum.of(containsDocument(a.json(1), a.json(0))));
+        library.strict(
+                "@> jsonb_contains(jsonb, jsonb) bool",
+                a -> Datum.of(containsDocument(a.json(0), a.json(1), a.effort())));
+        library.strict(
+                "<@ jsonb_contained(jsonb, jsonb) bool",
+                a -> Datum.of(containsDocument(a.json(1), a.json(0), a.effort())));
         library.strict(
                 "? jsonb_exists(jsonb, text) bool",
                 a -> Datum.of(names(a.json(0)).contains(a.text(1))));
@@ -103,36 +109,37 @@ final class JsonFunctions {
     }
 
     /** At the top only, an array also contains each of its scalars. */
-    private static boolean containsDocument(JsonNode whole, JsonNode part) {
-        return contains(whole, whole.isArray() && part.isValueNode() ? asArray(part) : part);
+    private static boolean containsDocument(JsonNode whole, JsonNode part, Effort.Tab effort) {
+        return contains(whole, whole.isArray() && part.isValueNode() ? asArray(part) : part, effort);
     }
 
-    private static boolean contains(JsonNode whole, JsonNode part) {
+    private static boolean contains(JsonNode whole, JsonNode part, Effort.Tab effort) {
+        effort.add(part.isTextual() ? 4L + part.textValue().length() : 4);
         if (whole.getNodeType() != part.getNodeType()) {
             return false;
         }
         return switch (part.getNodeType()) {
-            case OBJECT -> containsMembers(whole, part);
-            case ARRAY -> containsElements(whole, part);
-            case NUMBER -> whole.decimalValue().compareTo(part.decimalValue()) == 0;
+            case OBJECT -> containsMembers(whole, part, effort);
+            case ARRAY -> containsElements(whole, part, effort);
+            case NUMBER -> Numerics.charged(whole.decimalValue()).compareTo(Numerics.charged(part.decimalValue())) == 0;
             default -> whole.equals(part);
         };
     }
 
-    private static boolean containsMembers(JsonNode whole, JsonNode part) {
+    private static boolean containsMembers(JsonNode whole, JsonNode part, Effort.Tab effort) {
         for (Map.Entry<String, JsonNode> member : part.properties()) {
-            if (!contains(whole.path(member.getKey()), member.getValue())) {
+            if (!contains(whole.path(member.getKey()), member.getValue(), effort)) {
                 return false;
             }
         }
         return true;
     }
 
-    private static boolean containsElements(JsonNode whole, JsonNode part) {
+    private static boolean containsElements(JsonNode whole, JsonNode part, Effort.Tab effort) {
         for (JsonNode wanted : part) {
             boolean found = false;
             for (int i = 0; i < whole.size() && !found; i++) {
-                found = contains(whole.get(i), wanted);
+                found = contains(whole.get(i), wanted, effort);
             }
             if (!found) {
                 return false;

@@ -2,6 +2,7 @@ package io.freshet.expr.function;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.core.row.Effort;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import io.freshet.expr.value.Ascii;
@@ -64,6 +65,7 @@ final class NumberTemplate {
     }
 
     private void add(String text) {
+        Effort.spend(TimeTemplate.STEPS_OF_A_PART);
         String symbol = Ascii.upper(text);
         if (UNSUPPORTED.contains(symbol)) {
             throw SqlException.unsupported(symbol + " in a number's template");

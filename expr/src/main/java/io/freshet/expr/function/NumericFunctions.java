@@ -99,6 +99,7 @@ final class NumericFunctions {
 
     private static Datum round(Arguments a, RoundingMode mode) {
         int scale = Math.clamp(a.integerOr(1, 0), -Numerics.MAX_WHOLE_DIGITS - 1, Numerics.MAX_SCALE);
+        Numerics.charge(Math.abs(scale));
         return map(a, value -> value.setScale(scale, mode), x -> x);
     }
 

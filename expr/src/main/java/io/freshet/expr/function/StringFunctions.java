@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
+import io.freshet.core.row.Allowance;
 import io.freshet.expr.Datum;
 import io.freshet.expr.TypeKind;
 import io.freshet.expr.value.Errors;
@@ -12,13 +13,19 @@ import io.freshet.expr.value.Utf8;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.PrimitiveIterator;
 import java.util.stream.IntStream;
 
 /** Functions on text. Positions count characters from 1, and the collation says which have case. */
 final class StringFunctions {
     private static final List<String> OPTIONAL_TEXT = List.of("", ", text");
     private static final List<String> OPTIONAL_INTEGER = List.of("", ", int4");
+
+    /** What a piece of a string takes of the heap, besides its characters. */
+    private static final long PART_BYTES = 32;
 
     private StringFunctions() {}
 
@@ -34,7 +41,7 @@ final class StringFunctions {
                 "reverse(text) text",
                 a -> Datum.of(new StringBuilder(a.text(0)).reverse().toString()));
         library.strict("replace(text, text, text) text", a -> Datum.of(join(split(a), a.text(2))));
-        library.strict("translate(text, text, text) text", a -> Datum.of(translate(a.text(0), a.text(1), a.text(2))));
+        library.strict("translate(text, text, text) text", a -> Datum.of(translate(a)));
         library.strict(
                 "ascii(text) int4",
                 a -> Datum.of(a.text(0).codePoints().findFirst().orElse(0)));
@@ -127,13 +134,15 @@ final class StringFunctions {
 
     private static Datum trim(Arguments a, boolean leading, boolean trailing) {
         String text = a.text(0);
-        String unwanted = a.textOr(1, " ");
+        int[] unwanted = a.remembered(
+                a.textOr(1, " "),
+                characters -> characters.codePoints().distinct().sorted().toArray());
         int start = 0;
         int end = text.length();
-        while (leading && start < end && unwanted.indexOf(text.codePointAt(start)) >= 0) {
+        while (leading && start < end && Arrays.binarySearch(unwanted, text.codePointAt(start)) >= 0) {
             start = text.offsetByCodePoints(start, 1);
         }
-        while (trailing && end > start && unwanted.indexOf(text.codePointBefore(end)) >= 0) {
+        while (trailing && end > start && Arrays.binarySearch(unwanted, text.codePointBefore(end)) >= 0) {
             end = text.offsetByCodePoints(end, -1);
         }
         return Datum.of(text.substring(start, end));
@@ -150,7 +159,7 @@ final class StringFunctions {
 
     private static int indexOf(Arguments a) {
         if (a.collation().deterministic() || a.text(1).isEmpty()) {
-            return a.text(0).indexOf(a.text(1));
+            return new TextSearch(a.text(1)).in(a.text(0), 0);
         }
         List<String> parts = split(a);
         return parts.size() == 1 ? -1 : parts.getFirst().length();
@@ -165,11 +174,13 @@ final class StringFunctions {
         String delimiter = a.text(1);
         List<String> parts = new ArrayList<>();
         int start = 0;
-        int end = delimiter.isEmpty() ? -1 : text.indexOf(delimiter);
+        TextSearch search = new TextSearch(delimiter);
+        int end = delimiter.isEmpty() ? -1 : search.in(text, 0);
         while (end >= 0) {
             parts.add(text.substring(start, end));
             start = end + delimiter.length();
-            end = text.indexOf(delimiter, start);
+            end = search.in(text, start);
+            Allowance.require(PART_BYTES * parts.size());
         }
         parts.add(text.substring(start));
         return parts;
@@ -202,15 +213,22 @@ final class StringFunctions {
         return slice(fill.repeat(copies).getBytes(UTF_8), 0, missing);
     }
 
-    private static String translate(String text, String from, String to) {
-        int[] replacements = to.codePoints().toArray();
+    private static String translate(Arguments a) {
+        Map<Integer, String> replacements = a.remembered(List.of(a.text(1), a.text(2)), lists -> {
+            Map<Integer, String> paired = new HashMap<>();
+            PrimitiveIterator.OfInt to = lists.getLast().codePoints().iterator();
+            lists.getFirst()
+                    .codePoints()
+                    .forEach(c -> paired.putIfAbsent(c, to.hasNext() ? Character.toString(to.nextInt()) : ""));
+            return paired;
+        });
         StringBuilder out = new StringBuilder();
-        text.codePoints().forEach(c -> {
-            int at = from.indexOf(c);
-            if (at < 0) {
+        a.text(0).codePoints().forEach(c -> {
+            String replacement = replacements.get(c);
+            if (replacement == null) {
                 out.appendCodePoint(c);
-            } else if (from.codePointCount(0, at) < replacements.length) {
-                out.appendCodePoint(replacements[from.codePointCount(0, at)]);
+            } else {
+                out.append(replacement);
             }
         });
         return out.toString();

@@ -1,5 +1,6 @@
 package io.freshet.expr.function;
 
+import io.freshet.core.row.Effort;
 import io.freshet.expr.value.Ascii;
 import java.util.List;
 import java.util.Objects;
@@ -10,6 +11,9 @@ import java.util.regex.Pattern;
 final class TimeTemplate {
     /** Quoted text, an escaped quote, or any one character. */
     static final String LITERAL = "\"(?:[^\"\\\\]|\\\\.?)*+\"?|\\\\\"|.";
+
+    /** What it takes to find one part of a template. */
+    static final int STEPS_OF_A_PART = 256;
 
     private static final String FIELDS = "A\\.D\\.|A\\.M\\.|B\\.C\\.|P\\.M\\.|AD|AM|BC|PM|CC|DAY|DDD|DD|DY|D|FF[1-6]|FX"
             + "|HH24|HH12|HH|IDDD|ID|IW|IYYY|IYY|IY|I|J|MI|MM|MONTH|MON|MS|OF|Q|RM|SSSSS|SSSS|SS|TZH|TZM|TZ|US|WW|W"
@@ -35,6 +39,7 @@ final class TimeTemplate {
     }
 
     private static Part part(MatchResult match) {
+        Effort.spend(STEPS_OF_A_PART);
         String field = match.group("field");
         if (field == null) {
             return new Part(

@@ -16,6 +16,7 @@ import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Datum;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -49,9 +50,9 @@ public final class Jsonb {
     }
 
     public static JsonNode read(String text) {
-        try {
-            JsonNode document = READER.readTree(text);
-            if (document.isMissingNode()) {
+        try (JsonParser parser = new MeteredParser(READER.createParser(text), 3L * text.length())) {
+            JsonNode document = READER.readTree(parser);
+            if (document == null) {
                 throw invalid("the input is empty");
             }
             return document;
@@ -59,6 +60,8 @@ public final class Jsonb {
             throw Errors.limitExceeded(e.getOriginalMessage());
         } catch (JsonProcessingException e) {
             throw invalid(e.getOriginalMessage());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         } catch (NumberFormatException _) {
             throw Numerics.overflow();
         }
@@ -93,7 +96,7 @@ public final class Jsonb {
         switch (node.getNodeType()) {
             case STRING -> JsonText.appendString(checkString(node.textValue()), out);
             case NUMBER ->
-                out.append(Numerics.decimal(Numerics.of(numbers.apply(node.decimalValue())))
+                out.append(Numerics.decimal(Numerics.of(numbers.apply(Numerics.charged(node.decimalValue()))))
                         .toPlainString());
             case ARRAY -> {
                 out.append('[');

@@ -67,7 +67,7 @@ record JsonbType(TextOrder strings) implements ValueType {
             case STRING -> appendString(node.textValue(), out);
             case NUMBER -> {
                 out.add((byte) 3);
-                SortKeys.appendDecimal(node.decimalValue(), out);
+                SortKeys.appendDecimal(Numerics.charged(node.decimalValue()), out);
             }
             case BOOLEAN -> out.add((byte) (node.booleanValue() ? 5 : 4));
             case ARRAY -> {

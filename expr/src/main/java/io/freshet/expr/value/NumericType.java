@@ -35,6 +35,7 @@ record NumericType(SqlType type) implements ValueType {
             if (number.length() > 2 * Numerics.MAX_WHOLE_DIGITS) {
                 throw Numerics.overflow();
             }
+            Numerics.charge(number.length());
             try {
                 return Numerics.of(new BigDecimal(number.replace("_", "")));
             } catch (NumberFormatException _) {

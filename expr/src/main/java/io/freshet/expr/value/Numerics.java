@@ -1,6 +1,7 @@
 package io.freshet.expr.value;
 
 import io.freshet.core.SqlException;
+import io.freshet.core.row.Effort;
 import io.freshet.expr.Datum;
 import io.freshet.expr.SqlType;
 import java.math.BigDecimal;
@@ -29,6 +30,7 @@ public final class Numerics {
     private static final int MAX_WORD_SCALE = (1 << SCALE_BITS) - 1;
     private static final long WORD_DIGITS_LIMIT = 1L << (Long.SIZE - 1 - SCALE_BITS);
     private static final int MAX_LONG_DIGITS = 18;
+    private static final int LONG_NUMBER_DIGITS = 100;
     private static final long[] POWERS_OF_TEN =
             LongStream.iterate(1, n -> n * 10).limit(MAX_LONG_DIGITS + 1).toArray();
 
@@ -55,7 +57,7 @@ public final class Numerics {
 
     /** The value, at its own scale; 22003 if it has more digits than the type holds. */
     public static Datum of(BigDecimal value) {
-        if (value.scale() > MAX_SCALE
+        if (charged(value).scale() > MAX_SCALE
                 || (value.signum() != 0 && (long) value.precision() - value.scale() > MAX_WHOLE_DIGITS)) {
             throw overflow();
         }
@@ -87,7 +89,21 @@ public final class Numerics {
         }
         byte[] bytes = value.bytes();
         BigInteger digits = new BigInteger(bytes, Short.BYTES, bytes.length - Short.BYTES);
-        return new BigDecimal(digits, ByteBuffer.wrap(bytes).getShort());
+        return charged(new BigDecimal(digits, ByteBuffer.wrap(bytes).getShort()));
+    }
+
+    /** The value, after the effort of one operation on it has been counted. */
+    public static BigDecimal charged(BigDecimal value) {
+        charge(value.unscaledValue().bitLength() / 3 + Math.abs((long) value.scale()));
+        return value;
+    }
+
+    /** Multiplying, dividing, reading and writing a long number take up to the square of its length. */
+    public static void charge(long digits) {
+        long counted = Math.min(digits, MAX_WHOLE_DIGITS);
+        if (counted >= LONG_NUMBER_DIGITS) {
+            Effort.spend(counted * counted / 8);
+        }
     }
 
     /** NaN or an infinity as the same double, and a finite value as its sign: all that decides a non-finite result. */
