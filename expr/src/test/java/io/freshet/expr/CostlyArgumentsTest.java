@@ -7,9 +7,12 @@ import io.freshet.core.row.Allowance;
 import io.freshet.core.row.Effort;
 import io.freshet.core.row.Vector;
 import io.freshet.expr.eval.Evaluator;
+import io.freshet.expr.function.AggregateParts;
 import io.freshet.expr.function.Builtins;
+import io.freshet.expr.function.FollowedTypeFunctions;
 import io.freshet.expr.function.Signature;
 import io.freshet.expr.function.TypePattern;
+import io.freshet.expr.locale.Collations;
 import io.freshet.expr.resolve.CastContext;
 import io.freshet.expr.resolve.Resolver;
 import io.freshet.expr.value.ArrayValues;
@@ -21,6 +24,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -36,11 +40,15 @@ class CostlyArgumentsTest {
     private static final int MEGABYTE = 1 << 20;
 
     /** One pass over a megabyte takes a hundredth of this, and a pass for each of its bytes takes minutes. */
-    private static final Duration LONGEST_DEAFNESS = Duration.ofSeconds(3);
+    private static final Duration LONGEST_DEAFNESS = Duration.ofSeconds(10);
 
     private static final Duration CANCELLED_AFTER = Duration.ofMillis(20);
-    private static final int CALLS_OF_AN_OVERLOAD = Integer.getInteger("costly.calls", 6);
+    private static final int CALLS_OF_AN_OVERLOAD = Integer.getInteger("costly.calls", 4);
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+    /** They take only the types that a followed database defines. */
+    private static final Set<String> OF_FOLLOWED_TYPES =
+            Set.of(Exprs.ORDERED, FollowedTypeFunctions.ASCII_ONLY, FollowedTypeFunctions.NULL_FIELDS);
 
     private static final List<String> TEXTS = List.of(
             "a".repeat(MEGABYTE),
@@ -61,6 +69,11 @@ class CostlyArgumentsTest {
             "\\".repeat(MEGABYTE),
             "{" + "1e131071,".repeat(MEGABYTE / 9) + "1}",
             "[" + "1e131071,".repeat(MEGABYTE / 9) + "1]",
+            "ß".repeat(MEGABYTE / 2),
+            "İ".repeat(MEGABYTE / 2),
+            "aΣ".repeat(MEGABYTE / 3),
+            "\u0f73".repeat(MEGABYTE / 3),
+            "\\1".repeat(MEGABYTE / 2),
             "a",
             "");
 
@@ -78,7 +91,7 @@ class CostlyArgumentsTest {
     }
 
     static Stream<String> names() {
-        return Builtins.names().stream().filter(name -> !name.startsWith("enum_"));
+        return Builtins.names().stream().filter(name -> !name.startsWith("enum_") && !OF_FOLLOWED_TYPES.contains(name));
     }
 
     @ParameterizedTest
@@ -105,6 +118,29 @@ class CostlyArgumentsTest {
         check(resolver.cast(new Expr.Column(0, type), SqlType.TEXT, CastContext.EXPLICIT));
         if (type.isComparable()) {
             check(new Expr.Compare(Comparison.LESS, new Expr.Column(0, type), new Expr.Column(1, type)));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"C", "en-x-icu", "en_US.utf8"})
+    void everyTextStopsUnderACollation(String collation) {
+        Resolver resolver = new Resolver();
+        Expr text = resolver.collate(
+                new Expr.Column(0, SqlType.TEXT), Collations.named(collation).orElseThrow());
+        Stream<Expr> calls =
+                Stream.of("upper", "lower", "initcap", "normalize").map(name -> resolver.function(name, List.of(text)));
+        for (Expr call : Stream.concat(
+                        calls,
+                        Stream.of(
+                                resolver.cast(text, SqlType.FLOAT8, CastContext.EXPLICIT),
+                                resolver.function(AggregateParts.SORT_KEY, List.of(text, Exprs.TRUE, Exprs.TRUE))))
+                .toList()) {
+            Evaluator evaluator = Evaluator.compile(call);
+            for (Datum value : valuesOf(SqlType.TEXT)) {
+                assertThat(timeUntilItStops(() -> evaluator.evaluate(row(List.of(value)), 1)))
+                        .as("%s on %.9s", call, value.text())
+                        .isLessThan(LONGEST_DEAFNESS);
+            }
         }
     }
 

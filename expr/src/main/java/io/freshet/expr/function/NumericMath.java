@@ -10,6 +10,7 @@ import io.freshet.expr.value.Integers;
 import io.freshet.expr.value.Numerics;
 import io.freshet.expr.value.ValueType;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.function.IntToDoubleFunction;
@@ -28,6 +29,8 @@ final class NumericMath {
     private static final int MAX_RESULT_SCALE = 1000;
     private static final BigDecimal UNDERFLOW = BigDecimal.valueOf(0, MAX_RESULT_SCALE);
     private static final BigDecimal TENTH = new BigDecimal("0.1");
+
+    private static final int QUICK_GCD_BITS = 20_000;
 
     private NumericMath() {}
 
@@ -199,11 +202,16 @@ final class NumericMath {
 
     private static BigDecimal gcd(BigDecimal x, BigDecimal y) {
         int scale = Math.max(x.scale(), y.scale());
-        return new BigDecimal(
-                x.movePointRight(scale)
-                        .toBigInteger()
-                        .gcd(y.movePointRight(scale).toBigInteger()),
-                scale);
+        BigInteger larger = x.movePointRight(scale).toBigInteger().abs();
+        BigInteger smaller = y.movePointRight(scale).toBigInteger().abs();
+        // The library's method can't be broken off, and takes seconds for the longest numbers.
+        while (smaller.bitLength() > QUICK_GCD_BITS) {
+            Effort.spend(smaller.bitLength());
+            BigInteger rest = larger.mod(smaller);
+            larger = smaller;
+            smaller = rest;
+        }
+        return new BigDecimal(larger.gcd(smaller), scale);
     }
 
     private static BigDecimal lcm(BigDecimal x, BigDecimal y) {

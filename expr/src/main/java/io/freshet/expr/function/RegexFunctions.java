@@ -194,6 +194,7 @@ final class RegexFunctions {
         int seen = 0;
         for (boolean found = first(match, text, start); found; found = seen != number && match.find()) {
             if (++seen >= number) {
+                a.effort().add(template.length());
                 expand(template, match, out.append(text, copied, match.start(0)));
                 copied = match.end(0);
             }

@@ -3,6 +3,7 @@ package io.freshet.expr.locale;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.ibm.icu.text.Collator;
+import com.ibm.icu.text.Normalizer2;
 import com.ibm.icu.text.RuleBasedCollator;
 import com.ibm.icu.text.UnicodeSet;
 import com.ibm.icu.util.ULocale;
@@ -20,6 +21,11 @@ final class IcuOrder implements TextOrder {
     private static final int PRIVATE_USE = 0x100000;
 
     private static final int HALF_BITS = 11;
+
+    /** ICU's time can grow with the square of the number of marks on one letter. No writing has more than a few. */
+    private static final int MOST_MARKS = 256;
+
+    private static final char COMBINING_GRAPHEME_JOINER = 0x34F;
 
     /** A frozen collator has one buffer, behind a lock. */
     private final ThreadLocal<Collator> collators;
@@ -81,7 +87,11 @@ final class IcuOrder implements TextOrder {
     /** Each character that the server doesn't know becomes two for private use, which keep the order of the code points. */
     private String read(byte[] utf8) {
         String text = new String(utf8, UTF_8);
-        if (text.length() == utf8.length || unassigned.containsNone(text)) {
+        if (text.length() == utf8.length) {
+            return text;
+        }
+        text = text.length() > MOST_MARKS ? withShortRunsOfMarks(text) : text;
+        if (unassigned.containsNone(text)) {
             return text;
         }
         StringBuilder out = new StringBuilder();
@@ -92,6 +102,22 @@ final class IcuOrder implements TextOrder {
                 out.appendCodePoint(c);
             }
         });
+        return out.toString();
+    }
+
+    /** As in Unicode's stream-safe format, a long run is divided by a character that has no weight. */
+    private static String withShortRunsOfMarks(String text) {
+        StringBuilder out = new StringBuilder(text.length());
+        int run = 0;
+        for (int at = 0; at < text.length(); at = text.offsetByCodePoints(at, 1)) {
+            int c = text.codePointAt(at);
+            run = Normalizer2.getNFDInstance().hasBoundaryBefore(c) ? 0 : run + 1;
+            if (run > MOST_MARKS) {
+                out.append(COMBINING_GRAPHEME_JOINER);
+                run = 1;
+            }
+            out.appendCodePoint(c);
+        }
         return out.toString();
     }
 }

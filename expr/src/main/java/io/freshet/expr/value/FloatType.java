@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.nio.ByteBuffer;
-import java.util.Locale;
 import java.util.regex.Pattern;
 
 /** {@code real} and {@code double precision}. NaN equals itself and is above everything; the two zeros are equal. */
@@ -20,7 +19,7 @@ record FloatType(boolean single) implements ValueType {
 
     /** NaN or an infinity in any of its spellings, or else zero. */
     static double nonFinite(String text) {
-        return switch (text.toLowerCase(Locale.ROOT)) {
+        return switch (Ascii.lower(text)) {
             case "nan" -> Double.NaN;
             case "inf", "+inf", "infinity", "+infinity" -> Double.POSITIVE_INFINITY;
             case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import io.freshet.core.row.Allowance;
 import io.freshet.core.row.Effort;
+import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the effort of reading JSON, and the memory of the tree that is built from it, which can be twenty times the text's. */
