@@ -60,9 +60,11 @@ public sealed interface WindowCall {
         }
 
         Frame mapExpressions(UnaryOperator<Expr> rewrite) {
-            UnaryOperator<Edge> map =
-                    edge -> edge instanceof Edge.AtValue(Expr v) ? new Edge.AtValue(rewrite.apply(v)) : edge;
-            return new Frame(map.apply(start), map.apply(end), exclusion);
+            return mapEdges(edge -> edge instanceof Edge.AtValue(Expr v) ? new Edge.AtValue(rewrite.apply(v)) : edge);
+        }
+
+        Frame mapEdges(UnaryOperator<Edge> rewrite) {
+            return new Frame(rewrite.apply(start), rewrite.apply(end), exclusion);
         }
     }
 
@@ -103,6 +105,14 @@ public sealed interface WindowCall {
             case Rank _ -> this;
             case Pick pick -> new Pick(rewrite.apply(pick.value), pick.place, pick.frame.mapExpressions(rewrite));
             case Aggregated a -> new Aggregated(a.call.mapExpressions(rewrite), a.frame.mapExpressions(rewrite));
+        };
+    }
+
+    default WindowCall mapEdges(UnaryOperator<Edge> rewrite) {
+        return switch (this) {
+            case Rank _ -> this;
+            case Pick pick -> new Pick(pick.value, pick.place, pick.frame.mapEdges(rewrite));
+            case Aggregated a -> new Aggregated(a.call, a.frame.mapEdges(rewrite));
         };
     }
 }

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 /** Lowers one window, by computing every argument and edge as a column below it. */
 final class Windows {
     private final Plan.Window window;
+    private final List<WindowCall> calls;
     private final Node input;
     /** The input's columns, and then those that are computed. */
     private final List<Expr> columns;
@@ -27,14 +28,28 @@ final class Windows {
 
     private final List<WindowFunction> functions = new ArrayList<>();
 
-    private Windows(Plan.Window window, Node input) {
+    private Windows(Plan.Window window, List<WindowCall> calls, Node input) {
         this.window = window;
+        this.calls = calls;
         this.input = input;
         this.columns = new ArrayList<>(input.columns());
     }
 
     static Node lower(Graph graph, Plan.Window window, Node input) {
-        return new Windows(window, input).lower(graph);
+        List<WindowCall> steadying = new ArrayList<>();
+        List<WindowCall> calls = window.calls().stream()
+                .map(call -> call.mapEdges(edge -> SteadyEdges.farthestSoFar(edge, window.order())
+                        .<Edge>map(farthest -> new Edge.AtValue(
+                                new Expr.Column(input.width() + Lists.intern(steadying, farthest), farthest.type())))
+                        .orElse(edge)))
+                .toList();
+        if (steadying.isEmpty()) {
+            return new Windows(window, calls, input).lower(graph);
+        }
+        Node steady = new Windows(window, steadying, input).lower(graph);
+        Node result = new Windows(window, calls, steady).lower(graph);
+        return graph.project(
+                result, Lists.concat(input.columns(), result.columns().subList(steady.width(), result.width())));
     }
 
     private Node lower(Graph graph) {
@@ -43,7 +58,7 @@ final class Windows {
                 .toList();
         List<Integer> sorting = Lists.concat(
                 partition, window.order().stream().map(SortKey::column).toList());
-        List<Expr> results = window.calls().stream().map(this::express).toList();
+        List<Expr> results = calls.stream().map(this::express).toList();
         Node rows = Keys.checked(graph, graph.project(input, columns), Lists.concat(sorting, deciding));
         Node result = graph.add(new Op.Window(partition, window.order(), functions, !rows.isUniqueOn(sorting)), rows);
         List<Expr> outputs = new ArrayList<>(input.columns());

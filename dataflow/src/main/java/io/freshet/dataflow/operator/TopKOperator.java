@@ -38,6 +38,7 @@ public final class TopKOperator extends Operator {
     private final PackedRows partitionKeys;
     private final RowOrder order;
     private final ChunkWriter output;
+    private final WorkingMemory memory;
 
     private final KeyedTable partitions;
     private final Touched dirty;
@@ -68,6 +69,7 @@ public final class TopKOperator extends Operator {
                 .map(column -> columns.live().get(column) ? column : Layout.SKIP)
                 .toArray();
         this.output = workspace.writer(new Layout(columns.width(), places), this::emit);
+        this.memory = new WorkingMemory(workspace);
         this.partitions = workspace.store().table(DIRTY + 1);
         this.dirty = new Touched(partitions, DIRTY, workspace.store());
         this.all = workspace.store().sortedBag();
@@ -101,7 +103,9 @@ public final class TopKOperator extends Operator {
         for (int partition = dirty.take(); partition != StateStore.NONE; partition = dirty.take()) {
             boolean anyTouched = TreeKeys.seekFirst(inTouched, partitions.id(partition), key);
             if (anyTouched || missing(partition) > 0) {
-                refresh(partition, anyTouched);
+                try (memory) {
+                    refresh(partition, anyTouched);
+                }
             }
             if (partitions.word(partition, ROWS) == 0) {
                 partitions.remove(partition);
@@ -175,6 +179,7 @@ public final class TopKOperator extends Operator {
             return;
         }
         shown.add(key, diff);
+        memory.addedToState(numbered ? key.size() : 0);
         partitions.addWord(partition, SHOWN, diff);
         if (!numbered) {
             output.addRow(diff).addEncoded(key.elements(), TreeKeys.rowOffset(key), TreeKeys.rowLength(key));
@@ -186,6 +191,7 @@ public final class TopKOperator extends Operator {
         long rows = 0;
         for (boolean more = inShown.seek(suffixStart); more && inShown.prefix() == id; more = inShown.next()) {
             inShown.copyKey(key);
+            memory.addToBuffer(TreeKeys.rowLength(key) + (long) Integer.BYTES);
             TreeKeys.addRow(key, inShown.count(), suffix);
             rows += inShown.count();
         }

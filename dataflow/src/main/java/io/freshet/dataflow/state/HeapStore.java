@@ -148,8 +148,8 @@ final class HeapStore implements StateStore, Tape.Part {
         return structure;
     }
 
-    /** Records memory that a structure took or, when negative, gave back. */
-    void account(long change) {
+    @Override
+    public void account(long change) {
         bytes += change;
         if (whole != null) {
             whole.account(change);

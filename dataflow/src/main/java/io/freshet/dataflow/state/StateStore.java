@@ -32,6 +32,9 @@ public interface StateStore {
     /** The memory that all the structures take. */
     long bytes();
 
+    /** Counts memory that is taken outside its structures or, when negative, given back. */
+    void account(long change);
+
     /** How much of the whole store's memory is copies of what is on disk, which it could do without. */
     long cachedBytes();
 

@@ -3,6 +3,7 @@ package io.freshet.dataflow.operator.window;
 import io.freshet.core.Check;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.dataflow.graph.WindowFunction;
+import io.freshet.dataflow.operator.WorkingMemory;
 import io.freshet.dataflow.state.StateStore;
 import io.freshet.dataflow.state.Tally;
 import io.freshet.expr.Datum;
@@ -28,9 +29,11 @@ final class Functions {
     private final @Nullable SlidingFold[] folds;
 
     private final List<SlidingFold> allFolds = new ArrayList<>();
+    private final WorkingMemory memory;
     private final RowBuilder row = new RowBuilder();
 
-    Functions(List<WindowFunction> functions, List<SqlType> types, StateStore store) {
+    Functions(List<WindowFunction> functions, List<SqlType> types, StateStore store, WorkingMemory memory) {
+        this.memory = memory;
         this.functions = functions;
         this.folds = new SlidingFold[functions.size()];
         for (int i = 0; i < folds.length; i++) {
@@ -62,6 +65,7 @@ final class Functions {
                 }
             }
             changes.add(row, diff);
+            memory.addedToState(row.length());
         }
     }
 

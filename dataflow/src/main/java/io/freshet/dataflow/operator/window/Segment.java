@@ -6,6 +6,7 @@ import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.Vector;
 import io.freshet.dataflow.batch.Chunk;
+import io.freshet.dataflow.operator.WorkingMemory;
 import io.freshet.expr.Expr;
 import io.freshet.plan.WindowCall;
 import io.freshet.plan.WindowCall.Edge;
@@ -33,11 +34,11 @@ final class Segment {
     /** Where each group of peers starts, and then where the last one ends. */
     private final IntArrayList peerStarts = new IntArrayList();
 
-    Segment(Shape shape, Stretch before, Stretch core, Stretch after) {
+    Segment(Shape shape, Stretch before, Stretch core, Stretch after, WorkingMemory memory) {
         this.shape = shape;
-        this.coreStart = append(before.rows());
-        this.coreEnd = append(core.rows());
-        int size = append(after.rows());
+        this.coreStart = append(before.rows(), memory);
+        this.coreEnd = append(core.rows(), memory);
+        int size = append(after.rows(), memory);
         this.cutBefore = before.cut();
         this.cutAfter = after.cut();
         this.rows = shape.layout().decode(bytes.data(), starts.toIntArray(), new long[0], size);
@@ -161,13 +162,17 @@ final class Segment {
         return Math.clamp(offset, Integer.MIN_VALUE, Integer.MAX_VALUE);
     }
 
-    private int append(RowBatch counted) {
+    private int append(RowBatch counted, WorkingMemory memory) {
+        // Besides its bytes, a row has a start, a group of peers and a word in each column.
+        long decodedBytes =
+                2L * Integer.BYTES + (long) Long.BYTES * shape.layout().places().length;
         for (RowBatch.Cursor cursor = counted.cursor(); cursor.next(); ) {
             if (cursor.diff() > MAX_ROWS - starts.size()) {
                 throw new SqlException(
                         SqlState.PROGRAM_LIMIT_EXCEEDED, "a window's partition has over " + MAX_ROWS + " rows");
             }
             for (long copy = 0; copy < cursor.diff(); copy++) {
+                memory.addToBuffer(cursor.length() + decodedBytes);
                 starts.add(bytes.length());
                 bytes.addEncoded(cursor.data(), cursor.offset(), cursor.length());
             }

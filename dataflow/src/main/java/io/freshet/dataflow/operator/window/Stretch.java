@@ -2,6 +2,7 @@ package io.freshet.dataflow.operator.window;
 
 import io.freshet.core.row.RowBatch;
 import io.freshet.dataflow.operator.TreeKeys;
+import io.freshet.dataflow.operator.WorkingMemory;
 import io.freshet.dataflow.state.SortedBag;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import java.util.Arrays;
@@ -13,7 +14,7 @@ import java.util.Arrays;
  */
 record Stretch(RowBatch rows, boolean cut) {
     /** The entries from one key to another, both included. */
-    static Stretch between(SortedBag.Cursor cursor, ByteArrayList from, ByteArrayList to) {
+    static Stretch between(SortedBag.Cursor cursor, ByteArrayList from, ByteArrayList to, WorkingMemory memory) {
         RowBatch.Builder rows = RowBatch.builder();
         ByteArrayList key = new ByteArrayList();
         for (boolean more = cursor.seek(from); more; more = cursor.next()) {
@@ -21,13 +22,14 @@ record Stretch(RowBatch rows, boolean cut) {
             if (compare(key, to) > 0) {
                 break;
             }
+            memory.addToBuffer(TreeKeys.rowLength(key) + (long) Integer.BYTES);
             TreeKeys.addRow(key, cursor.count(), rows);
         }
         return new Stretch(rows.build(), false);
     }
 
     /** At most {@code limit} of the partition's entries that come just before a key. */
-    static Stretch before(SortedBag.Cursor cursor, int partition, ByteArrayList end, int limit) {
+    static Stretch before(SortedBag.Cursor cursor, int partition, ByteArrayList end, int limit, WorkingMemory memory) {
         ByteArrayList first = new ByteArrayList();
         int count = 0;
         boolean more = cursor.seekBefore(end) && cursor.prefix() == partition;
@@ -35,26 +37,28 @@ record Stretch(RowBatch rows, boolean cut) {
             cursor.copyKey(first);
             count++;
         }
-        return new Stretch(from(cursor, partition, first, count).rows, more);
+        return new Stretch(from(cursor, partition, first, count, memory).rows, more);
     }
 
     /** At most {@code limit} of the partition's entries that come just after a key. */
-    static Stretch after(SortedBag.Cursor cursor, int partition, ByteArrayList start, int limit) {
+    static Stretch after(SortedBag.Cursor cursor, int partition, ByteArrayList start, int limit, WorkingMemory memory) {
         ByteArrayList successor = new ByteArrayList(start);
         successor.add((byte) 0);
-        return from(cursor, partition, successor, limit);
+        return from(cursor, partition, successor, limit, memory);
     }
 
     static int compare(ByteArrayList first, ByteArrayList second) {
         return Arrays.compareUnsigned(first.elements(), 0, first.size(), second.elements(), 0, second.size());
     }
 
-    private static Stretch from(SortedBag.Cursor cursor, int partition, ByteArrayList start, int limit) {
+    private static Stretch from(
+            SortedBag.Cursor cursor, int partition, ByteArrayList start, int limit, WorkingMemory memory) {
         RowBatch.Builder rows = RowBatch.builder();
         ByteArrayList key = new ByteArrayList();
         boolean more = cursor.seek(start) && cursor.prefix() == partition;
         for (; more && rows.size() < limit; more = cursor.next() && cursor.prefix() == partition) {
             cursor.copyKey(key);
+            memory.addToBuffer(TreeKeys.rowLength(key) + (long) Integer.BYTES);
             TreeKeys.addRow(key, cursor.count(), rows);
         }
         return new Stretch(rows.build(), more);

@@ -12,6 +12,7 @@ import io.freshet.dataflow.operator.Columns;
 import io.freshet.dataflow.operator.Operator;
 import io.freshet.dataflow.operator.RowOrder;
 import io.freshet.dataflow.operator.TreeKeys;
+import io.freshet.dataflow.operator.WorkingMemory;
 import io.freshet.dataflow.operator.Workspace;
 import io.freshet.dataflow.state.KeyedTable;
 import io.freshet.dataflow.state.SortedBag;
@@ -46,6 +47,7 @@ public final class WindowOperator extends Operator {
     private final PackedRows partitionKeys;
     private final RowOrder order;
     private final ChunkWriter output;
+    private final WorkingMemory memory;
 
     private final KeyedTable partitions;
     private final Touched dirty;
@@ -62,7 +64,8 @@ public final class WindowOperator extends Operator {
     public WindowOperator(Op.Window window, List<SqlType> types, Columns columns, Workspace workspace) {
         int[] stored = columns.input();
         this.shape = new Shape(window, types, stored);
-        this.functions = new Functions(window.functions(), types, workspace.store());
+        this.memory = new WorkingMemory(workspace);
+        this.functions = new Functions(window.functions(), types, workspace.store(), memory);
         this.sieve = new Sieve(stored);
         this.partitionKeys = new PackedRows(Columns.toArray(window.partition()));
         this.order = new RowOrder(types, stored, window.partition(), window.order(), window.ties());
@@ -121,22 +124,25 @@ public final class WindowOperator extends Operator {
                 TreeKeys.seekLast(inPending, id, last);
             }
             inPending.copyKey(last);
-            budget -= applyCore(partition);
+            try (memory) {
+                budget -= applyCore(partition);
+            }
         }
     }
 
     /** Applies the changes from {@link #first} to {@link #last}, and returns the number of rows that it visited. */
     private int applyCore(int partition) {
         int id = partitions.id(partition);
-        Stretch oldCore = Stretch.between(inRows, first, last);
+        Stretch oldCore = Stretch.between(inRows, first, last, memory);
         movePending();
-        Stretch newCore = Stretch.between(inRows, first, last);
+        Stretch newCore = Stretch.between(inRows, first, last, memory);
         boolean toEnd = shape.looksBackToStart() || shape.looksAheadToEnd();
         for (int flank = FIRST_FLANK; ; flank *= 4) {
-            Stretch before = Stretch.before(inRows, id, first, shape.looksAheadToEnd() ? Integer.MAX_VALUE : flank);
-            Stretch after = Stretch.after(inRows, id, last, toEnd ? Integer.MAX_VALUE : flank);
-            Segment old = new Segment(shape, before, oldCore, after);
-            Segment current = new Segment(shape, before, newCore, after);
+            Stretch before =
+                    Stretch.before(inRows, id, first, shape.looksAheadToEnd() ? Integer.MAX_VALUE : flank, memory);
+            Stretch after = Stretch.after(inRows, id, last, toEnd ? Integer.MAX_VALUE : flank, memory);
+            Segment old = new Segment(shape, before, oldCore, after, memory);
+            Segment current = new Segment(shape, before, newCore, after, memory);
             if (old.isWideEnough(shape.frames()) && current.isWideEnough(shape.frames())) {
                 functions.compare(id, prefix(partition, old), old, current, changes);
                 partitions.addWord(partition, ROWS, current.size() - old.size());
