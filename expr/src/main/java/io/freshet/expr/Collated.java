@@ -3,6 +3,8 @@ package io.freshet.expr;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.core.codec.Tag;
+import io.freshet.expr.locale.Collations;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A string's collation, and how firmly it has it when it meets a string with another. */
@@ -33,7 +35,18 @@ public record Collated(Collation collation, Strength strength) {
         if (left.strength != right.strength) {
             return left.strength.compareTo(right.strength) > 0 ? left : right;
         }
-        return left.equals(right) ? left : left.conflictWith(right);
+        if (left.equals(right) || right.isOwnCopyOf(left)) {
+            return left;
+        }
+        return left.isOwnCopyOf(right) ? right : left.conflictWith(right);
+    }
+
+    /** Whether this is Freshet's own collation of that name, and the other a server's, whose version and disputes then count. */
+    private boolean isOwnCopyOf(Collated other) {
+        return collation.name().equals(other.collation.name())
+                && other.collation.deterministic()
+                && Collations.named(collation.name()).equals(Optional.of(collation))
+                && collation.order().provider() == other.collation.order().provider();
     }
 
     private Collated conflictWith(Collated other) {
@@ -44,8 +57,12 @@ public record Collated(Collation collation, Strength strength) {
         }
         Collation.Order order = collation.order();
         Collation.Letters letters = collation.letters();
-        // The defaults of two databases never meet in PostgreSQL. They may be used for whatever they agree on.
-        boolean databases = strength == Strength.DEFAULT;
+        // The defaults of two databases, or their collations of one name, never meet in PostgreSQL. They may be used
+        // for whatever they agree on.
+        boolean databases = strength == Strength.DEFAULT
+                || (collation.name().equals(other.collation.name())
+                        && collation.deterministic()
+                        && other.collation.deterministic());
         return new Collated(
                 new Collation(
                         both,

@@ -2,11 +2,14 @@ package io.freshet.plan;
 
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
+import io.freshet.expr.function.AggregateParts;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /** Finds the columns of its scans that a plan depends on. A column that only breaks ties doesn't count. */
@@ -96,5 +99,19 @@ public final class ColumnUse {
             read.or(Exprs.columns(expression));
             return expression;
         };
+    }
+
+    /** Whether a plan may use a row as a whole, which then has whatever columns its table or view has. */
+    public static boolean usesWholeRows(Plan plan) {
+        Set<String> called = new HashSet<>();
+        plan.mapExpressions(expr -> {
+            Exprs.forEach(expr, part -> {
+                if (part instanceof Expr.Call call) {
+                    called.add(call.name());
+                }
+            });
+            return expr;
+        });
+        return called.contains(AggregateParts.JSON_ROW) || called.contains(AggregateParts.ROW_BYTES);
     }
 }

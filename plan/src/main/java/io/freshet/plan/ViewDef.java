@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param failure why it can't be planned since PostgreSQL changed its tables. Its plan then only raises that.
  * @param timeZone that of the session that made it; null for UTC
  * @param dialect the {@link #DIALECT} of the build that planned it, or an outdated view that it reads; null for release 0.1.0
+ * @param writtenAt the time that {@code 'now'} in its query stands for; null if that moves, as it did before dialect 3
  */
 public record ViewDef(
         long id,
@@ -40,7 +41,8 @@ public record ViewDef(
         @Nullable List<Reference> references,
         @Nullable String failure,
         @Nullable String timeZone,
-        @Nullable String dialect) {
+        @Nullable String dialect,
+        @Nullable Long writtenAt) {
     /** What SQL means to this build. Raise the number when a query's answer changes, and stored views are made again. */
     public static final String DIALECT = "3 " + TimeZones.rulesVersion();
 
@@ -69,7 +71,7 @@ public record ViewDef(
             List<String> sources,
             long relation,
             @Nullable Switch since) {
-        this(id, name, sql, columns, plan, sources, relation, since, null, null, null);
+        this(id, name, sql, columns, plan, sources, relation, since, null, null, null, null);
     }
 
     /** A definition that this build has planned. */
@@ -84,8 +86,9 @@ public record ViewDef(
             @Nullable Switch since,
             @Nullable List<Reference> references,
             @Nullable String failure,
-            @Nullable String timeZone) {
-        this(id, name, sql, columns, plan, sources, relation, since, references, failure, timeZone, DIALECT);
+            @Nullable String timeZone,
+            @Nullable Long writtenAt) {
+        this(id, name, sql, columns, plan, sources, relation, since, references, failure, timeZone, DIALECT, writtenAt);
     }
 
     /** A view's first definition. */
@@ -141,7 +144,8 @@ public record ViewDef(
                 null,
                 meanings,
                 null,
-                timeZone);
+                timeZone,
+                writtenAt);
     }
 
     /** A definition that fails. It keeps its sources, so that a read still waits for the frontier that it asks for. */
@@ -152,7 +156,8 @@ public record ViewDef(
         Plan row = new Plan.Values(
                 types(), List.of(types().stream().<Expr>map(Exprs::nullOf).toList()));
         Plan raising = new Plan.Filter(row, new Expr.Literal(new Datum.Failure(error), SqlType.BOOLEAN));
-        return new ViewDef(newId, name, sql, columns, raising, sources, relation, null, meanings(), reason, timeZone);
+        return new ViewDef(
+                newId, name, sql, columns, raising, sources, relation, null, meanings(), reason, timeZone, writtenAt);
     }
 
     ViewDef withPlan(long newId, Plan newPlan, List<String> newSources) {
@@ -168,7 +173,8 @@ public record ViewDef(
                 newPlan.equals(plan) ? references : meanings(),
                 failure,
                 timeZone,
-                dialect);
+                dialect,
+                writtenAt);
     }
 
     /** Workers compute a view from the plans of those that it reads, so it is outdated if one of them is. */
@@ -189,7 +195,8 @@ public record ViewDef(
                         references,
                         failure,
                         timeZone,
-                        input.dialect))
+                        input.dialect,
+                        writtenAt))
                 .orElse(this);
     }
 
@@ -198,6 +205,18 @@ public record ViewDef(
         Tombstones before = earlier.since == null ? Tombstones.NONE : earlier.since.tombstones;
         Switch point = new Switch(earlier.id, seq, frontier, before.with(frontier));
         return new ViewDef(
-                id, name, sql, columns, plan, sources, relation, point, references, failure, timeZone, dialect);
+                id,
+                name,
+                sql,
+                columns,
+                plan,
+                sources,
+                relation,
+                point,
+                references,
+                failure,
+                timeZone,
+                dialect,
+                writtenAt);
     }
 }

@@ -4,6 +4,7 @@ import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.core.codec.Tag;
 import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
 import java.util.List;
 
 /**
@@ -30,11 +31,17 @@ public sealed interface Write {
     /**
      * INSERT ... ON CONFLICT. Where a row's key is taken, the existing row is updated if {@code where} is true, or with no
      * assignments left alone. The expressions read the existing row followed by the proposed one.
+     *
+     * @param comesAgain whether a later run of the same statement has the same key, so that this one may not store anything. It reads no column.
      */
     @Tag(2)
-    record Upsert(Insert insert, List<Assignment> assignments, Expr where) implements Write {
+    record Upsert(Insert insert, List<Assignment> assignments, Expr where, Expr comesAgain) implements Write {
         public static final SqlError SECOND_TIME = new SqlError(
                 SqlState.CARDINALITY_VIOLATION, "ON CONFLICT DO UPDATE command cannot affect row a second time");
+
+        public Upsert(Insert insert, List<Assignment> assignments, Expr where) {
+            this(insert, assignments, where, Exprs.FALSE);
+        }
 
         @Override
         public TableDef table() {

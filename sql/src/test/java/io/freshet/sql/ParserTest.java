@@ -109,7 +109,10 @@ class ParserTest {
     void bothSyntaxesOfCopyGiveTheSameOptions() {
         assertThat(parse("COPY s.t (a) FROM STDIN WITH CSV HEADER DELIMITER AS ';' FORCE NOT NULL a, b"))
                 .isEqualTo(parse("COPY s.t (a) FROM STDIN (FORMAT csv, HEADER, DELIMITER ';', FORCE_NOT_NULL (a, b))"));
-        assertThat(parse("COPY s.t (a, b) TO STDOUT")).isEqualTo(parse("COPY (SELECT a, b FROM s.t) TO STDOUT"));
+        assertThat(parse("COPY s.t (a, b) TO STDOUT"))
+                .hasToString(parse("COPY (SELECT a, b FROM s.t) TO STDOUT")
+                        .toString()
+                        .replace("heirs=ALL", "heirs=PARTITIONS"));
     }
 
     @ParameterizedTest

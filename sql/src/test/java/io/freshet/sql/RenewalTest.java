@@ -101,6 +101,7 @@ class RenewalTest {
         catalog = catalog.apply(
                 bind(catalog, "CREATE OR REPLACE MATERIALIZED VIEW replaced AS SELECT id FROM " + old.name()));
 
+        assertThat(catalog.view("made").orElseThrow().isShownAt(MOMENT)).isFalse();
         assertThat(catalog.replacements().drafts()).singleElement().matches(draft -> !draft.isShownAt(MOMENT));
     }
 
@@ -108,7 +109,19 @@ class RenewalTest {
     private ViewDef store(String query, String plannedAs) {
         ViewDef v = view(plannedAs);
         ViewDef old = new ViewDef(
-                v.id(), v.name(), query, v.columns(), v.plan(), v.sources(), v.id(), null, null, null, null, null);
+                v.id(),
+                v.name(),
+                query,
+                v.columns(),
+                v.plan(),
+                v.sources(),
+                v.id(),
+                null,
+                null,
+                null,
+                null,
+                null,
+                null);
         catalog = catalog.apply(List.of(new CatalogChange.CreateView(old)));
         return old;
     }

@@ -6,6 +6,7 @@ import io.freshet.expr.Expr;
 import io.freshet.expr.SqlType;
 import io.freshet.plan.JoinKind;
 import io.freshet.plan.Plan;
+import io.freshet.plan.UniqueKey;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -104,7 +105,7 @@ final class Facts {
     static List<Set<Integer>> uniqueKeys(Op op, List<Node> inputs) {
         return switch (op) {
             case Op.Source(Plan.TableScan scan) ->
-                scan.table().primaryKey().isEmpty()
+                UniqueKey.of(scan.table()).isEmpty()
                         ? List.of()
                         : List.of(Set.copyOf(scan.table().primaryKey()));
             case Op.Constant constant when constant.rows().size() <= 1 -> List.of(Set.of());

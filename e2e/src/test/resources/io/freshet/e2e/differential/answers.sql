@@ -127,3 +127,24 @@ SELECT * FROM cast(1 AS text), trim(' a') t, extract(year FROM date '2020-01-01'
 SELECT ROW(date '2020-01-01', date '2020-02-01') OVERLAPS ROW(date '2020-01-15', date '2020-01-16')
 SELECT json_agg('a')
 SELECT lag('a') OVER ()
+
+-- A key of a grouping set stands only for what the query wrote
+SELECT k, true AS detail, count(*) FROM (VALUES ('n'), ('n'), ('s')) v(k) GROUP BY ROLLUP (1, 2) ORDER BY 1, 2
+SELECT true AS d, count(*) FILTER (WHERE true) AS c FROM (VALUES (1)) v GROUP BY CUBE (1) HAVING 1 = 1 ORDER BY 1
+SELECT 0 AS a, 0 AS b, 1 - 1 AS c FROM (VALUES (1)) v GROUP BY ROLLUP (a) ORDER BY a
+SELECT 2 AS a, 1 + 1 AS b, grouping(1 + 1) AS g FROM (VALUES (1)) v GROUP BY ROLLUP (1 + 1) ORDER BY 2
+SELECT 1 AS level, sum(1) OVER () AS lines FROM (VALUES (1)) v GROUP BY ROLLUP (level) ORDER BY 1
+SELECT n = 1 AS k, n IN (1, 2) AS a, nullif(n, 1) AS b, CASE n WHEN 1 THEN 'one' END AS c, n = 1 OR false AS d FROM generate_series(1, 1) n GROUP BY n, ROLLUP (n = 1) ORDER BY 1
+SELECT n IS NULL AS k, n IS NOT NULL AS a, n::bigint AS w, n + 5000000000 AS b FROM generate_series(1, 1) n GROUP BY n, ROLLUP ((n IS NULL, n::bigint)) ORDER BY 1
+SELECT generate_series(1, count(*)) FROM (VALUES (1)) v GROUP BY 1
+SELECT generate_series(1, row_number() OVER ()) FROM (VALUES (1)) v GROUP BY 1
+
+-- Rows and arrays are compared before they become JSON
+SELECT jsonb_array_length(jsonb_agg(DISTINCT ARRAY[i])) FROM (VALUES (interval '1 day'), ('24 hours')) v(i)
+SELECT jsonb_agg(DISTINCT g) AS a, json_agg(DISTINCT g)::text AS b, to_json(array_agg(DISTINCT g))::text AS c FROM (SELECT n::text AS b, n AS a FROM unnest(ARRAY[2, 10, 1, 2]) n) g
+SELECT json_agg(DISTINCT ARRAY[n] ORDER BY ARRAY[n] DESC)::text FROM unnest(ARRAY[2, 10, 1, 2]) n
+SELECT json_agg(row_to_json(g) ORDER BY n)::text FROM (SELECT generate_series(1, 2) AS n) g
+
+-- Infinite means, and subscripts of several dimensions
+SELECT regr_avgx(1, x) AS a, regr_avgy(-x, 1) AS b, regr_sxx(1, x) AS c FROM (VALUES ('Infinity'::float8), (1)) v(x)
+SELECT a[1][1] AS deep, (a[1])[1] AS inside, (ARRAY[1])[1][1] AS plain, ('[[1, 2]]'::jsonb)[0][1] AS path FROM (SELECT ARRAY['[1, 2]'::jsonb] AS a) s

@@ -9,6 +9,7 @@ import io.freshet.expr.SqlType;
 import io.freshet.expr.TypeKind;
 import io.freshet.expr.eval.Evaluator;
 import io.freshet.expr.value.Ascii;
+import io.freshet.expr.value.Times;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -22,9 +23,32 @@ final class Coercion {
 
     private final Conventions conventions;
 
+    /** What a relative time in a literal, such as 'today', counts from. */
+    private Expr now = new Expr.Now();
+
+    private boolean forAnyZone;
+
     Coercion(List<SqlType> declared, Conventions conventions) {
         this.conventions = conventions;
         this.parameters = new ArrayList<>(declared);
+    }
+
+    void fixNow(long unixMicros) {
+        now = new Expr.Literal(Datum.of(Times.UNIX_EPOCH + unixMicros), SqlType.TIMESTAMPTZ);
+    }
+
+    void leaveZoneOpen() {
+        forAnyZone = true;
+    }
+
+    /** A cast or call in the statement's zone. */
+    Expr inZone(Expr node) {
+        return forAnyZone ? node : Zoning.apply(conventions.zone(), node);
+    }
+
+    /** Its value, if it is constant. */
+    Expr folded(Expr node) {
+        return forAnyZone && Zoning.varies(node) ? node : Evaluator.foldNode(node);
     }
 
     Expr parameter(int index) {
@@ -64,12 +88,10 @@ final class Coercion {
                     SqlState.CANNOT_COERCE,
                     "cannot cast type " + typed.type().withoutModifier() + " to " + type.withoutModifier());
         }
-        return Evaluator.foldNode(Zoning.apply(
-                conventions.zone(),
-                new Expr.Cast(
-                        Encodings.guardCast(conventions.encoding(), typed, type),
-                        type,
-                        context == CastContext.EXPLICIT && type.hasModifier())));
+        return folded(inZone(new Expr.Cast(
+                Encodings.guardCast(conventions.encoding(), typed, type),
+                type,
+                context == CastContext.EXPLICIT && type.hasModifier())));
     }
 
     static boolean isOtherCurrency(SqlType from, SqlType to) {
@@ -117,8 +139,9 @@ final class Coercion {
     }
 
     private @Nullable Expr relativeTime(String text, SqlType type) {
-        Expr now = new Expr.Now();
-        Expr today = cast(now, SqlType.DATE, CastContext.ASSIGNMENT);
+        // A literal is read in the zone in which it is written, even for a default.
+        Coercion here = new Coercion(List.of(), conventions);
+        Expr today = here.cast(now, SqlType.DATE, CastContext.ASSIGNMENT);
         Expr time = switch (Ascii.lower(Ascii.trim(text))) {
             case "now" -> now;
             case "today" -> today;
@@ -126,6 +149,6 @@ final class Coercion {
             case "yesterday" -> new Expr.Call("-", List.of(today, Exprs.int4(1)), SqlType.DATE);
             default -> null;
         };
-        return time == null ? null : cast(time, type, CastContext.ASSIGNMENT);
+        return time == null ? null : here.cast(Evaluator.foldNode(time), type, CastContext.ASSIGNMENT);
     }
 }

@@ -53,6 +53,16 @@ public final class Resolver {
         this.predicates = new Predicates(coercion, conventions);
     }
 
+    /** From here on 'now', 'today' and the like are read once, at this time, as they are in a view or a default. */
+    public void fixRelativeTimes(long unixMicros) {
+        coercion.fixNow(unixMicros);
+    }
+
+    /** From here on nothing is computed that depends on the time zone, which {@link Zoning#moveTo} gives later. */
+    public void leaveZoneOpen() {
+        coercion.leaveZoneOpen();
+    }
+
     /** The parameter at {@code index} (0 for {@code $1}), with the type that it has so far. */
     public Expr parameter(int index) {
         return coercion.parameter(index);
@@ -177,7 +187,7 @@ public final class Resolver {
         }
         List<Expr> unified = unify("ARRAY", elements);
         SqlType element = unified.getFirst().type();
-        if (element.isArray()) {
+        if (isAnyArray(element)) {
             throw ArrayValues.multidimensional();
         }
         return Evaluator.foldNode(new Expr.Call(Builtins.ARRAY, unified, element.array()));
@@ -302,7 +312,7 @@ public final class Resolver {
         Exactness.checkTypes(name, arguments);
         Overloads.Choice choice = Overloads.choose(name, aggregate.signatures(), types(arguments));
         if (aggregate.kind() == AggregateKind.ARRAY_AGG
-                && arguments.getFirst().type().isArray()) {
+                && isAnyArray(arguments.getFirst().type())) {
             throw ArrayValues.multidimensional();
         }
         List<Expr> operands = Exactness.checked(name, coercion.arguments(arguments, choice.parameters()));
@@ -321,7 +331,7 @@ public final class Resolver {
     }
 
     private Expr call(String name, List<Expr> arguments) {
-        return Evaluator.foldNode(call(name, name, arguments));
+        return coercion.folded(call(name, name, arguments));
     }
 
     private Expr call(String written, String name, List<Expr> arguments) {
@@ -332,14 +342,10 @@ public final class Resolver {
         Exactness.checkTypes(name, arguments);
         Overloads.Choice choice = Overloads.choose(written, Builtins.signatures(name), types(arguments));
         List<Expr> operands = Exactness.checked(name, coercion.arguments(arguments, choice.parameters()));
-        return Zoning.apply(
-                conventions.zone(),
-                Encodings.guard(
-                        conventions.encoding(),
-                        new Expr.Call(
-                                name,
-                                operands,
-                                conventions.complete(choice.result().with(null), arguments))));
+        return coercion.inZone(Encodings.guard(
+                conventions.encoding(),
+                new Expr.Call(
+                        name, operands, conventions.complete(choice.result().with(null), arguments))));
     }
 
     private @Nullable Expr clock(String name) {
@@ -377,6 +383,13 @@ public final class Resolver {
                         ? cast(argument, SqlType.named("pg_catalog." + name, List.of()), CastContext.EXPLICIT)
                         : null;
         };
+    }
+
+    /** A followed array of several dimensions is only its text here. */
+    private static boolean isAnyArray(SqlType type) {
+        return type.isArray()
+                || (type.detail() instanceof TypeDetail.Opaque opaque
+                        && opaque.name().endsWith("[]"));
     }
 
     private static List<SqlType> types(List<Expr> expressions) {

@@ -23,6 +23,7 @@ public final class Zoning {
             "date_add",
             "date_subtract",
             "overlaps",
+            "timezone",
             "make_timestamptz",
             "to_timestamp",
             "$generate_series");
@@ -52,6 +53,14 @@ public final class Zoning {
                 ? Conventions.relabel(
                         Evaluator.foldNode(withType(node, node.type().inZone(zone))), node.type())
                 : node;
+    }
+
+    /** Whether a cast or call could give another value in another zone. */
+    static boolean varies(Expr node) {
+        return dependsOnZone(node)
+                && (node.type().holdsInstants()
+                        || node.children().stream()
+                                .anyMatch(operand -> operand.type().holdsInstants()));
     }
 
     private static Expr withType(Expr node, SqlType type) {

@@ -37,9 +37,13 @@ public final class SessionZones {
         return "<" + east + ">" + (micros < 0 ? "+" : "-") + east.substring(1);
     }
 
-    /** A {@link #spelling}, or null if it is one of UTC's: plans for UTC name no zone, and so can be shared. */
+    /** A {@link #spelling}, or null if it is one of UTC's, by its offset and its abbreviation: plans for UTC name no zone, and so can be shared. */
     public static @Nullable String unlessUtc(String name) {
-        return name.equals("UTC") || named(name).normalized().equals(ZoneOffset.UTC) ? null : name;
+        return name.equals("UTC")
+                        || (named(name).normalized().equals(ZoneOffset.UTC)
+                                && abbreviation(name, 0).equals("UTC"))
+                ? null
+                : name;
     }
 
     /** What {@code to_char} writes for TZ.  */

@@ -13,6 +13,7 @@ import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -79,15 +80,15 @@ public final class TimeZones {
 
     /** The session's zone has the first say in what an abbreviation means. */
     public static @Nullable Abbreviation abbreviation(String lowerCase, ZoneId session) {
-        ZoneOffset own = ZoneAbbreviations.meaning(lowerCase, session);
+        ZoneId own = ZoneAbbreviations.meaning(lowerCase, session);
         List<String> entry = ABBREVIATIONS.get(lowerCase);
         if (own != null || entry == null) {
             return own == null ? null : new Abbreviation(own, false);
         }
         String meaning = entry.get(1);
-        ZoneId zone = lowerCase.equals("msk")
-                ? ZoneDatabase.MOSCOW_STANDARD
-                : meaning.contains("/") ? fullyNamed(meaning) : ZoneOffset.ofTotalSeconds(Integer.parseInt(meaning));
+        ZoneId zone =
+                meaning.contains("/") ? fullyNamed(meaning) : ZoneOffset.ofTotalSeconds(Integer.parseInt(meaning));
+        zone = Objects.requireNonNullElse(ZoneAbbreviations.meaning(lowerCase, zone), zone);
         return new Abbreviation(zone, entry.size() > 2);
     }
 
@@ -125,10 +126,11 @@ public final class TimeZones {
     /** The same for a time on the zone's clocks. One that they skip or repeat is read as the later instant. */
     public static long offsetAtLocal(ZoneId zone, long days, long micros) {
         LocalDateTime local = wallClock(days, micros);
-        ZonedDateTime resolved = local.atZone(zone).withLaterOffsetAtOverlap();
-        if (zone.equals(ZoneDatabase.MOSCOW_STANDARD)) {
-            // An abbreviation has the meaning that it has at that instant.
-            return resolved.getOffset().getTotalSeconds() * MICROS_PER_SECOND;
+        ZoneId region = ZoneDatabase.regionOf(zone);
+        ZonedDateTime resolved = local.atZone(region == null ? zone : region).withLaterOffsetAtOverlap();
+        if (region != null) {
+            // An abbreviation has the meaning that it has when its region's clocks show that time.
+            return zone.getRules().getOffset(resolved.toInstant()).getTotalSeconds() * MICROS_PER_SECOND;
         }
         long instant = resolved.toEpochSecond();
         return (local.toEpochSecond(ZoneOffset.UTC) - instant) * MICROS_PER_SECOND;

@@ -2,9 +2,14 @@ package io.freshet.expr.value;
 
 import io.freshet.core.SqlException;
 import java.time.Instant;
+import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRules;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.joda.time.DateTimeZone;
@@ -16,7 +21,7 @@ final class ZoneAbbreviations {
     private static final long LAST_MILLIS =
             Instant.parse("2040-01-01T00:00:00Z").toEpochMilli();
 
-    private static final Map<ZoneId, Map<String, ZoneOffset>> LATEST_MEANINGS = new ConcurrentHashMap<>();
+    private static final Map<ZoneId, Map<String, ZoneId>> MEANINGS = new ConcurrentHashMap<>();
 
     private ZoneAbbreviations() {}
 
@@ -35,23 +40,37 @@ final class ZoneAbbreviations {
                 : Times.formatOffset(offset, false).replace(":", "");
     }
 
-    /** What a word in lower case has last meant in a zone, if it is one of the zone's abbreviations. */
-    static @Nullable ZoneOffset meaning(String word, ZoneId zone) {
+    /** What a word in lower case means at each time, if it is one of a zone's abbreviations: what it last meant, or else first will. */
+    static @Nullable ZoneId meaning(String word, ZoneId zone) {
         return zone instanceof ZoneOffset
                 ? null
-                : LATEST_MEANINGS
-                        .computeIfAbsent(zone, ZoneAbbreviations::meanings)
-                        .get(word);
+                : MEANINGS.computeIfAbsent(zone, ZoneAbbreviations::meanings).get(word);
     }
 
-    private static Map<String, ZoneOffset> meanings(ZoneId region) {
-        Map<String, ZoneOffset> meanings = new HashMap<>();
+    private static Map<String, ZoneId> meanings(ZoneId region) {
+        Map<String, ZoneOffset> latest = new HashMap<>();
+        Map<String, List<ZoneOffsetTransition>> changes = new HashMap<>();
         DateTimeZone rules = rulesOf(region);
         for (long at = Long.MIN_VALUE / 2; rules != null && at < LAST_MILLIS; ) {
-            meanings.put(Ascii.lower(rules.getNameKey(at)), ZoneOffset.ofTotalSeconds(rules.getOffset(at) / 1000));
+            String word = Ascii.lower(rules.getNameKey(at));
+            ZoneOffset offset = ZoneOffset.ofTotalSeconds(rules.getOffset(at) / 1000);
+            ZoneOffset before = latest.put(word, offset);
+            if (before != null && !before.equals(offset) && word.matches("[a-z]+")) {
+                changes.computeIfAbsent(word, _ -> new ArrayList<>())
+                        .add(ZoneOffsetTransition.of(
+                                LocalDateTime.ofInstant(Instant.ofEpochMilli(at), before), before, offset));
+            }
             long next = rules.nextTransition(at);
             at = next == at ? LAST_MILLIS : next;
         }
+        Map<String, ZoneId> meanings = new HashMap<>(latest);
+        changes.forEach((word, transitions) -> {
+            ZoneOffset first = transitions.getFirst().getOffsetBefore();
+            meanings.put(
+                    word,
+                    ZoneDatabase.ofAbbreviation(
+                            region, word, ZoneRules.of(first, first, transitions, transitions, List.of())));
+        });
         return meanings;
     }
 

@@ -52,23 +52,33 @@ final class ZoneDatabase extends ZoneRulesProvider {
 
     private static final Map<String, ZoneRules> RULES = new ConcurrentHashMap<>();
 
-    private static final String MSK = PREFIX + "MSK";
+    /** Stands between a region's id and one of its abbreviations. */
+    private static final char ABBREVIATED = '~';
 
     static {
-        // Unlike the region, the abbreviation has no summer time. It was an hour later for three years.
-        ZoneOffset usual = ZoneOffset.ofHours(3);
-        ZoneOffset later = ZoneOffset.ofHours(4);
-        List<ZoneOffsetTransition> changes = List.of(
-                ZoneOffsetTransition.of(LocalDateTime.parse("2011-03-27T02:00"), usual, later),
-                ZoneOffsetTransition.of(LocalDateTime.parse("2014-10-26T02:00"), later, usual));
-        RULES.put(MSK, ZoneRules.of(usual, usual, changes, changes, List.of()));
-        registerProvider(new ZoneDatabase());
+        registerProvider(new ZoneDatabase(
+                NAMES.values().stream().map(name -> PREFIX + name).collect(Collectors.toSet())));
     }
 
-    @SuppressWarnings("InvalidZoneId") // It has just been registered.
-    static final ZoneId MOSCOW_STANDARD = ZoneId.of(MSK);
+    private final Set<String> ids;
 
-    private ZoneDatabase() {}
+    private ZoneDatabase(Set<String> ids) {
+        this.ids = ids;
+    }
+
+    /** Makes a zone of what an abbreviation has meant in a region. It must be called once for each. */
+    static ZoneId ofAbbreviation(ZoneId region, String word, ZoneRules meanings) {
+        String id = region.getId() + ABBREVIATED + word;
+        RULES.put(id, meanings);
+        registerProvider(new ZoneDatabase(Set.of(id)));
+        return ZoneId.of(id);
+    }
+
+    /** The region that a zone is an abbreviation of, or null. */
+    static @Nullable ZoneId regionOf(ZoneId zone) {
+        int end = zone.getId().indexOf(ABBREVIATED);
+        return end < 0 ? null : ZoneId.of(zone.getId().substring(0, end));
+    }
 
     static @Nullable ZoneId find(String lowerCaseName) {
         String name = NAMES.get(lowerCaseName);
@@ -82,8 +92,7 @@ final class ZoneDatabase extends ZoneRulesProvider {
 
     @Override
     protected Set<String> provideZoneIds() {
-        return Stream.concat(Stream.of(MSK), NAMES.values().stream().map(name -> PREFIX + name))
-                .collect(Collectors.toSet());
+        return ids;
     }
 
     @Override

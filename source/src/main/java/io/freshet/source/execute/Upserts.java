@@ -4,6 +4,8 @@ import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowFormat;
 import io.freshet.core.storage.Slice;
+import io.freshet.expr.Datum;
+import io.freshet.expr.eval.Evaluator;
 import io.freshet.plan.Padding;
 import io.freshet.plan.Write;
 import io.freshet.source.execute.Execution.Inputs;
@@ -15,12 +17,14 @@ import org.jspecify.annotations.Nullable;
 /** A compiled ON CONFLICT clause. */
 final class Upserts {
     private final RowFilter where;
+    private final Evaluator comesAgain;
     private final Padding padding;
     private final int width;
     private final @Nullable Assignments assignments;
 
     Upserts(TableShape shape, Write.Upsert upsert) {
         this.where = new RowFilter(upsert.where(), Padding.NONE);
+        this.comesAgain = Evaluator.compile(upsert.comesAgain());
         this.padding = Padding.of(shape.definition());
         this.width = shape.width();
         this.assignments = upsert.assignments().isEmpty() ? null : new Assignments(shape, upsert.assignments(), width);
@@ -30,23 +34,24 @@ final class Upserts {
     Consumer<Slice> storeInto(Inputs inputs) {
         TableWork work = inputs.work();
         Set<Slice> affected = new HashSet<>();
+        boolean mayStore = !comesAgain.value(inputs.bindings()).equals(Datum.TRUE);
         return proposed -> {
             Slice key = work.shape().keyOf(proposed).copy();
             Slice existing = work.read(key);
             if (existing == null) {
+                requireFirstTime(mayStore);
                 work.add(key, proposed);
                 inputs.output().add(proposed);
                 affected.add(key);
             } else if (assignments != null) {
-                if (affected.contains(key)) {
-                    throw Write.Upsert.SECOND_TIME.toException();
-                }
+                requireFirstTime(!affected.contains(key));
                 RowBatch both = pair(existing, proposed);
                 assignments.apply(
                         inputs.detour()
                                 .evaluate(() ->
                                         assignments.evaluate(where.apply(both, inputs.bindings()), inputs.bindings())),
                         (oldRow, newRow) -> {
+                            requireFirstTime(mayStore);
                             if (!assignments.writeInPlace(work, oldRow, newRow)) {
                                 work.insert(newRow);
                             }
@@ -55,6 +60,12 @@ final class Upserts {
                         });
             }
         };
+    }
+
+    private static void requireFirstTime(boolean holds) {
+        if (!holds) {
+            throw Write.Upsert.SECOND_TIME.toException();
+        }
     }
 
     /** The two rows as the clause reads them, and then the stored values of any columns that it doesn't know. */

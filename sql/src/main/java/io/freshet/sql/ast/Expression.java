@@ -74,7 +74,7 @@ public sealed interface Expression {
 
     record ArrayOf(Query query) implements Expression {}
 
-    record Subscript(Expression array, Expression index) implements Expression {}
+    record Subscript(Expression array, List<Expression> indexes) implements Expression {}
 
     record Slice(Expression array, Expression first, Expression last) implements Expression {}
 

@@ -5,11 +5,13 @@ import org.jspecify.annotations.Nullable;
 
 /** An item of a FROM clause. */
 public sealed interface From {
-    /** With {@code only}, the tables that inherit from it are left out. */
-    record Relation(Name name, @Nullable Alias alias, boolean only) implements From {
-        public Relation(Name name, @Nullable Alias alias) {
-            this(name, alias, false);
-        }
+    record Relation(Name name, @Nullable Alias alias, Heirs heirs) implements From {}
+
+    /** Which of the tables under a table are read with it. */
+    enum Heirs {
+        ALL,
+        PARTITIONS,
+        NONE
     }
 
     record Derived(Query query, boolean lateral, @Nullable Alias alias) implements From {}

@@ -26,7 +26,7 @@ public record Query(
         public static final With NONE = new With(false, List.of());
     }
 
-    public record CommonTable(String name, List<String> columns, Query query) {}
+    public record CommonTable(String name, List<String> columns, Query query, boolean materialized) {}
 
     public sealed interface Body {}
 

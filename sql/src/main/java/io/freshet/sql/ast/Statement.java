@@ -73,8 +73,10 @@ public sealed interface Statement permits Command, Statement.Unbound {
     record Truncate(List<Name> tables) implements Unbound {}
 
     /** CREATE TABLE, with each PRIMARY KEY that it declares, of which there must be one. */
-    record CreateTable(Name name, boolean ifNotExists, List<Column> columns, List<List<String>> primaryKeys)
+    record CreateTable(Name name, boolean ifNotExists, List<Column> columns, List<PrimaryKey> primaryKeys)
             implements Unbound {}
+
+    record PrimaryKey(@Nullable String name, List<String> columns) {}
 
     record Column(
             String name,

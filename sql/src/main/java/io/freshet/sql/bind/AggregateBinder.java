@@ -56,12 +56,17 @@ final class AggregateBinder {
         if (call.options().withinGroup()) {
             return orderedSet(call);
         }
-        List<Sort> order = Lists.map(call.options().order(), expressions::sort);
         int before = scope.level().aggregateCalls;
         List<Expr> given = new RowValues(context, scope, expressions).arguments(call);
         if (scope.level().aggregateCalls > before) {
             throw nested();
         }
+        return bind(call, given);
+    }
+
+    /** A call whose arguments are bound already. */
+    Expr bind(Expression.Call call, List<Expr> given) {
+        List<Sort> order = Lists.map(call.options().order(), expressions::sort);
         if (call.options().distinct()
                 && !order.isEmpty()
                 && !Lists.map(given, resolver::settle).containsAll(Lists.map(order, Sort::value))) {
@@ -69,7 +74,31 @@ final class AggregateBinder {
                     SqlState.INVALID_COLUMN_REFERENCE,
                     "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
         }
-        return express(call, given, aggregate -> register(aggregate, order));
+        List<Sort> whole = listsDistinctJson(call, given)
+                ? Orders.then(
+                        order, Orders.ascending(Lists.map(context.rows.partsOf(given.getFirst()), context::sortable)))
+                : order;
+        return express(
+                call,
+                given,
+                aggregate -> register(
+                        aggregate,
+                        Lists.map(
+                                whole,
+                                sort -> sort.map(key -> expressions.guards().filtered(key, aggregate.filter())))));
+    }
+
+    /**
+     * Whether it lists distinct rows or arrays as {@code json}. That has no equality, so a list tells such elements apart by
+     * its order alone, which must be that of the values themselves.
+     */
+    private static boolean listsDistinctJson(Expression.Call call, List<Expr> given) {
+        String name = call.function().name();
+        return call.options().distinct()
+                && given.size() == 1
+                && name.matches("(jsonb?|array)_agg")
+                && (RowValues.isRow(given.getFirst())
+                        || (given.getFirst().type().isArray() && name.startsWith("json")));
     }
 
     private static SqlException nested() {
@@ -91,8 +120,15 @@ final class AggregateBinder {
         Expr filter = filter(options);
         BiFunction<String, List<Expr>, Expr> plain = (function, values) -> {
             AggregateSignature signature = resolver.aggregate(function, values);
-            List<Expr> arguments =
-                    options.distinct() ? Lists.map(signature.arguments(), context::comparable) : signature.arguments();
+            List<Expr> arguments = Lists.map(
+                    signature.arguments(),
+                    argument -> expressions
+                            .guards()
+                            .filtered(
+                                    options.distinct() && !listsDistinctJson(call, given)
+                                            ? context.comparable(argument)
+                                            : argument,
+                                    filter));
             return resultOf.apply(new AggregateCall(
                     signature.kind(), arguments, options.distinct(), filter, List.of(), signature.type()));
         };
@@ -129,13 +165,14 @@ final class AggregateBinder {
             throw new SqlException(
                     SqlState.UNDEFINED_FUNCTION, "function " + name + " does not exist for these arguments");
         }
+        Expr filter = filter(options);
         Sort order = expressions.sort(options.order().getFirst()).map(value -> {
             boolean asFloat =
                     kind == AggregateKind.PERCENTILE_CONT && value.type().kind() != TypeKind.INTERVAL;
             SqlType type = value.type().kind() == TypeKind.TIME && asFloat
                     ? SqlType.INTERVAL
                     : asFloat ? SqlType.FLOAT8 : value.type().withoutModifier();
-            return Exprs.ordered(implicitly(name, value, type));
+            return expressions.guards().filtered(Exprs.ordered(implicitly(name, value, type)), filter);
         });
         List<Expr> fractions = Lists.map(expressions.bindAll(call.arguments()), fraction -> fraction(name, fraction));
         SqlType type = order.value().type();
@@ -149,7 +186,7 @@ final class AggregateBinder {
                         kind,
                         Lists.concat(List.of(order.value()), fractions),
                         false,
-                        filter(options),
+                        filter,
                         List.of(),
                         several ? type.array() : type),
                 List.of(order));
@@ -181,7 +218,8 @@ final class AggregateBinder {
             throw Parser.tooManyColumns("a query's aggregates");
         }
         Level.Aggregation aggregation = new Level.Aggregation(call, dependsOnOrder(call.kind()) ? order : List.of());
-        return level.aggregates.computeIfAbsent(aggregation, _ -> context.ids.fresh(call.type()));
+        return ExplicitCollations.keptBy(
+                level.aggregates.computeIfAbsent(aggregation, _ -> context.ids.fresh(call.type())));
     }
 
     private Level levelFor(List<Expr> operands) {

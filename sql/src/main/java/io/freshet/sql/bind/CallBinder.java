@@ -79,10 +79,16 @@ final class CallBinder {
                 throw SqlException.unsupported("row_to_json() with line feeds");
             }
             requirePlain(call);
-            return arguments.getFirst();
+            // The cast changes nothing, but what it gives is no longer taken for a row.
+            return new Expr.Cast(arguments.getFirst(), SqlType.JSON, false);
         }
         if (name.equals("coalesce")) {
             arguments.forEach(argument -> scope.level().sets.refuse(argument, "COALESCE"));
+            requirePlain(call);
+            Expr first = context.resolver.function(name, arguments);
+            return first instanceof Expr.Coalesce(List<Expr> operands, SqlType type)
+                    ? new Expr.Coalesce(expressions.guards().coalesce(operands), type)
+                    : first;
         }
         Optional<Expression> macro = context.environment.system().macro(name, arguments.size());
         if (macro.isPresent()
@@ -116,7 +122,7 @@ final class CallBinder {
 
     private Expr element(Expr array) {
         scope.level().clause().checkSetFunction();
-        return scope.level().sets.element(array, context.ids);
+        return ExplicitCollations.keptBy(scope.level().sets.element(array, context.ids));
     }
 
     /** The arguments of a function that the session evaluates before the query runs. */

@@ -2,8 +2,8 @@ package io.freshet.sql.bind;
 
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
-import io.freshet.expr.Expr;
 import io.freshet.expr.Expr.Column;
+import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.plan.Plan;
 import io.freshet.sql.ast.Query;
@@ -116,7 +116,7 @@ final class CommonTable {
                         && query.limit() == null
                         && query.offset() == null
                 ? union(union, define(query.with(), scope, context))
-                : named(new QueryBinder(context).bind(query, scope));
+                : named(fenced(new QueryBinder(context).bind(query, scope)));
         rows = bound;
         return bound;
     }
@@ -129,7 +129,7 @@ final class CommonTable {
                 : Query.of(new Query.SetOperation(union.operator(), union.all(), firsts));
         Selection unsettled = queries.bind(first, inner);
         Selection base = named(unsettled);
-        List<SqlType> types = Lists.map(base.values(), Expr::type);
+        List<SqlType> types = Lists.map(base.values(), ExplicitCollations::typeOf);
         Rel scan = Rel.scan(new Plan.RecursiveScan(types), List.of(), context.ids);
         self = Selection.of(scan, Field.zip(Field.names(base.fields()), scan.columns()));
         Selection step = queries.bind(union.operands().getLast(), inner);
@@ -137,7 +137,8 @@ final class CommonTable {
             return named(queries.combine(
                     union,
                     List.of(unsettled, step),
-                    new QueryBinder(context).widen(union, Lists.map(unsettled.values(), Expr::type), step)));
+                    new QueryBinder(context)
+                            .widen(union, Lists.map(unsettled.values(), ExplicitCollations::typeOf), step)));
         }
         if (!new QueryBinder(context).widen(union, types, step).equals(types)) {
             throw new SqlException(
@@ -152,6 +153,13 @@ final class CommonTable {
             columns.forEach(context::comparable);
         }
         return Selection.ordered(rel, Field.zip(Field.names(base.fields()), columns), Recursion.order(rel));
+    }
+
+    /** As OFFSET 0 does, MATERIALIZED keeps the query's joins from being mixed with its readers'. */
+    private Selection fenced(Selection query) {
+        return definition.materialized() && query.offset().equals(Selection.NO_COUNT)
+                ? new Selection(query.rel(), query.fields(), query.order(), Exprs.int8(0), query.limit())
+                : query;
     }
 
     private Selection named(Selection selection) {

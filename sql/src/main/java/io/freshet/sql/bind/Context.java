@@ -95,6 +95,12 @@ final class Context {
     /** From here on, what is bound outlives the session, as part of "a view" or "a default". */
     void storeIn(String definition) {
         storedIn = definition;
+        if (environment.nowMicros() != 0) {
+            resolver.fixRelativeTimes(environment.nowMicros());
+        }
+        if (!definesView()) {
+            resolver.leaveZoneOpen();
+        }
     }
 
     boolean hasSession() {

@@ -1,5 +1,6 @@
 package io.freshet.sql.bind;
 
+import io.freshet.core.Frontier;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Collated;
@@ -38,7 +39,7 @@ final class Databases {
     }
 
     void read(List<String> sources) {
-        read.addAll(sources);
+        sources.stream().filter(source -> !source.equals(Frontier.TIME)).forEach(read::add);
     }
 
     /** A statement has a database's default collation, and its currency, if all that it reads agrees on them. */

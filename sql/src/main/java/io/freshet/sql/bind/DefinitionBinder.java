@@ -59,7 +59,11 @@ final class DefinitionBinder {
         context.storeIn("a default");
         List<ColumnDef> columns = Lists.map(create.columns(), column -> column(column, key.contains(column.name())));
         TableDef table = new TableDef(newId(), source, name.name(), columns, Lists.map(key, names::indexOf));
-        return define(tag, List.of(new CatalogChange.CreateTable(table)), List.of());
+        String keyName = create.primaryKeys().getFirst().name();
+        return define(
+                tag,
+                List.of(new CatalogChange.CreateTable(keyName == null ? table : table.withKeyName(keyName))),
+                List.of());
     }
 
     private static List<String> primaryKey(Statement.CreateTable create, List<String> columns) {
@@ -71,7 +75,7 @@ final class DefinitionBinder {
                     SqlState.INVALID_TABLE_DEFINITION,
                     "multiple primary keys for table \"" + create.name().name() + "\" are not allowed");
         }
-        List<String> key = create.primaryKeys().getFirst();
+        List<String> key = create.primaryKeys().getFirst().columns();
         Relations.requireDistinct(key);
         for (String name : key) {
             if (!columns.contains(name)) {
@@ -112,13 +116,12 @@ final class DefinitionBinder {
         if (create.ifNotExists() && relations.findView(create.name()).isPresent()) {
             return skip(tag, "relation \"" + view.name() + "\" already exists");
         }
-        return define(
-                tag,
-                List.of(
-                        view.relation() == view.id()
-                                ? new CatalogChange.CreateView(view)
-                                : new CatalogChange.ReplaceView(view)),
-                List.of());
+        if (view.relation() == view.id()) {
+            return define(tag, List.of(new CatalogChange.CreateView(view)), List.of());
+        }
+        List<ViewDef> replacements =
+                Lists.concat(List.of(view), Replanner.readersOfWholeRows(catalog, view, context.environment.newIds()));
+        return define(tag, Lists.map(replacements, CatalogChange.ReplaceView::new), List.of());
     }
 
     ViewDef view(Statement.CreateView create) {
@@ -154,7 +157,8 @@ final class DefinitionBinder {
                 null,
                 null,
                 null,
-                context.environment.zone());
+                context.environment.zone(),
+                context.environment.nowMicros() == 0 ? null : context.environment.nowMicros());
     }
 
     /** Each source is a schema already, and there are no others. */

@@ -50,15 +50,31 @@ final class DerivedAggregates {
         }
         return name.startsWith("json")
                 ? jsonObject(name.startsWith("jsonb"), arguments)
-                : statistic(name, exact(arguments.getFirst()), exact(arguments.getLast()));
+                : statistic(name, arguments.getFirst(), arguments.getLast());
+    }
+
+    /** The mean of the values whose partners are not NULL. */
+    private Expr mean(Expr value, Expr partner) {
+        Expr paired = Conditions.choose(
+                Conditions.isNotNull(real(partner)), real(value), Exprs.nullOf(SqlType.FLOAT8), SqlType.FLOAT8);
+        return aggregate.apply("avg", List.of(paired));
+    }
+
+    private Expr real(Expr value) {
+        return resolver.cast(value, SqlType.FLOAT8, CastContext.IMPLICIT);
+    }
+
+    private Expr statistic(String name, Expr y, Expr x) {
+        return switch (name) {
+            case "regr_avgx" -> mean(x, y);
+            case "regr_avgy" -> mean(y, x);
+            default -> fromSums(name, exact(y), exact(x));
+        };
     }
 
     private Expr jsonList(boolean binary, Expr value, boolean distinct) {
         boolean nested = value.type().isArray() || RowValues.isRow(value);
-        Expr element = nested ? call(binary ? "to_jsonb" : "to_json", value) : value;
-        if (nested && distinct && !binary) {
-            throw SqlException.unsupported("DISTINCT over arrays or rows in json_agg()");
-        }
+        Expr element = nested ? call(binary && !distinct ? "to_jsonb" : "to_json", value) : value;
         Expr array = aggregate.apply("array_agg", List.of(element));
         return binary
                 ? call("to_jsonb", array)
@@ -80,7 +96,7 @@ final class DerivedAggregates {
     }
 
     /** From exact sums, so that nothing is lost when large terms cancel. */
-    private Expr statistic(String name, Expr givenY, Expr givenX) {
+    private Expr fromSums(String name, Expr givenY, Expr givenX) {
         Expr x =
                 Conditions.choose(Conditions.isNotNull(givenY), givenX, Exprs.nullOf(SqlType.NUMERIC), SqlType.NUMERIC);
         Expr y =
@@ -88,8 +104,7 @@ final class DerivedAggregates {
         Expr n = aggregate.apply("count", List.of(x));
         return switch (name) {
             case "regr_count" -> n;
-            case "regr_avgx" -> ratio(sum(x), n);
-            case "regr_avgy" -> ratio(sum(y), n);
+
             case "regr_sxx" -> ratio(spread(n, x, x), n);
             case "regr_syy" -> ratio(spread(n, y, y), n);
             case "regr_sxy" -> ratio(spread(n, x, y), n);

@@ -50,6 +50,12 @@ final class ExpressionBinder {
 
     /** NOT, AND and OR keep the shape that they were written in, so that their parts can match a GROUP BY. */
     Expr bind(Expression expression) {
+        Expr bound = translate(expression);
+        scope.level().unwritten.addAll(Unwritten.partsOf(expression, bound));
+        return bound;
+    }
+
+    private Expr translate(Expression expression) {
         return switch (expression) {
             case Expression.ColumnName(List<String> qualifier, String name) -> column(qualifier, name);
             case Expression.Numeral(String digits) -> Resolver.number(digits);
@@ -58,8 +64,10 @@ final class ExpressionBinder {
             case Expression.Null _ -> NULL;
             case Expression.Parameter(int number) -> parameter(number);
             case Expression.Operator operator -> operator(operator);
-            case Expression.And(List<Expression> terms) -> new Expr.And(Lists.map(terms, t -> condition(t, "AND")));
-            case Expression.Or(List<Expression> terms) -> new Expr.Or(Lists.map(terms, t -> condition(t, "OR")));
+            case Expression.And(List<Expression> terms) ->
+                new Expr.And(guards().junction(conditions(terms, "AND"), Exprs::isFalse));
+            case Expression.Or(List<Expression> terms) ->
+                new Expr.Or(guards().junction(conditions(terms, "OR"), Exprs::isTrue));
             case Expression.Not(Expression operand) -> new Expr.Not(condition(operand, "NOT"));
             case Expression.IsNull(Expression operand, boolean negated) -> comparisons.isNull(row(operand), negated);
             case Expression.IsTruth test -> isTruth(test);
@@ -82,8 +90,8 @@ final class ExpressionBinder {
             case Expression.Cast(Expression operand, TypeName type) -> cast(operand, context.databases.type(type));
             case Expression.Collate(Expression operand, String collation) -> context.collate(bind(operand), collation);
             case Expression.Array(List<Expression> elements) -> resolver.array(bindAll(elements));
-            case Expression.Subscript(Expression array, Expression index) ->
-                resolver.subscript(bind(array), bind(index));
+            case Expression.Subscript(Expression array, List<Expression> indexes) ->
+                subscript(bind(array), bindAll(indexes));
             case Expression.Slice slice ->
                 resolver.function(
                         Builtins.SLICE, List.of(bind(slice.array()), index(slice.first()), index(slice.last())));
@@ -102,6 +110,15 @@ final class ExpressionBinder {
                 : context.rows.scalar(whole).orElseThrow(() -> SqlException.unsupported("a whole-row reference"));
     }
 
+    /** Several subscripts of an array are its dimensions, and it has only one. */
+    private Expr subscript(Expr container, List<Expr> indexes) {
+        Expr part = container;
+        for (Expr index : indexes) {
+            part = resolver.subscript(container.type().isArray() ? container : part, index);
+        }
+        return container.type().isArray() && indexes.size() > 1 ? Exprs.nullOf(part.type()) : part;
+    }
+
     private Expr index(Expression index) {
         return resolver.assign(bind(index), SqlType.INT4, "array subscript");
     }
@@ -114,11 +131,26 @@ final class ExpressionBinder {
         return resolver.condition(bind(expression), construct);
     }
 
+    private List<Expr> conditions(List<Expression> terms, String construct) {
+        return Lists.map(terms, term -> condition(term, construct));
+    }
+
+    /** The condition of a filter or a join. Its own conjuncts need no guards, since the plain ones are applied first. */
+    Expr conjunction(Expression expression, String construct) {
+        return expression instanceof Expression.And(List<Expression> terms)
+                ? new Expr.And(conditions(terms, "AND"))
+                : condition(expression, construct);
+    }
+
+    Guards guards() {
+        return new Guards(context.subqueries, !scope.level().inFullJoin);
+    }
+
     /** The condition of a WHERE, HAVING or FILTER that may be absent. */
     Expr condition(@Nullable Expression expression, Clause clause) {
         return expression == null
                 ? Exprs.TRUE
-                : scope.level().within(clause, () -> condition(expression, clause.name()));
+                : scope.level().within(clause, () -> conjunction(expression, clause.name()));
     }
 
     Sort sort(OrderItem item) {

@@ -48,7 +48,7 @@ final class FromBinder {
     /** Binds an item. If it is LATERAL, it sees the names of the items {@code before} it. */
     private Input bind(From item, Namespace before) {
         return switch (item) {
-            case From.Relation relation -> own(relation(relation.name(), relation.only()), relation.alias());
+            case From.Relation relation -> own(relation(relation.name(), relation.heirs()), relation.alias());
             case From.Derived derived ->
                 own(derived(derived, derived.lateral() ? scope.seeing(before) : scope), derived.alias());
             case From.TableFunction function ->
@@ -63,12 +63,19 @@ final class FromBinder {
         return input.as(alias);
     }
 
-    private Input relation(Name name, boolean only) {
+    private Input relation(Name name, From.Heirs heirs) {
         CommonTable table = name.schema() == null ? scope.table(name.name()) : null;
         if (table != null) {
             return table.reference();
         }
-        Input relation = new Relations(context).scan(name, only);
+        Relations relations = new Relations(context);
+        boolean only = heirs == From.Heirs.NONE
+                || (heirs == From.Heirs.PARTITIONS
+                        && relations
+                                .findTable(name)
+                                .filter(found -> found.heirs().partitioned())
+                                .isEmpty());
+        Input relation = relations.scan(name, only);
         context.rows.noteRelation(relation.names().fields(), relation.names().fields());
         return relation;
     }
@@ -86,7 +93,7 @@ final class FromBinder {
                         Lists.concat(before.fields(), left.names().fields())));
         Namespace both = left.names().plus(right.names());
         Matching matching = switch (join.condition()) {
-            case From.On(Expression predicate) -> on(predicate, both);
+            case From.On(Expression predicate) -> on(predicate, join.keeps(), both);
             case From.Using(List<String> columns) -> using(columns, join.keeps(), left.names(), right.names());
             case From.Natural _ -> using(commonNames(left, right), join.keeps(), left.names(), right.names());
         };
@@ -115,10 +122,12 @@ final class FromBinder {
     /** A join's condition, and the fields that the join shows. */
     private record Matching(Expr condition, List<Field> fields) {}
 
-    private Matching on(Expression predicate, Namespace both) {
+    private Matching on(Expression predicate, From.Side keeps, Namespace both) {
         ExpressionBinder expressions = new ExpressionBinder(context, scope.seeing(both));
-        return new Matching(
-                scope.level().within(Clause.JOIN, () -> expressions.condition(predicate, "JOIN/ON")), both.fields());
+        scope.level().inFullJoin = keeps == From.Side.BOTH;
+        Expr condition = scope.level().within(Clause.JOIN, () -> expressions.conjunction(predicate, "JOIN/ON"));
+        scope.level().inFullJoin = false;
+        return new Matching(condition, both.fields());
     }
 
     private static List<String> commonNames(Input left, Input right) {
@@ -149,10 +158,18 @@ final class FromBinder {
         return new Matching(Exprs.and(conditions), fields);
     }
 
-    /** The one column that USING shows for two. An inner join takes whichever needs no cast, as PostgreSQL does. */
+    /** The one column that USING shows for two. An inner join takes whichever needs no cast, as PostgreSQL does, and one side's column keeps its own collation. */
     private Expr merge(From.Side keeps, Expr left, Expr right) {
-        SqlType type = context.resolver.commonType("JOIN/USING", List.of(left.type(), right.type()));
-        List<Expr> values = new QueryBinder(context).cast(List.of(left, right), List.of(type, type));
+        SqlType type = context.resolver.commonType(
+                "JOIN/USING", List.of(ExplicitCollations.typeOf(left), ExplicitCollations.typeOf(right)));
+        List<Expr> values = new QueryBinder(context)
+                .cast(
+                        List.of(left, right),
+                        Lists.map(
+                                List.of(left, right),
+                                side -> keeps == From.Side.BOTH
+                                        ? type
+                                        : type.with(side.type().scalar().collated())));
         return switch (keeps) {
             case NEITHER ->
                 values.getFirst() instanceof Column || !(values.getLast() instanceof Column)

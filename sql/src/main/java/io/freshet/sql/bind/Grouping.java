@@ -24,6 +24,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -34,11 +35,13 @@ final class Grouping {
     private final Context context;
     private final Level level;
     private final Namespace names;
+    private final UnaryOperator<Expr> asKey;
     private final List<Set<Expr>> sets = new ArrayList<>();
     private final Map<Expr, Column> keys = new LinkedHashMap<>();
     private final Map<Column, Expr> rewrittenSubqueries = new HashMap<>();
 
-    Grouping(Context context, Scope scope, List<List<Expr>> written, boolean distinct) {
+    Grouping(Context context, Scope scope, List<List<Expr>> written, boolean distinct, UnaryOperator<Expr> asKey) {
+        this.asKey = asKey;
         this.context = context;
         this.level = scope.level();
         this.names = scope.names();
@@ -48,7 +51,7 @@ final class Grouping {
                 sets.add(new LinkedHashSet<>(set));
             }
         }
-        if (!level.groupings.keySet().stream().allMatch(keys.keySet()::containsAll)) {
+        if (!level.groupings.keySet().stream().flatMap(List::stream).map(asKey).allMatch(keys::containsKey)) {
             throw new SqlException(
                     SqlState.GROUPING_ERROR,
                     "arguments to GROUPING must be grouping expressions of the associated query level");
@@ -62,7 +65,7 @@ final class Grouping {
     /** An expression over the input, as one over the groups. */
     Expr rewrite(Expr expression) {
         Column key = keys.get(expression);
-        if (key != null) {
+        if (key != null && !(sets.size() > 1 && level.unwritten.contains(expression))) {
             return key;
         }
         if (expression instanceof Column column) {
@@ -77,7 +80,8 @@ final class Grouping {
             requireGrouped(column);
             return column;
         }
-        Expr rewritten = rewrittenSubqueries.get(column);
+        Column unguarded = keys.get(context.subqueries.placeholder(subquery.unguarded()));
+        Expr rewritten = unguarded != null ? unguarded : rewrittenSubqueries.get(column);
         if (rewritten == null) {
             BitSet free = subquery.rows().free();
             level.inputs().stream().filter(input -> free.get(input.index())).forEach(this::requireGrouped);
@@ -171,7 +175,7 @@ final class Grouping {
         for (List<Expr> arguments : level.groupings.keySet()) {
             int absent = 0;
             for (Expr argument : arguments) {
-                absent = absent << 1 | (set.contains(argument) ? 0 : 1);
+                absent = absent << 1 | (set.contains(asKey.apply(argument)) ? 0 : 1);
             }
             values.add(Exprs.int4(absent));
         }

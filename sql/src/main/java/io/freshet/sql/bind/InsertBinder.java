@@ -3,12 +3,13 @@ package io.freshet.sql.bind;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.expr.Comparison;
-import io.freshet.expr.Datum;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Expr.Column;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import io.freshet.plan.ColumnDef;
+import io.freshet.plan.Plan;
+import io.freshet.plan.SortKey;
 import io.freshet.plan.TableDef;
 import io.freshet.plan.Write;
 import io.freshet.sql.ast.Expression;
@@ -16,9 +17,11 @@ import io.freshet.sql.ast.From;
 import io.freshet.sql.ast.Query;
 import io.freshet.sql.ast.Statement;
 import io.freshet.sql.bound.Bound;
-import io.freshet.sql.rel.Conditions;
+import io.freshet.sql.rel.ColumnIds;
+import io.freshet.sql.rel.Extension;
 import io.freshet.sql.rel.Lists;
 import io.freshet.sql.rel.Rel;
+import io.freshet.sql.rel.Sort;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -62,21 +65,27 @@ final class InsertBinder {
     /** Adds ON CONFLICT and RETURNING. If there is a query, the one row is computed for each of its rows. */
     private Bound finish(@Nullable Selection query, List<List<Expr>> rows, int width) {
         Relations relations = new Relations(context);
-        Input target = relations.scan(table);
-        Input excluded = relations.scan(table);
+        Input target = relations.target(table);
+        Input excluded = relations.target(table);
         Namespace names = target.names().as(insert.table().alias());
         RowInputs inputs = new RowInputs(
                 Lists.concat(target.rel().columns(), excluded.rel().columns()), query != null);
         Write.Insert plain = new Write.Insert(
                 table, Lists.map(rows, row -> Lists.map(row, inputs::before)), targets.subList(0, width));
         Statement.OnConflict onConflict = insert.onConflict();
+        boolean updates =
+                query != null && onConflict != null && !onConflict.assignments().isEmpty();
+        Column copyFromTheEnd = context.ids.fresh(SqlType.INT8);
         Write write = onConflict == null
                 ? plain
                 : upsert(
                         plain,
                         onConflict,
                         names.plus(excluded.names().as(new From.Alias("excluded", List.of()))),
-                        inputs);
+                        inputs,
+                        updates
+                                ? inputs.before(new Expr.Compare(Comparison.GREATER, copyFromTheEnd, Exprs.int8(1)))
+                                : Exprs.FALSE);
         Returned returned =
                 Returned.bind(insert.returning(), scope.nested(Clause.RETURNING).seeing(names), context);
         write = returned.of(write, inputs);
@@ -84,13 +93,14 @@ final class InsertBinder {
             return new Bound.Modify(List.of(write), returned.columns());
         }
         Selection each = new Selection(query.rel(), inputs.supplied(), query.order(), query.offset(), query.limit());
-        if (onConflict != null && !onConflict.assignments().isEmpty()) {
-            each = onceForEachKey(each.cut(context));
+        if (updates) {
+            each = numberedFromTheEnd(each, rows.getFirst(), copyFromTheEnd);
         }
         return new Bound.ModifyEach(StatementBinder.select(each, context), write, returned.columns());
     }
 
-    private Write upsert(Write.Insert plain, Statement.OnConflict clause, Namespace names, RowInputs inputs) {
+    private Write upsert(
+            Write.Insert plain, Statement.OnConflict clause, Namespace names, RowInputs inputs, Expr comesAgain) {
         checkTarget(clause);
         ExpressionBinder expressions =
                 new ExpressionBinder(context, scope.nested(Clause.UPDATE).seeing(names));
@@ -104,13 +114,14 @@ final class InsertBinder {
         return new Write.Upsert(
                 plain,
                 Lists.map(assignments, a -> new Write.Assignment(a.column(), inputs.atSource(a.value()))),
-                inputs.atSource(where));
+                inputs.atSource(where),
+                comesAgain);
     }
 
     /** The primary key is the only constraint that a row can conflict on. */
     private void checkTarget(Statement.OnConflict clause) {
         String constraint = clause.constraint();
-        if (constraint != null && !constraint.equals(table.name() + "_pkey")) {
+        if (constraint != null && !constraint.equals(table.keyConstraint())) {
             throw new SqlException(
                     SqlState.UNDEFINED_OBJECT,
                     "constraint \"" + constraint + "\" for table \"" + table.name() + "\" does not exist");
@@ -129,15 +140,26 @@ final class InsertBinder {
         }
     }
 
-    /** The source sees each row as a statement of its own, so the query has to notice a key that comes twice. */
-    private Selection onceForEachKey(Selection query) {
-        Rel rows = query.toRel(context);
-        Column copy = context.ids.fresh(SqlType.INT8);
-        Expr.Literal failure = new Expr.Literal(new Datum.Failure(Write.Upsert.SECOND_TIME), SqlType.BOOLEAN);
-        Expr first = new Expr.Compare(Comparison.EQUAL, copy, Exprs.int8(1));
-        Rel checked = rows.topK(Lists.map(table.primaryKey(), rows.columns()::get), List.of(), 0, 2, copy)
-                .filter(Conditions.choose(first, Exprs.TRUE, failure, SqlType.BOOLEAN));
-        return Selection.of(checked, Field.zip(Field.names(query.fields()), rows.columns()));
+    /**
+     * The source sees each row as a statement of its own. A row is changed twice exactly when one that is not the last with
+     * its key changes it, so the query numbers each key's rows, and gives those that must change nothing first.
+     */
+    private Selection numberedFromTheEnd(Selection query, List<Expr> row, Column number) {
+        Selection cut = query.cutKeepingOrder(context);
+        Extension input = new Extension(cut.rel(), context.ids);
+        List<Column> key = input.columns(Lists.map(table.primaryKey(), row::get));
+        List<SortKey> backward = input.keys(
+                Lists.map(cut.order(), sort -> new Sort(sort.value(), !sort.descending(), !sort.nullsFirst())));
+        Rel rows = input.rel()
+                .keep(ColumnIds.usedBy(Lists.concat(
+                        Lists.concat(cut.values(), key),
+                        Lists.map(Lists.map(cut.order(), Sort::value), input::orderedColumn))));
+        return Selection.ordered(
+                rows.topK(key, backward, 0, Plan.TopK.NO_LIMIT, number),
+                cut.fields(),
+                Orders.then(
+                        List.of(new Sort(number, true, false)),
+                        Lists.map(cut.order(), sort -> sort.map(input::orderedColumn))));
     }
 
     private List<List<Expr>> rows(List<List<Expression>> written) {

@@ -67,6 +67,6 @@ final class JsonRecords {
             return resolver.cast(text, type, type.kind().isString() ? CastContext.ASSIGNMENT : CastContext.EXPLICIT);
         }
         Expr document = resolver.cast(resolver.operator("->", object, Exprs.text(name)), type, CastContext.EXPLICIT);
-        return Conditions.choose(Conditions.isNotNull(text), document, Exprs.nullOf(type), type);
+        return Conditions.choose(Conditions.isNotNull(text), document, Exprs.nullOf(document.type()), document.type());
     }
 }

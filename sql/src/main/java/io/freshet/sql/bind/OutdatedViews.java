@@ -1,10 +1,7 @@
 package io.freshet.sql.bind;
 
-import io.freshet.expr.Expr;
-import io.freshet.expr.Exprs;
-import io.freshet.expr.function.AggregateParts;
 import io.freshet.plan.Catalog;
-import io.freshet.plan.Plan;
+import io.freshet.plan.FollowedTables;
 import io.freshet.plan.Reference;
 import io.freshet.plan.ViewDef;
 import java.util.ArrayDeque;
@@ -30,8 +27,9 @@ public final class OutdatedViews {
     public static List<List<ViewDef>> in(Catalog catalog) {
         List<List<ViewDef>> sets = new ArrayList<>();
         catalog.views().stream()
-                .filter(view ->
-                        view.isOfThisDialect() && view.failure() == null && usesAlteredRows(catalog, view.plan()))
+                .filter(view -> view.isOfThisDialect()
+                        && view.failure() == null
+                        && new FollowedTables(catalog).usesAlteredRows(view.plan()))
                 .forEach(view -> sets.add(List.of(view)));
         sets.addAll(connect(
                 catalog.views().stream().filter(view -> !view.isOfThisDialect()).toList()));
@@ -70,26 +68,5 @@ public final class OutdatedViews {
                         LinkedHashMap::new,
                         Collectors.toList()))
                 .values();
-    }
-
-    private static boolean usesAlteredRows(Catalog catalog, Plan plan) {
-        return plan.find(Plan.TableScan.class).stream()
-                        .map(Plan.TableScan::table)
-                        .anyMatch(table -> catalog.table(table.id())
-                                .filter(now -> !now.visibleColumns().equals(table.visibleColumns()))
-                                .isPresent())
-                && expressions(plan).stream()
-                        .anyMatch(expr -> expr instanceof Expr.Call call
-                                && (call.name().equals(AggregateParts.JSON_ROW)
-                                        || call.name().equals(AggregateParts.ROW_BYTES)));
-    }
-
-    private static List<Expr> expressions(Plan plan) {
-        List<Expr> all = new ArrayList<>();
-        plan.mapExpressions(expr -> {
-            Exprs.forEach(expr, all::add);
-            return expr;
-        });
-        return all;
     }
 }

@@ -13,18 +13,24 @@ import io.freshet.sql.ast.Query;
 import io.freshet.sql.rel.Lists;
 import io.freshet.sql.rel.Sort;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.TreeSet;
 
 /** A select list, as ORDER BY, GROUP BY and DISTINCT ON refer to it: by position, by name, or not at all. */
 final class OutputList {
     private final Context context;
     private final Scope scope;
     private final List<Field> fields;
+
+    /** The keys of grouping sets that have been given expressions of their own. */
+    private final Map<Expression, Expr> separated = new HashMap<>();
+
+    /** For the value of a constant key, the key that it stands for in ORDER BY and GROUPING. */
+    private final Map<Expr, Expr> constantKeys = new HashMap<>();
 
     OutputList(Context context, Scope scope, List<Field> fields) {
         this.context = context;
@@ -45,6 +51,10 @@ final class OutputList {
 
     /** A bare name means an input column if there is one, unlike in ORDER BY. */
     Expr groupKey(Expression key) {
+        Expr own = separated.get(key);
+        if (own != null) {
+            return own;
+        }
         return namesInput(key)
                 ? context.comparable(new ExpressionBinder(context, scope).bind(key))
                 : resolve(key, "GROUP BY");
@@ -57,34 +67,72 @@ final class OutputList {
     }
 
     /**
-     * Results that have one expression are different grouping columns if each is grouped by, so a grouping set may hold
-     * one without the other. This gives each but the first an expression of its own. A key that is written out means the first.
+     * A key that a grouping set leaves out is NULL there, and so is whatever has the same expression. This gives a key an
+     * expression of its own where that must not spread: if it is a constant, or if an earlier result that is also grouped by
+     * has the same one. A key that is written out means the first such result.
      */
-    OutputList separateTwins(Query.GroupBy groupBy) {
-        List<Expr> values = Field.values(fields);
-        if (groupBy.sets().size() == 1 || Set.copyOf(values).size() == values.size()) {
+    OutputList separateKeys(Query.GroupBy groupBy, List<Query.Item> items) {
+        if (groupBy.sets().size() == 1) {
             return this;
         }
-        BitSet grouped = new BitSet();
-        groupBy.sets().stream()
-                .flatMap(List::stream)
-                .distinct()
-                .mapToInt(key -> {
-                    int place = namesInput(key) ? -1 : placeOf(key, "GROUP BY");
-                    return place >= 0 ? place : values.indexOf(new ExpressionBinder(context, scope).bind(key));
-                })
-                .filter(place -> place >= 0)
-                .forEach(grouped::set);
-        Map<Expr, Integer> copies = new HashMap<>();
-        grouped.stream().forEach(place -> {
-            int nth = copies.merge(values.get(place), 1, Integer::sum);
-            if (nth > 1) {
-                Expr value = context.comparable(values.get(place));
-                List<Expr> padded = Lists.concat(List.of(value), Collections.nCopies(nth, Exprs.nullOf(value.type())));
-                fields.set(place, fields.get(place).with(new Expr.Coalesce(padded, value.type())));
+        List<Expr> values = Field.values(fields);
+        List<Expression> written = Lists.map(items, Query.Item::value);
+        Map<Expression, Integer> places = new LinkedHashMap<>();
+        List<Expression> hidden = new ArrayList<>();
+        for (Expression key :
+                groupBy.sets().stream().flatMap(List::stream).distinct().toList()) {
+            int place = placeOfKey(key, written);
+            if (place >= 0) {
+                places.put(key, place);
+            } else {
+                hidden.add(key);
             }
-        });
+        }
+        Map<Expr, Integer> copies = new HashMap<>();
+        for (int place : new TreeSet<>(places.values())) {
+            fields.set(place, fields.get(place).with(ownExpression(context.comparable(values.get(place)), copies)));
+        }
+        places.forEach((key, place) -> separated.put(key, fields.get(place).value()));
+        for (Expression key : hidden) {
+            Expr value = context.comparable(new ExpressionBinder(context, scope).bind(key));
+            separated.put(key, Exprs.columns(value).isEmpty() ? ownExpression(value, copies) : value);
+        }
         return this;
+    }
+
+    /** The result that a key names, numbers or repeats, or -1. Constants are folded, so only their text tells them apart. */
+    private int placeOfKey(Expression key, List<Expression> written) {
+        int place = namesInput(key) ? -1 : placeOf(key, "GROUP BY");
+        if (place >= 0) {
+            return place;
+        }
+        boolean hasStars = written.stream().anyMatch(Expression.Star.class::isInstance);
+        Expr value = new ExpressionBinder(context, scope).bind(key);
+        boolean constant = Exprs.columns(value).isEmpty();
+        // The column of a full join's USING is not the COALESCE that it is bound to.
+        boolean merged = namesInput(key) && value instanceof Expr.Coalesce;
+        return !hasStars && (constant || merged)
+                ? written.indexOf(key)
+                : Field.values(fields).indexOf(value);
+    }
+
+    private Expr ownExpression(Expr value, Map<Expr, Integer> copies) {
+        int nth = copies.merge(value, 1, Integer::sum);
+        boolean constant = Exprs.columns(value).isEmpty();
+        if (nth == 1 && !constant) {
+            return value;
+        }
+        Expr own = new Expr.Coalesce(
+                Lists.concat(List.of(value), Collections.nCopies(nth, Exprs.nullOf(value.type()))), value.type());
+        if (constant) {
+            constantKeys.putIfAbsent(value, own);
+        }
+        return own;
+    }
+
+    /** The key that an expression which is written out in ORDER BY or GROUPING stands for, or else the expression. */
+    Expr asKey(Expr value) {
+        return constantKeys.getOrDefault(value, value);
     }
 
     /** The result that an item names or numbers, or -1. */
@@ -101,7 +149,7 @@ final class OutputList {
     Expr resolve(Expression item, String clause) {
         int place = placeOf(item, clause);
         if (place < 0) {
-            return context.comparable(new ExpressionBinder(context, scope).bind(item));
+            return asKey(context.comparable(new ExpressionBinder(context, scope).bind(item)));
         }
         Field field = fields.get(place);
         fields.set(place, field.with(context.comparable(field.value())));

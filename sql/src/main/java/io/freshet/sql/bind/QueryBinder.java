@@ -152,7 +152,7 @@ final class QueryBinder {
         for (Query written : operation.operands()) {
             Selection operand = bind(written, scope);
             if (run.isEmpty()) {
-                types = Lists.map(operand.values(), Expr::type);
+                types = Lists.map(operand.values(), ExplicitCollations::typeOf);
             } else {
                 List<SqlType> wider = widen(operation, types, operand);
                 // Types are settled pair by pair, so operands before a change of type are combined in the old one.
@@ -175,7 +175,10 @@ final class QueryBinder {
         return IntStream.range(0, types.size())
                 .mapToObj(i -> resolver.commonType(
                         name,
-                        List.of(types.get(i), operand.fields().get(i).value().type())))
+                        List.of(
+                                types.get(i),
+                                ExplicitCollations.typeOf(
+                                        operand.fields().get(i).value()))))
                 .toList();
     }
 
@@ -203,8 +206,8 @@ final class QueryBinder {
 
     private List<SqlType> commonTypes(String construct, List<List<Expr>> rows) {
         return IntStream.range(0, rows.getFirst().size())
-                .mapToObj(i -> resolver.commonType(
-                        construct, Lists.map(rows, row -> row.get(i).type())))
+                .mapToObj(i ->
+                        resolver.commonType(construct, Lists.map(rows, row -> ExplicitCollations.typeOf(row.get(i)))))
                 .toList();
     }
 

@@ -63,6 +63,15 @@ final class Relations {
 
     Input scan(TableDef table, boolean only) {
         context.databases.read(List.of(table.source()));
+        return rowsOf(table, only);
+    }
+
+    /** A table that is only written, and so lends the statement nothing of its database. */
+    Input target(TableDef table) {
+        return rowsOf(table, true);
+    }
+
+    private Input rowsOf(TableDef table, boolean only) {
         Plan rows = only ? Inheritance.scanOnly(table) : Inheritance.scan(table, catalog);
         // A child's rows need not keep to its parent's key.
         boolean alone = rows instanceof Plan.TableScan;

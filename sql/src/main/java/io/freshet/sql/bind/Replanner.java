@@ -5,6 +5,7 @@ import io.freshet.core.SqlState;
 import io.freshet.plan.Catalog;
 import io.freshet.plan.CatalogChange;
 import io.freshet.plan.ColumnDef;
+import io.freshet.plan.ColumnUse;
 import io.freshet.plan.FollowedTables;
 import io.freshet.plan.Plan;
 import io.freshet.plan.ViewDef;
@@ -21,6 +22,8 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -79,11 +82,29 @@ public final class Replanner {
         if (!first.isOfThisDialect()) {
             return replanner.changesTo(views);
         }
-        ViewDef planned = replanner.plan(first);
-        boolean differs = planned.failure() == null
-                && planned.columns().equals(first.columns())
-                && !planned.plan().equals(first.plan());
-        return differs ? List.of(new CatalogChange.Replanned(first.id(), planned)) : List.of();
+        return replanner.withOtherRows(first).map(planned -> new CatalogChange.Replanned(first.id(), planned)).stream()
+                .toList();
+    }
+
+    /** New definitions of the views that use the whole rows of a view whose columns are about to change. */
+    static List<ViewDef> readersOfWholeRows(Catalog catalog, ViewDef replacement, LongSupplier newIds) {
+        ViewDef present = catalog.viewOfRelation(replacement.relation()).orElseThrow();
+        Replanner replanner = new Replanner(catalog, _ -> false, "can't follow", _ -> {}, newIds);
+        catalog.views().forEach(view -> replanner.next.put(view.id(), view.id() == present.id() ? replacement : view));
+        return catalog.views().stream()
+                .filter(view -> !present.columns().equals(replacement.columns())
+                        && view.plan().reads(present.id())
+                        && ColumnUse.usesWholeRows(view.plan()))
+                .flatMap(view -> replanner.withOtherRows(view).stream())
+                .toList();
+    }
+
+    /** The view planned again, if that changes its plan and nothing else. */
+    private Optional<ViewDef> withOtherRows(ViewDef view) {
+        return Optional.of(plan(view))
+                .filter(planned -> planned.failure() == null
+                        && planned.columns().equals(view.columns())
+                        && !planned.plan().equals(view.plan()));
     }
 
     private List<CatalogChange.Replanned> changesTo(Collection<ViewDef> views) {
@@ -120,7 +141,9 @@ public final class Replanner {
     private ViewDef plan(ViewDef view) {
         try {
             return Context.bind(
-                    new Environment(catalog, SystemObjects.NONE, newIds).inZone(view.timeZone()),
+                    new Environment(catalog, SystemObjects.NONE, newIds)
+                            .inZone(view.timeZone())
+                            .at(Objects.requireNonNullElse(view.writtenAt(), 0L)),
                     List.of(),
                     0,
                     new Databases(catalog, References.enumsIn(view.meanings())),

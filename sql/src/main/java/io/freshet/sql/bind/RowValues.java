@@ -56,6 +56,10 @@ final class RowValues {
                 && values.size() == 1
                 && range(values.getFirst()) != null) {
             // An array of rows has no type either, but as JSON it is the same as an array of their JSON.
+            if (options.distinct() && options.over() == null) {
+                return new AggregateBinder(context, scope, expressions)
+                        .bind((Expression.Call) argument, List.of(bind(values.getFirst(), this::json)));
+            }
             return expressions.bind(new Expression.Call(name, List.of(Expression.Call.of("to_json", values)), options));
         }
         Namespace.Range range = range(argument);
@@ -80,7 +84,7 @@ final class RowValues {
         List<Expr> arguments = fields.stream()
                 .flatMap(field -> Stream.of(Exprs.text(field.name()), field.value()))
                 .toList();
-        return context.resolver.unfolded(AggregateParts.JSON_ROW, arguments);
+        return context.rows.noteJson(context.resolver.unfolded(AggregateParts.JSON_ROW, arguments), fields);
     }
 
     private Expr bytes(List<Field> fields) {

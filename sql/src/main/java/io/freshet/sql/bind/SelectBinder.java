@@ -61,7 +61,7 @@ final class SelectBinder {
         Expr having = expressions.condition(select.having(), Clause.HAVING);
         Query.GroupBy groupBy = select.groupBy();
         if (groupBy != null) {
-            level.within(Clause.GROUP_BY, () -> outputs.separateTwins(groupBy));
+            level.within(Clause.GROUP_BY, () -> outputs.separateKeys(groupBy, select.items()));
         }
         List<Sort> order = outputs.order(orderBy);
         List<Expr> distinctOn = Lists.map(select.distinctOn(), item -> outputs.resolve(item, "DISTINCT ON"));
@@ -133,7 +133,7 @@ final class SelectBinder {
         Query.GroupBy groupBy = select.groupBy();
         if (groupBy == null) {
             boolean aggregated = select.having() != null || !level.aggregates.isEmpty() || !level.groupings.isEmpty();
-            return aggregated ? new Grouping(context, scope, List.of(List.of()), false) : null;
+            return aggregated ? new Grouping(context, scope, List.of(List.of()), false, outputs::asKey) : null;
         }
         Map<Expression, Expr> keys = new HashMap<>();
         List<List<Expr>> sets = level.within(
@@ -141,19 +141,21 @@ final class SelectBinder {
                 () -> Lists.map(
                         groupBy.sets(), set -> Lists.map(set, key -> keys.computeIfAbsent(key, outputs::groupKey))));
         BitSet used = context.subqueries.needs(keys.values(), Rel.UNIT);
+        // A set-returning function that is grouped by multiplies the rows before they are grouped. Its arguments are
+        // used too.
+        Map<Expr, Column> calls = level.sets.take(used, context);
         if (level.hasAggregateIn(used)) {
             Clause.GROUP_BY.checkAggregate();
         }
         if (level.windows.occurIn(used)) {
             Clause.GROUP_BY.checkWindowFunction();
         }
-        // A set-returning function that is grouped by multiplies the rows before they are grouped.
-        Map<Expr, Column> calls = level.sets.take(used, context);
+
         expand(List.copyOf(calls.keySet()), List.copyOf(calls.values()));
         if (!calls.isEmpty()) {
             level.addInputs(rel.keep(List.copyOf(calls.values())));
         }
-        return new Grouping(context, scope, sets, groupBy.distinct());
+        return new Grouping(context, scope, sets, groupBy.distinct(), outputs::asKey);
     }
 
     private Selection distinct(List<Field> fields, List<Sort> order) {

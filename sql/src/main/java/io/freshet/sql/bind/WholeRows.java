@@ -6,6 +6,7 @@ import io.freshet.expr.Exprs;
 import io.freshet.sql.ast.From;
 import io.freshet.sql.rel.ColumnIds;
 import io.freshet.sql.rel.Conditions;
+import io.freshet.sql.rel.Lists;
 import io.freshet.sql.rel.Rel;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -27,6 +28,26 @@ final class WholeRows {
 
     /** The results of functions in FROM that give one column, and so a value rather than a row. */
     private final Set<Expr> scalars = new HashSet<>();
+
+    /** The fields of each row that has been made JSON. */
+    private final Map<Expr, List<Expr>> jsonRows = new HashMap<>();
+
+    Expr noteJson(Expr row, List<Field> fields) {
+        jsonRows.put(row, Field.values(fields));
+        return row;
+    }
+
+    /** The values that decide, one after another, how a value compares: a row's fields, or else itself. */
+    List<Expr> partsOf(Expr value) {
+        if (value instanceof Expr.Case padding && RowValues.isRow(value)) {
+            Expr.When present = padding.branches().getFirst();
+            return Lists.concat(List.of(Exprs.not(present.condition())), partsOf(present.result()));
+        }
+        List<Expr> fields = jsonRows.get(value);
+        return fields == null
+                ? List.of(value)
+                : fields.stream().flatMap(field -> partsOf(field).stream()).toList();
+    }
 
     void noteItem(Input item) {
         List<Expr> values = Field.values(item.names().fields());

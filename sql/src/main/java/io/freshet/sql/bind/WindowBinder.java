@@ -189,6 +189,6 @@ final class WindowBinder {
     }
 
     private Expr add(Window window, WindowCall call) {
-        return scope.level().windows.add(window, call, context.ids);
+        return ExplicitCollations.keptBy(scope.level().windows.add(window, call, context.ids));
     }
 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * What a statement's names are looked up in.
  *
  * @param newIds draws the id of each table and view that a statement creates
- * @param nowMicros the time for a column that is added with a default of {@code now()}
+ * @param nowMicros the time for a column that is added with a default of {@code now()}, and for {@code 'now'} in a definition; 0 if there is none
  * @param mayName whether the user has any privilege on the table or view with this id. No error tells of the others' columns.
  * @param zone the time zone; null for UTC
  */
@@ -23,6 +23,10 @@ public record Environment(
     /** For statements that need no time when they are bound, and no privileges. */
     public Environment(Catalog catalog, SystemObjects system, LongSupplier newIds) {
         this(catalog, system, newIds, 0, _ -> true, null);
+    }
+
+    public Environment at(long micros) {
+        return new Environment(catalog, system, newIds, micros, mayName, zone);
     }
 
     public Environment inZone(@Nullable String otherZone) {

@@ -12,12 +12,14 @@ import io.freshet.plan.AggregateCall;
 import io.freshet.plan.JoinKind;
 import io.freshet.plan.Plan;
 import io.freshet.plan.TableDef;
+import io.freshet.plan.UniqueKey;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /** Joins an outer query with relations that may read its columns, using plain joins only. */
 final class DependentJoins {
@@ -143,7 +145,7 @@ final class DependentJoins {
 
     private static boolean fixesKey(Expr predicate, Rel input) {
         if (!(input.step() instanceof Step.Leaf(Plan.TableScan(TableDef table)))
-                || table.primaryKey().isEmpty()) {
+                || UniqueKey.of(table).isEmpty()) {
             return false;
         }
         BitSet own = input.columnSet();
@@ -168,13 +170,34 @@ final class DependentJoins {
 
     private Unnested unnest(Rel inner) {
         BitSet bound = outer.columnSet();
-        Optional<Unnested> lifted = guard.equals(Exprs.TRUE) || !inner.dependsOn(bound)
-                ? new Lifter(bound, ids).lift(inner)
-                : Optional.empty();
+        boolean hazardous =
+                Hazards.inKeys(inner, bound) || (!guard.equals(Exprs.TRUE) && Hazards.inConditions(inner, bound));
+        Optional<Unnested> lifted = hazardous && outer.canBeRepeated()
+                ? Optional.empty()
+                : new Lifter(bound, ids).lift(inner).map(this::guarded);
         return lifted.orElseGet(() -> {
             bound.andNot(base.columnSet());
             Rel source = inner.dependsOn(bound) || ColumnIds.uses(guard, bound) ? outer : base;
             return Domain.unnest(source.filter(guard), inner, ids);
         });
+    }
+
+    /** With conditions that compute nothing which could fail for the outer rows that the guard turns away. */
+    private Unnested guarded(Unnested lifted) {
+        BitSet own = lifted.rel().columnSet();
+        UnaryOperator<Expr> masked =
+                part -> guard.equals(Exprs.TRUE) || Exprs.isConstant(part) || !Hazards.mayFail(outer, List.of(part))
+                        ? part
+                        : Conditions.choose(guard, part, Exprs.nullOf(part.type()), part.type());
+        return new Unnested(
+                lifted.rel(),
+                Lists.map(
+                        lifted.conditions(),
+                        condition -> condition instanceof Expr.Compare
+                                        && condition.children().stream()
+                                                .noneMatch(side -> ColumnIds.uses(side, own)
+                                                        && ColumnIds.uses(side, outer.columnSet()))
+                                ? condition.mapChildren(side -> ColumnIds.uses(side, own) ? side : masked.apply(side))
+                                : masked.apply(condition)));
     }
 }

@@ -9,6 +9,7 @@ import io.freshet.plan.JoinKind;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The general way to unnest, after Neumann and Kemper's "Unnesting Arbitrary Queries": take the distinct values that the
@@ -43,11 +44,17 @@ final class Domain {
 
     /** The rows of {@code rel} for each of the domain's rows, and that row after them. */
     private Rel push(Rel rel) {
-        Rel pushed = new Lifter(bound, ids)
-                .lift(rel)
+        Rel pushed = lift(rel)
                 .map(lifted -> values.join(JoinKind.INNER, lifted.rel(), Exprs.and(lifted.conditions())))
                 .orElseGet(() -> pushBelow(rel));
         return pushed.keep(Lists.concat(rel.columns(), columns));
+    }
+
+    /** What is lifted is computed for all its rows, and not only the domain's, so none of its keys and conditions may fail. */
+    private Optional<Unnested> lift(Rel rel) {
+        return Hazards.inKeys(rel, bound) || Hazards.inConditions(rel, bound)
+                ? Optional.empty()
+                : new Lifter(bound, ids).lift(rel);
     }
 
     private Rel pushAs(List<Column> copies, Rel rel) {
@@ -97,7 +104,7 @@ final class Domain {
     /** An aggregate without keys has a row even for those of the domain's rows that have no input. */
     private Rel total(Rel rel, Step.Aggregate aggregate) {
         Total total = Total.of(rel, aggregate, ids);
-        Unnested groups = new Lifter(bound, ids).lift(total.nonEmpty()).orElseGet(() -> {
+        Unnested groups = lift(total.nonEmpty()).orElseGet(() -> {
             List<Column> copies = ids.freshFor(columns);
             return new Unnested(pushAs(copies, total.nonEmpty()), Conditions.same(columns, copies));
         });

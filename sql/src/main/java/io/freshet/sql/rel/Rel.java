@@ -98,6 +98,19 @@ public final class Rel {
         return free.intersects(outerColumns);
     }
 
+    /** Whether a plan may hold it twice: not a recursion's own rows, nor so much that doubling it would near the limit. */
+    boolean canBeRepeated() {
+        return size < MAX_SIZE / 16 && !readsRecursion();
+    }
+
+    private boolean readsRecursion() {
+        return switch (step) {
+            case Step.Leaf(Plan plan) -> plan instanceof Plan.RecursiveScan;
+            case Step.Recursive _ -> false;
+            default -> step.inputs().stream().anyMatch(Rel::readsRecursion);
+        };
+    }
+
     /** False only if this expression over the tree's columns is never NULL. */
     public boolean mayBeNull(Expr value) {
         return switch (value) {

@@ -42,13 +42,13 @@ public final class Subqueries {
         });
     }
 
-    /** A part of a CASE, with its subqueries computed only for the rows that reach it, where that can matter. */
+    /** A part of an expression, with its subqueries computed only for the rows that reach it, where that can matter. */
     public Expr guarded(Expr part, Supplier<Expr> reached) {
         return !occurIn(part)
                 ? part
                 : Exprs.replaceColumns(part, column -> {
                     Subquery s = find(column);
-                    return s == null || !s.canFailOnOuterValues()
+                    return s == null || !s.canFailForSomeOuterRow()
                             ? column
                             : placeholder(
                                     new Subquery(s.kind(), s.rows(), s.value(), Exprs.and(reached.get(), s.guard())));

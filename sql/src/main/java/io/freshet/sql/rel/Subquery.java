@@ -4,6 +4,7 @@ import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
 import io.freshet.expr.SqlType;
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * A subquery in an expression that has yet to be joined in. Every other kind is written in terms of these two.
@@ -23,11 +24,19 @@ public record Subquery(Kind kind, Rel rows, Expr value, Expr guard) {
         return kind == Kind.EXISTS ? SqlType.BOOLEAN : value.type();
     }
 
-    /** Whether some outer row's values could make a filter, join or key inside it fail. */
-    boolean canFailOnOuterValues() {
+    public Subquery unguarded() {
+        return new Subquery(kind, rows, value, Exprs.TRUE);
+    }
+
+    /** Whether some outer row's values, or the rows that it asks for, could make a filter, join or key inside it fail. */
+    boolean canFailForSomeOuterRow() {
         BitSet outer = Exprs.columns(value);
         outer.andNot(rows.columnSet());
-        return (kind == Kind.EXISTS && failsOn(value, outer)) || failsOn(rows, rows.free());
+        return (kind == Kind.EXISTS && failsOn(value, outer))
+                || failsOn(rows, rows.free())
+                || Hazards.inKeys(rows, rows.free())
+                || Hazards.inConditions(rows, rows.free())
+                || (kind == Kind.EXISTS && !rows.free().isEmpty() && Hazards.mayFail(rows, List.of(value)));
     }
 
     private static boolean failsOn(Rel rel, BitSet outer) {

@@ -11,6 +11,7 @@ import io.freshet.sql.ast.TypeName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** CREATE, ALTER and DROP, each from after its first keyword. */
 final class DefinitionParser {
@@ -79,7 +80,7 @@ final class DefinitionParser {
             return new Statement.DropColumn(in.name(), ifExists, cascade());
         }
         boolean ifNotExists = ifNotExists();
-        List<List<String>> keys = new ArrayList<>();
+        List<Statement.PrimaryKey> keys = new ArrayList<>();
         Statement.Column column = column(keys);
         if (!keys.isEmpty()) {
             throw new SqlException(
@@ -155,16 +156,16 @@ final class DefinitionParser {
             throw SqlException.unsupported("CREATE TABLE AS");
         }
         List<Statement.Column> columns = new ArrayList<>();
-        List<List<String>> keys = new ArrayList<>();
+        List<Statement.PrimaryKey> keys = new ArrayList<>();
         in.expect("(");
         for (boolean more = !in.sees(")"); more; more = in.accept(",")) {
             in.refuse("like");
             if (in.peek().isName()) {
                 columns.add(column(keys));
             } else {
-                startConstraint();
+                String constraint = startConstraint();
                 in.expect("primary", "key");
-                keys.add(in.parenthesizedList(in::name));
+                keys.add(new Statement.PrimaryKey(constraint, in.parenthesizedList(in::name)));
             }
         }
         in.expect(")");
@@ -176,7 +177,7 @@ final class DefinitionParser {
         return new Statement.CreateTable(name, ifNotExists, columns, keys);
     }
 
-    private Statement.Column column(List<List<String>> keys) {
+    private Statement.Column column(List<Statement.PrimaryKey> keys) {
         String name = in.name();
         TypeParser types = new TypeParser(in);
         TypeName type = types.type();
@@ -185,7 +186,7 @@ final class DefinitionParser {
         Expression defaultValue = null;
         String collation = null;
         while (!in.sees(",") && !in.sees(")") && !in.sees(";") && !in.sees(Token.Kind.END)) {
-            startConstraint();
+            String constraint = startConstraint();
             if (in.accept("not", "null")) {
                 notNull = true;
             } else if (in.accept("null")) {
@@ -196,7 +197,7 @@ final class DefinitionParser {
                 collation = types.collation();
             } else {
                 in.expect("primary", "key");
-                keys.add(List.of(name));
+                keys.add(new Statement.PrimaryKey(constraint, List.of(name)));
             }
         }
         if (notNull && nullable) {
@@ -206,16 +207,15 @@ final class DefinitionParser {
         return new Statement.Column(name, type, notNull, defaultValue, collation);
     }
 
-    /** Skips a constraint's name, and refuses the kinds that nothing would enforce. */
-    private void startConstraint() {
-        if (in.accept("constraint")) {
-            in.name();
-        }
+    /** Reads a constraint's name if it has one, and refuses the kinds that nothing would enforce. */
+    private @Nullable String startConstraint() {
+        String name = in.accept("constraint") ? in.name() : null;
         in.refuse("unique");
         in.refuse("check");
         in.refuse("references");
         in.refuse("foreign", "key");
         in.refuse("generated");
         in.refuse("deferrable");
+        return name;
     }
 }

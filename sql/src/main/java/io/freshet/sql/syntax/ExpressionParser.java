@@ -213,16 +213,25 @@ final class ExpressionParser {
     }
 
     private Expression subscript(Expression array) {
-        in.expect("[");
-        Expression index = in.sees(":") ? new Numeral("1") : expression();
-        Expression part = in.accept(":")
-                ? new Expression.Slice(
-                        array, index, in.sees("]") ? new Numeral(String.valueOf(Integer.MAX_VALUE)) : expression())
-                : new Expression.Subscript(array, index);
+        List<Expression> indexes = new ArrayList<>();
+        while (in.accept("[")) {
+            Expression index = in.sees(":") ? new Numeral("1") : expression();
+            if (in.accept(":")) {
+                return slice(array, index, indexes.isEmpty());
+            }
+            in.expect("]");
+            indexes.add(index);
+            in.enter(indexes.size() > 1 ? 1 : 0);
+        }
+        return new Expression.Subscript(array, indexes);
+    }
+
+    private Expression slice(Expression array, Expression first, boolean firstDimension) {
+        Expression last = in.sees("]") ? new Numeral(String.valueOf(Integer.MAX_VALUE)) : expression();
         in.expect("]");
-        if (part instanceof Expression.Slice && in.sees("[")) {
+        if (!firstDimension || in.sees("[")) {
             throw SqlException.unsupported("a slice of more than one dimension");
         }
-        return part;
+        return new Expression.Slice(array, first, last);
     }
 }

@@ -32,7 +32,7 @@ final class FromParser {
         in.accept("only");
         Name name = in.qualifiedName();
         boolean aliased = in.accept("as") || (in.peek().isName() && !in.sees("set"));
-        return new From.Relation(name, aliased ? new From.Alias(in.name(), List.of()) : null);
+        return new From.Relation(name, aliased ? new From.Alias(in.name(), List.of()) : null, From.Heirs.ALL);
     }
 
     private From joins() {
@@ -125,7 +125,7 @@ final class FromParser {
         if (!only) {
             in.accept("*");
         }
-        From relation = new From.Relation(name, alias(), only);
+        From relation = new From.Relation(name, alias(), only ? From.Heirs.NONE : From.Heirs.ALL);
         in.refuse("tablesample");
         return relation;
     }

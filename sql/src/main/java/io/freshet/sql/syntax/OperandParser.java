@@ -115,7 +115,7 @@ final class OperandParser {
             // The only record there is comes from _pg_expandarray, and is an array of these two fields.
             in.next();
             return new Expression.Subscript(
-                    fields.getFirst(), new Expression.Numeral(in.next().is("x") ? "1" : "2"));
+                    fields.getFirst(), List.of(new Expression.Numeral(in.next().is("x") ? "1" : "2")));
         }
         if (in.sees(".")) {
             throw SqlException.unsupported("selecting a field of a composite value");

@@ -71,7 +71,7 @@ final class QueryParser {
         String name = in.name();
         List<String> columns = in.optionalNames();
         in.expect("as");
-        in.accept("materialized");
+        boolean materialized = in.accept("materialized");
         in.accept("not", "materialized");
         if (in.sees("(", "insert") || in.sees("(", "update") || in.sees("(", "delete")) {
             throw SqlException.unsupported("a data-modifying statement in WITH");
@@ -79,7 +79,7 @@ final class QueryParser {
         Query query = parenthesized();
         in.refuse("search");
         in.refuse("cycle");
-        return new Query.CommonTable(name, columns, query);
+        return new Query.CommonTable(name, columns, query, materialized);
     }
 
     /** INTERSECT binds more tightly than UNION and EXCEPT. A run of one operator stays flat, however long it is. */
@@ -108,14 +108,14 @@ final class QueryParser {
         } else if (in.accept("values")) {
             return Query.of(new Query.Values(in.commaList(() -> in.parenthesized(expressions::list))));
         } else if (in.accept("table")) {
-            return selectFrom(in.qualifiedName(), List.of());
+            return selectFrom(in.qualifiedName(), List.of(), From.Heirs.ALL);
         }
         in.expect("select");
         return Query.of(select());
     }
 
     /** A query for these columns of a relation, or with none for all of them. */
-    static Query selectFrom(Name relation, List<String> columns) {
+    static Query selectFrom(Name relation, List<String> columns, From.Heirs heirs) {
         List<Query.Item> items = new ArrayList<>();
         for (String column : columns) {
             items.add(new Query.Item(new Expression.ColumnName(List.of(), column), null));
@@ -123,7 +123,7 @@ final class QueryParser {
         if (items.isEmpty()) {
             items.add(new Query.Item(new Expression.Star(List.of()), null));
         }
-        List<From> from = List.of(new From.Relation(relation, null));
+        List<From> from = List.of(new From.Relation(relation, null, heirs));
         return Query.of(new Query.Select(false, List.of(), items, from, null, null, null, Map.of()));
     }
 

@@ -2,6 +2,7 @@ package io.freshet.sql.syntax;
 
 import io.freshet.core.SqlException;
 import io.freshet.sql.ast.CopyOption;
+import io.freshet.sql.ast.From;
 import io.freshet.sql.ast.Name;
 import io.freshet.sql.ast.Statement;
 import io.freshet.sql.syntax.Token.Kind;
@@ -30,7 +31,8 @@ final class StreamParser {
             return new Statement.CopyIn(table, columns, options());
         }
         in.expect("to");
-        return new Statement.CopyOut(new Statement.Select(QueryParser.selectFrom(table, columns)), options());
+        return new Statement.CopyOut(
+                new Statement.Select(QueryParser.selectFrom(table, columns, From.Heirs.PARTITIONS)), options());
     }
 
     Statement.Source subscribe() {

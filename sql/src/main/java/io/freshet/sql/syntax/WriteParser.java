@@ -26,7 +26,8 @@ final class WriteParser {
     Statement insert(Query.With with) {
         in.expect("into");
         Name name = in.qualifiedName();
-        From.Relation table = new From.Relation(name, in.accept("as") ? new From.Alias(in.name(), List.of()) : null);
+        From.Relation table =
+                new From.Relation(name, in.accept("as") ? new From.Alias(in.name(), List.of()) : null, From.Heirs.ALL);
         List<String> columns = in.seesParenthesizedQuery() ? List.of() : in.optionalNames();
         in.refuse("overriding");
         Query rows = columns.isEmpty() && in.accept("default", "values")

@@ -1,0 +1,76 @@
+-- One statement a line, in one session. A query that starts with VIEW is also read through a materialized view.
+
+-- A subquery is computed only for the rows that need it
+CREATE TABLE orders.kinds (id int PRIMARY KEY, kind text)
+CREATE TABLE orders.entries (id int PRIMARY KEY, field int, value text)
+CREATE TABLE orders.members (id int PRIMARY KEY, name text)
+INSERT INTO orders.kinds VALUES (1, 'member'), (2, 'note')
+INSERT INTO orders.entries VALUES (1, 1, '7'), (2, 2, 'hello')
+INSERT INTO orders.members VALUES (7, 'Ann')
+VIEW SELECT coalesce(CASE WHEN field = 2 THEN value END, (SELECT name FROM orders.members WHERE id = e.value::int)) FROM orders.entries e
+VIEW SELECT max((SELECT name FROM orders.members WHERE id = e.value::int)) FILTER (WHERE field = 1) FROM orders.entries e
+SELECT max((SELECT name FROM orders.members WHERE id = e.value::int)) FILTER (WHERE field = 1) OVER () FROM orders.entries e
+SELECT string_agg(value, ',' ORDER BY (SELECT name FROM orders.members WHERE id = e.value::int)) FILTER (WHERE field = 1) FROM orders.entries e
+VIEW SELECT CASE WHEN kind = 'member' THEN (SELECT id FROM orders.entries WHERE field = k.id ORDER BY value::int LIMIT 1) END FROM orders.kinds k
+SELECT (SELECT id FROM orders.entries WHERE field = k.id ORDER BY value::int LIMIT 1) FROM orders.kinds k WHERE kind = 'member'
+SELECT CASE WHEN kind = 'member' THEN 7 IN (SELECT value::int FROM orders.entries WHERE field = k.id OFFSET 0) END FROM orders.kinds k
+VIEW SELECT id FROM orders.entries e WHERE field = 2 OR EXISTS (SELECT FROM orders.members WHERE id = e.value::int)
+SELECT id FROM orders.entries e WHERE field = 2 OR e.value::int NOT IN (SELECT id FROM orders.members)
+SELECT field = 1 AND EXISTS (SELECT FROM orders.members WHERE id = e.value::int) FROM orders.entries e
+SELECT id FROM orders.entries e WHERE field = 1 OR EXISTS (SELECT FROM orders.members WHERE id = e.value::int)
+VIEW WITH refs AS MATERIALIZED (SELECT value FROM orders.entries e JOIN orders.kinds k ON k.id = e.field WHERE kind = 'member') SELECT name FROM orders.members m JOIN refs ON m.id = refs.value::int
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 3 OR EXISTS (SELECT FROM orders.members WHERE id = n + 4)) SELECT n FROM r
+
+-- Collations
+CREATE TABLE orders.codes (name text PRIMARY KEY)
+CREATE TABLE orders.words (name text COLLATE "en-x-icu" PRIMARY KEY)
+INSERT INTO orders.codes VALUES ('apple'), ('Zebra')
+INSERT INTO orders.words VALUES ('apple'), ('Zebra')
+SELECT min(name) FROM orders.codes JOIN orders.words USING (name)
+SELECT min(name) FROM orders.words RIGHT JOIN orders.codes USING (name)
+SELECT min(name) FROM orders.codes FULL JOIN orders.words USING (name)
+SELECT max(c.name COLLATE "C") > min(w.name) FROM orders.codes c, orders.words w
+SELECT first_value(c.name COLLATE "C") OVER (ORDER BY c.name) > w.name FROM orders.codes c, orders.words w
+SELECT name FROM (SELECT name COLLATE "en-x-icu" AS name FROM orders.codes) s UNION SELECT 'b' COLLATE "C" ORDER BY 1 LIMIT 1
+
+-- An upsert may meet a key twice, but not change its row twice
+CREATE TABLE orders.versions (id int CONSTRAINT one_version PRIMARY KEY, version int)
+INSERT INTO orders.versions VALUES (1, 5)
+INSERT INTO orders.versions SELECT 1, v FROM unnest(ARRAY[4, 6]) v ON CONFLICT (id) DO UPDATE SET version = excluded.version WHERE excluded.version > versions.version RETURNING version
+INSERT INTO orders.versions SELECT 1, v FROM unnest(ARRAY[7, 4]) v ON CONFLICT (id) DO UPDATE SET version = excluded.version WHERE excluded.version > versions.version
+INSERT INTO orders.versions SELECT 2, v FROM unnest(ARRAY[7, 4]) v ON CONFLICT (id) DO UPDATE SET version = 0 WHERE false
+INSERT INTO orders.versions SELECT 1, v FROM unnest(ARRAY[1, 2, 3]) v ON CONFLICT (id) DO UPDATE SET version = 0 WHERE false
+INSERT INTO orders.versions VALUES (1, 9) ON CONFLICT ON CONSTRAINT one_version DO NOTHING
+INSERT INTO orders.versions VALUES (1, 9) ON CONFLICT ON CONSTRAINT versions_pkey DO NOTHING
+SELECT * FROM orders.versions
+
+-- A default is computed in the writer's zone, and 'now' in a definition is read once
+CREATE TABLE orders.offers (id int PRIMARY KEY, ends timestamptz DEFAULT date '2030-01-01', hour text DEFAULT to_char(timestamptz '2030-01-01 01:00', 'HH24 TZ'), made timestamptz DEFAULT 'now')
+CREATE MATERIALIZED VIEW moment_of_writing AS SELECT timestamptz 'now' = now() AS moves
+SET TIME ZONE 'America/New_York'
+INSERT INTO orders.offers (id) VALUES (1) RETURNING ends::text, hour
+SET TIME ZONE 'Asia/Kolkata'
+INSERT INTO orders.offers (id) SELECT 2 RETURNING ends::text, hour
+SELECT count(DISTINCT made) FROM orders.offers
+SELECT moves FROM moment_of_writing
+DROP MATERIALIZED VIEW moment_of_writing
+
+-- An abbreviation means what it did at that date in the session's zone
+VIEW SELECT (timestamptz '2026-06-01 12:00+00' AT TIME ZONE 'IST')::text
+SELECT timestamp '2026-06-01 12:00' AT TIME ZONE 'IST' = timestamptz '2026-06-01 12:00 IST'
+SET TIME ZONE 'Europe/Moscow'
+SELECT (timestamptz '2012-06-01 12:00 MSK')::text, (timestamptz '2011-03-27 02:30 MSK')::text, (timestamptz '2014-10-26 01:30 MSK')::text
+SET TIME ZONE 'Asia/Seoul'
+SELECT (timestamptz '1958-01-01 12:00 KST')::text, (timestamptz '1958-01-01 12:00+00' AT TIME ZONE 'KST')::text
+SET TIME ZONE 'GMT'
+SELECT to_char(timestamptz '2026-06-01 12:00+00', 'TZ')
+SET TIME ZONE 'UTC'
+
+-- A whole row has the columns that its view has now
+CREATE MATERIALIZED VIEW member_rows AS SELECT id FROM orders.members
+CREATE MATERIALIZED VIEW member_documents AS SELECT to_jsonb(m) AS document FROM member_rows m
+CREATE OR REPLACE MATERIALIZED VIEW member_rows AS SELECT id, name FROM orders.members
+SELECT * FROM member_documents
+DROP MATERIALIZED VIEW member_documents, member_rows
+
+DROP TABLE orders.kinds, orders.entries, orders.members, orders.codes, orders.words, orders.versions, orders.offers

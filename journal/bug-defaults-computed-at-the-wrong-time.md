@@ -1,0 +1,14 @@
+# Defaults are computed at the wrong time
+
+**How it showed.** `DEFAULT date '2030-01-01'` of a `timestamptz` was midnight in the zone of `CREATE TABLE` for every writer.
+`DEFAULT 'now'` went on moving.
+
+**Cause.** Constants were folded when the default was bound. `'now'` always became `now()`.
+
+**Fix.** A default is bound with its zone left open, so nothing that depends on the zone is folded. In a default or a view,
+`'now'`, `'today'` and the like are read once. A view keeps that time, so that planning it again gives the same.
+
+**Test.** Lines of `sessions.sql`.
+
+**Cost.** A view's stored definition has one more field. A table's defaults are stored without their text, so those of an earlier
+release stay as they were, and so does `'now'` in its views.

@@ -1,0 +1,164 @@
+package io.freshet.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.freshet.expr.Collated;
+import io.freshet.expr.Collation;
+import io.freshet.expr.Expr;
+import io.freshet.expr.Exprs;
+import io.freshet.expr.SqlType;
+import io.freshet.expr.TypeDetail;
+import io.freshet.expr.TypeKind;
+import io.freshet.expr.locale.Collations;
+import io.freshet.plan.Catalog;
+import io.freshet.plan.CatalogChange;
+import io.freshet.plan.ColumnDef;
+import io.freshet.plan.Plan;
+import io.freshet.plan.SourceDef;
+import io.freshet.plan.TableDef;
+import io.freshet.plan.Upstream;
+import io.freshet.sql.bound.Bound;
+import io.freshet.sql.bound.Environment;
+import io.freshet.sql.bound.SystemObjects;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What a statement may take from the tables of a followed database, and what it may not. */
+class FollowedBindingTest {
+    private static final Collation ENGLISH = Collations.named("en-x-icu").orElseThrow();
+
+    /** As a server has it, with the version of its library. */
+    private static final SqlType THEIR_ENGLISH = SqlType.TEXT.with(new Collated(
+            new Collation(
+                    "en-x-icu", Collation.Order.of(Collation.Provider.ICU, "en", "", 150), ENGLISH.letters(), true),
+            Collated.Strength.IMPLICIT));
+
+    private static final SqlType MATRIX = SqlType.of(TypeKind.OPAQUE)
+            .withDetail(new TypeDetail.Opaque("pg_catalog", "integer[][]", false, false, null));
+
+    private Catalog catalog = Catalog.empty(List.of("s"))
+            .apply(List.of(new CatalogChange.CreateSource(new SourceDef(1, "shop", List.of(), "p", 0, 0))))
+            .apply(List.of(new CatalogChange.FollowTables(
+                    1,
+                    1,
+                    List.of(
+                            table(10, "parent", SqlType.INT4, new Upstream.Heirs(List.of(11L), List.of(), false, 0)),
+                            table(11, "child", SqlType.INT4, Upstream.Heirs.NONE),
+                            table(12, "parted", SqlType.INT4, new Upstream.Heirs(List.of(), List.of(), true, 0)),
+                            table(13, "amounts", SqlType.NUMERIC, Upstream.Heirs.NONE),
+                            table(14, "words", THEIR_ENGLISH, Upstream.Heirs.NONE),
+                            table(15, "matrices", MATRIX, Upstream.Heirs.NONE)),
+                    List.of())));
+
+    private long lastId = 100;
+
+    @Test
+    void neitherTheTimeNorATableThatIsOnlyWrittenTakesItsCollationAway() {
+        define("CREATE MATERIALIZED VIEW recent AS SELECT k FROM shop.child WHERE now() > '2020-01-01'");
+        define("CREATE TABLE s.names (name text PRIMARY KEY)");
+
+        assertThat(select("SELECT upper(k::text) FROM recent")
+                        .columns()
+                        .getFirst()
+                        .type()
+                        .collation())
+                .isEqualTo(ENGLISH);
+        List<Collation> ofCalls = new ArrayList<>();
+        ((Bound.ModifyEach) bind("INSERT INTO s.names SELECT upper(k::text) FROM shop.child"))
+                .rows()
+                .plan()
+                .mapExpressions(expr -> {
+                    Exprs.forEach(expr, part -> {
+                        if (part instanceof Expr.Call) {
+                            ofCalls.add(part.type().collation());
+                        }
+                    });
+                    return expr;
+                });
+        assertThat(ofCalls).containsExactly(ENGLISH);
+    }
+
+    @Test
+    void aFieldOfARecordHasItsCollation() {
+        assertThat(select("SELECT name FROM shop.child, jsonb_to_record(to_jsonb(k)) AS r (name jsonb)")
+                        .columns()
+                        .getFirst()
+                        .type()
+                        .databaseCollation())
+                .isEqualTo(ENGLISH);
+    }
+
+    @Test
+    void copyLeavesOutChildrenButNotPartitions() {
+        assertThat(copied("parent").find(Plan.TableScan.class))
+                .extracting(scan -> scan.table().name())
+                .containsExactly("parent");
+        assertThat(copied("parted").find(Plan.Filter.class)).isEmpty();
+    }
+
+    @Test
+    void aKeyIsOnlyKnownToTellBytesApart() {
+        assertThat(select("SELECT (SELECT k FROM shop.amounts WHERE k = 1.0)")
+                        .plan()
+                        .find(Plan.Aggregate.class))
+                .hasSize(1);
+        assertThat(select("SELECT (SELECT k FROM shop.child WHERE k = 1)")
+                        .plan()
+                        .find(Plan.Aggregate.class))
+                .isEmpty();
+    }
+
+    @Test
+    void itsCollationIsTheBuiltInOneOfThatName() {
+        SqlType own = SqlType.TEXT.with(new Collated(ENGLISH, Collated.Strength.IMPLICIT));
+        catalog = catalog.apply(List.of(new CatalogChange.CreateTable(
+                new TableDef(20, "s", "words", List.of(ColumnDef.of("k", own)), List.of(0)))));
+
+        assertThat(select("SELECT greatest(a.k, b.k) FROM s.words a JOIN shop.words b USING (k)")
+                        .columns()
+                        .getFirst()
+                        .type()
+                        .collation())
+                .isEqualTo(THEIR_ENGLISH.collation());
+    }
+
+    @Test
+    void anArrayOfItsArraysIsRefused() {
+        assertThatThrownBy(() -> bind("SELECT array_agg(k) FROM shop.matrices"))
+                .hasMessageContaining("several dimensions");
+    }
+
+    private static TableDef table(long id, String name, SqlType key, Upstream.Heirs heirs) {
+        return new TableDef(
+                id,
+                "shop",
+                name,
+                List.of(ColumnDef.of("k", key)),
+                List.of(0),
+                List.of(),
+                List.of(),
+                new Upstream(id, List.of(1L), 0, 0, false, heirs, ENGLISH, null));
+    }
+
+    private Plan copied(String table) {
+        return ((Bound.Select) ((Bound.CopyOut) bind("COPY shop." + table + " TO STDOUT")).rows()).plan();
+    }
+
+    private Bound.Select select(String query) {
+        return (Bound.Select) bind(query);
+    }
+
+    private void define(String sql) {
+        catalog = catalog.apply(((Bound.Define) bind(sql)).changes());
+    }
+
+    private Bound bind(String sql) {
+        return Sql.bind(
+                        Sql.parse(sql).getFirst(),
+                        new Environment(catalog, SystemObjects.NONE, () -> ++lastId),
+                        List.of())
+                .statement();
+    }
+}
