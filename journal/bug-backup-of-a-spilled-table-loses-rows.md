@@ -12,6 +12,8 @@ that only that snapshot saw. The simulator's double has no compactions.
 **Fix.** A map that opens at number 0 first writes the deletion of an empty range, which uses up a number and changes no entry. That
 covers new maps, copies, and maps that an earlier release saved at 0. It then checks that the number has moved.
 
+A replica may have copied its tables from such a snapshot, so on upgrading each copies them again (`BigReadsTest`), and keeps its log.
+
 **Test.** `DiskMapModelTest` holds the real map and the double to one model, with snapshots open across compactions, copies and saves.
 Without the fix the real map fails three of its four seeds. The fourth takes a snapshot of the empty map first, which also moves the number.
 

@@ -10,6 +10,33 @@ import org.jspecify.annotations.Nullable;
 
 /** One step of a {@link Transaction}. */
 public sealed interface Operation {
+    /** About how much it takes, in memory or in a message. */
+    default long byteSize() {
+        return statementBytes() + argumentBytes();
+    }
+
+    /** The part of that which all runs of one statement share. */
+    default long statementBytes() {
+        return switch (this) {
+            case Change change -> Weights.of(change.write());
+            case Load load -> Weights.of(load.table());
+            case Read read -> Weights.of(read.scan());
+            case Drop _, Discard _, Alter _, Fence _ -> 0;
+        };
+    }
+
+    /** The rest. */
+    default long argumentBytes() {
+        int bytesPerStep = 128;
+        return bytesPerStep
+                + switch (this) {
+                    case Change change -> change.parameters().length;
+                    case Load load -> load.rows().byteSize();
+                    case Read read -> read.parameters().length;
+                    case Drop _, Discard _, Alter _, Fence _ -> 0L;
+                };
+    }
+
     /**
      * Runs a write. Pass the same {@link Write} instance each time, and it is sent and compiled only once.
      *
@@ -46,6 +73,9 @@ public sealed interface Operation {
      * operations on the table fail with 42P01.
      */
     record Drop(TableDef table) implements Operation {}
+
+    /** Forgets a new table that the catalog has refused, and never will have. Its changes are no longer shown. */
+    record Discard(TableDef table) implements Operation {}
 
     /**
      * Announces a revision of a table that the catalog already has. Statements bound to earlier ones go on working, unless

@@ -1,5 +1,7 @@
 package io.freshet.source;
 
+import io.freshet.storage.SpillingMap;
+import java.util.function.Consumer;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.NodeStatus;
@@ -21,5 +23,9 @@ public final class SourceVoterNode implements Node {
     @Override
     public NodeStatus status() {
         return voter.status();
+    }
+
+    Voter voter() {
+        return voter;
     }
 }

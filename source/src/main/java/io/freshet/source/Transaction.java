@@ -1,5 +1,6 @@
 package io.freshet.source;
 
+import java.time.Duration;
 import io.freshet.consensus.write.TransactionId;
 import io.freshet.core.SqlError;
 import java.util.List;
@@ -26,6 +27,12 @@ public interface Transaction {
 
     /** Has the commit logged under this id, even if it changes nothing. Call it just before {@link #commit}. */
     void identify(TransactionId id);
+
+    /**
+     * From the next call on, other commits wait rather than change what this transaction has used, until it ends or has made
+     * no call for this long. Those that insist too don't wait. Zero ends it.
+     */
+    void insist(Duration patience);
 
     /** Stops waiting for a commit, unless it has been answered. Within two seconds it gets its answer after all, or this error, or 40003. */
     void cancel(SqlError reason);

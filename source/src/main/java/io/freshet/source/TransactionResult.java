@@ -9,6 +9,17 @@ public sealed interface TransactionResult {
     /** The position of a call that committed no change. */
     long NO_POSITION = 0;
 
+    /** The size of the rows that the effects hold. */
+    static long rowBytes(List<Effect> effects) {
+        long bytes = 0;
+        for (Effect effect : effects) {
+            for (RowBatch rows : effect.rows()) {
+                bytes += rows.byteSize();
+            }
+        }
+        return bytes;
+    }
+
     /**
      * What one operation did.
      *

@@ -1,5 +1,8 @@
 package io.freshet.source;
 
+import io.freshet.source.voter.Voter;
+import io.freshet.storage.SpillingMap;
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.runtime.Env;
@@ -59,6 +62,10 @@ final class SimulatedSource {
                 .findFirst();
         sim.runUntil(() -> leader.get().isPresent());
         return leader.get().orElseThrow();
+    }
+
+    Voter voter(String name) {
+        return sim.node(name).instance(SourceVoterNode.class).voter();
     }
 
     void lag(String replica, Duration lag) {

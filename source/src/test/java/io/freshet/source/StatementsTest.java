@@ -184,29 +184,22 @@ class StatementsTest {
     }
 
     @Test
-    void openTransactionsThatAreEachTooSmallToSpillAreRefusedBeforeTheyFillTheMemory() {
-        SimulatedSource small = new SimulatedSource(1, SCHEMA, "storage.memory_bytes", 64 << 20);
-        LongFunction<long[]> row = id -> new long[] {id, id, id};
+    void openTransactionsThatAreEachSmallSpillTogether() {
+        SimulatedSource small = new SimulatedSource(1, SCHEMA, "storage.memory_bytes", 16 << 20);
         List<Transaction> open = new ArrayList<>();
-        Supplier<TransactionResult> openAnother = () -> {
+        for (long first = 1; open.size() < 200; first += 4000) {
             open.add(small.writer.begin());
-            long first = 4000L * open.size();
-            Operation rows = small.sql.load("accounts", first + 1, first + 4000, row);
-            return small.sim.await(done -> open.getLast().execute(List.of(rows), done));
-        };
-
-        TransactionResult result = openAnother.get();
-        while (state(result).equals("ok") && open.size() < 2000) {
-            result = openAnother.get();
+            Operation rows = small.sql.load("accounts", first, first + 3999, id -> new long[] {id, id, id});
+            assertThat(state(small.sim.await(done -> open.getLast().execute(List.of(rows), done))))
+                    .isEqualTo("ok");
         }
-
-        assertThat(state(result)).isEqualTo("53200");
-        assertThat(result.toString()).contains("Too many are open");
-        assertThat(count(small.commit("INSERT INTO s.accounts VALUES (1, 1, 1)")))
-                .isEqualTo(1);
-        open.forEach(Transaction::abandon);
         small.sim.runFor(Duration.ofSeconds(1));
-        assertThat(state(openAnother.get())).isEqualTo("ok");
+
+        long[] inMemory = {0};
+        small.voter(small.primary()).forEachMap(map -> inMemory[0] += map.heapBytes());
+        assertThat(inMemory[0]).isLessThanOrEqualTo(16L << 20);
+        assertThat(state(small.commit(open.getFirst()))).isEqualTo("ok");
+        assertThat(small.select("SELECT * FROM s.accounts")).hasSize(4000);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.freshet.storage;
 
+import io.freshet.core.storage.RowMap;
 import io.freshet.core.storage.DiskMap;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.Slice;
@@ -14,12 +15,18 @@ record Layer(RowMapView rows, RowMapView removed) {
     private static final int ENTRY_BYTES = 20;
 
     private static final double GROWING_ROOM = 1.25;
+    private static final RowMapView NO_ROWS = RowMap.inMemory().image();
 
     private record Change(long place, Slice key, @Nullable Slice value) implements Comparable<Change> {
         @Override
         public int compareTo(Change other) {
             return place != other.place ? Long.compare(place, other.place) : key.compareUnsigned(other.key);
         }
+    }
+
+    /** Rows that lie on nothing. */
+    static Layer of(RowMapView rows) {
+        return new Layer(rows, NO_ROWS);
     }
 
     boolean decides(Slice key) {

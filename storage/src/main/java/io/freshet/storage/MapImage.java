@@ -86,7 +86,13 @@ public final class MapImage implements RowMapView {
 
     /** What a checkpoint says of {@link #onDisk}, which has this place among its maps. */
     MapPiece.OnDisk describeOnDisk(int index) {
-        return new MapPiece.OnDisk(index, size, byteSize, spilled == null ? null : spilled.ceiling());
+        return new MapPiece.OnDisk(index, size, byteSize, spilled == null ? null : spilled.ceiling(), slot());
+    }
+
+    /** Null unless {@link #onDisk} is a pack. */
+    @Nullable
+    Integer slot() {
+        return spilled == null ? null : spilled.files().slot;
     }
 
     /** Whether the {@linkplain #newest newest layer} has every entry, and nothing else. */

@@ -14,10 +14,11 @@ public sealed interface MapPiece {
      *
      * @param size with the changes that follow, like {@code byteSize}
      * @param ceiling the highest rank of a key on disk, if it is known
+     * @param slot which part of that map is this one's, if it is a {@linkplain Packs pack}
      */
     @Tag(2)
     record OnDisk(
-            int index, long size, long byteSize, @Nullable Long ceiling) implements MapPiece {}
+            int index, long size, long byteSize, @Nullable Long ceiling, @Nullable Integer slot) implements MapPiece {}
 
     /** Like {@link Entries}, with NULL for the value of a key that is removed. The disk may have some of them already. */
     @Tag(3)

@@ -45,8 +45,12 @@ public final class MapPieces {
         DiskMap spilled = image.onDisk();
         MapPieces pieces = new MapPieces(image, spilled != null);
         if (spilled != null) {
-            pieces.ready.add(image.describeOnDisk(onDisk.size()));
-            onDisk.add(spilled);
+            // Forks that share files of their own each get a copy, which they may write.
+            int known = image.slot() == null ? -1 : onDisk.indexOf(spilled);
+            pieces.ready.add(image.describeOnDisk(known < 0 ? onDisk.size() : known));
+            if (known < 0) {
+                onDisk.add(spilled);
+            }
         }
         return pieces;
     }

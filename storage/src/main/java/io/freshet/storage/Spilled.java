@@ -12,14 +12,20 @@ final class Spilled {
     private static final int PAGE_ENTRIES = 512;
     private static final int PAGE_BYTES = 128 << 10;
     private static final int RECENT_READS = 256;
+    private static final int RECENT_READS_IN_A_PACK = 2;
     private static final int MAX_RECENT_BYTES = 1 << 10;
 
     /** A map on disk. Once two forks lie on it, neither may write it: each takes a copy when it next spills. */
     static final class Files {
         final DiskMap map;
+
+        /** Null unless the map is a {@linkplain Packs pack}, which nobody writes. */
+        final @Nullable Integer slot;
+
         boolean shared;
 
-        Files(DiskMap map) {
+        Files(DiskMap map, @Nullable Integer slot) {
+            this.slot = slot;
             this.map = map;
         }
     }
@@ -36,14 +42,15 @@ final class Spilled {
     private final long pageWidth;
 
     /** A change reads its key several times on its way. Threads may race here, since a record is safe to publish so. */
-    private final @Nullable Read[] recent = new Read[RECENT_READS];
+    private final @Nullable Read[] recent;
 
     /** The files as they are now, which hold about so many entries and bytes. */
     Spilled(Files files, long size, long byteSize, long ceiling) {
         long pages = Math.max(size / PAGE_ENTRIES, Math.min(2 * size, byteSize / PAGE_BYTES));
         this.files = files;
         this.ceiling = ceiling;
-        this.entries = files.map.snapshot();
+        this.entries = files.slot == null ? files.map.snapshot() : new PackSlot(files.map.snapshot(), files.slot);
+        this.recent = new Read[files.slot == null ? RECENT_READS : RECENT_READS_IN_A_PACK];
         this.pageWidth = Math.max(1, RowMapView.END / Long.highestOneBit(2 * pages + 1));
     }
 
@@ -88,7 +95,7 @@ final class Spilled {
             return null;
         }
         long place = key.place();
-        int slot = (int) place & (RECENT_READS - 1);
+        int slot = (int) place & (recent.length - 1);
         Read last = recent[slot];
         if (last != null && last.key.equals(key)) {
             return last.value;

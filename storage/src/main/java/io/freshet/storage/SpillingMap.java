@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * on the heap has only the changes since its last spill.
  */
 public final class SpillingMap implements RowMap, Spillable {
-    private static final RowMapView NO_ROWS = RowMap.inMemory().image();
-
     private RowMap rows;
 
     /** Null until the map first spills. */
@@ -118,7 +116,7 @@ public final class SpillingMap implements RowMap, Spillable {
     @Override
     public MapImage image() {
         if (lower == null) {
-            return new MapImage(List.of(new Layer(rows.image(), NO_ROWS)), null, 0, size(), byteSize());
+            return new MapImage(List.of(Layer.of(rows.image())), null, 0, size(), byteSize());
         }
         List<Layer> layers = stack(new Layer(rows.image(), lower.removed.image()), lower.frozen);
         return new MapImage(layers, lower.spilled, lower.floor, lower.size, lower.byteSize);
@@ -165,12 +163,12 @@ public final class SpillingMap implements RowMap, Spillable {
     public void load(MapPiece piece, List<DiskMap> onDisk) {
         switch (piece) {
             case MapPiece.Entries(byte[] packed) -> MapPieces.unpack(packed, (key, value) -> replace(key, null, value));
-            case MapPiece.OnDisk(int index, long size, long byteSize, Long ceiling) ->
+            case MapPiece.OnDisk(int index, long size, long byteSize, Long ceiling, Integer slot) ->
                 layOn(
                         new Lower(size, byteSize),
                         List.of(),
                         new Spilled(
-                                new Spilled.Files(onDisk.get(index)),
+                                new Spilled.Files(onDisk.get(index), slot),
                                 size,
                                 byteSize,
                                 Objects.requireNonNullElse(ceiling, Long.MAX_VALUE)));
@@ -188,7 +186,7 @@ public final class SpillingMap implements RowMap, Spillable {
 
     @Override
     public long heapBytes() {
-        long bytes = new Layer(rows, lower == null ? NO_ROWS : lower.removed).heapBytes();
+        long bytes = (lower == null ? Layer.of(rows) : new Layer(rows, lower.removed)).heapBytes();
         for (Layer layer : lower == null ? List.<Layer>of() : lower.frozen) {
             bytes += layer.heapBytes();
         }
@@ -200,34 +198,50 @@ public final class SpillingMap implements RowMap, Spillable {
         return lower == null || lower.spilled == null ? null : lower.spilled.files().map;
     }
 
+    /** Whether it has spilled, and not into a {@linkplain Packs pack}. */
+    boolean hasOwnFiles() {
+        return lower != null && lower.spilled != null && lower.spilled.files().slot == null;
+    }
+
     @Override
     public void spill(Env env, Runnable done) {
+        MapImage whole = freeze();
+        Lower below = Check.notNull(lower, "a frozen map's lower part");
+        Spilled present = hasOwnFiles() ? below.spilled : null;
+        boolean shared = present != null && present.files().shared;
+        // What lies in a pack has to be written again.
+        List<Layer> layers = present == null && below.spilled != null ? List.of(Layer.of(whole)) : below.frozen;
+        Disk disk = env.disk();
+        env.<Spilled>offload(
+                () -> {
+                    Spilled.Files target = present != null && !shared
+                            ? present.files()
+                            : new Spilled.Files(present == null ? disk.newMap() : present.files().map.copy(), null);
+                    long[] highest = {present == null ? Long.MIN_VALUE : present.ceiling()};
+                    layers.reversed()
+                            .forEach(layer -> target.map.write(
+                                    writer -> highest[0] = Math.max(highest[0], layer.writeTo(writer))));
+                    return new Spilled(target, whole.size(), whole.byteSize(), highest[0]);
+                },
+                spilled -> {
+                    thaw(spilled);
+                    done.run();
+                });
+    }
+
+    /** Starts a spill: later changes go to a new layer. Returns all that lies under it. */
+    MapImage freeze() {
         Lower below = lower == null ? new Lower(size(), byteSize()) : lower;
         List<Layer> frozen = stack(new Layer(rows.image(), below.removed.image()), below.frozen);
         rows = RowMap.inMemory();
         below.removed = RowMap.inMemory();
         layOn(below, frozen, below.spilled);
+        return new MapImage(frozen, below.spilled, below.floor, below.size, below.byteSize);
+    }
 
-        Disk disk = env.disk();
-        Spilled.Files present = below.spilled == null ? null : below.spilled.files();
-        Spilled.Files own = present == null || present.shared ? null : present;
-        long ceiling = below.spilled == null ? Long.MIN_VALUE : below.spilled.ceiling();
-        long size = below.size;
-        long byteSize = below.byteSize;
-        env.<Spilled>offload(
-                () -> {
-                    Spilled.Files target =
-                            own != null ? own : new Spilled.Files(present == null ? disk.newMap() : present.map.copy());
-                    long[] highest = {ceiling};
-                    frozen.reversed()
-                            .forEach(layer -> target.map.write(
-                                    writer -> highest[0] = Math.max(highest[0], layer.writeTo(writer))));
-                    return new Spilled(target, size, byteSize, highest[0]);
-                },
-                spilled -> {
-                    layOn(below, List.of(), spilled);
-                    done.run();
-                });
+    /** Ends a spill, whose files have all that was frozen. */
+    void thaw(Spilled spilled) {
+        layOn(Check.notNull(lower, "a frozen map's lower part"), List.of(), spilled);
     }
 
     private RowMapView reader() {

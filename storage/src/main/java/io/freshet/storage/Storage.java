@@ -17,14 +17,19 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps one loop's maps within {@link Env#mapMemoryBytes}. Past that it spills the biggest, one at a time, and at half as
+ * Keeps one loop's maps within {@link Env#mapMemoryBytes}. Past that it spills the biggest, or many small ones together, and at half as
  * much again it holds up whoever writes them.
  */
 public final class Storage {
     private static final Duration PERIOD = Duration.ofMillis(500);
 
-    /** Each map on disk has files and caches of its own, so one under this share of the memory isn't worth it. */
+    /** Each map on disk has files and caches of its own, so one under this share of the memory isn't worth them. */
     private static final int LEAST_SPILLED_SHARE = 256;
+
+    /** Once there are this many on disk, only a map of the following share of the memory is. The others go into {@link Packs}. */
+    private static final int MANY_ON_DISK = 64;
+
+    private static final int MOST_PACKED_SHARE = 4;
 
     /** The maps are measured whenever this share of the memory has been written. */
     private static final int MEASURED_SHARE = 32;
@@ -37,6 +42,7 @@ public final class Storage {
     private final List<Spillable.Owner> owners = new ArrayList<>();
     private final List<Runnable> waitingForRoom = new ArrayList<>();
     private final Queue<Runnable> waitingSaves = new ArrayDeque<>();
+    private final Packs packs = new Packs();
     private Set<DiskMap> onDisk = Set.of();
     private Runnable onShrunk = () -> {};
 
@@ -94,11 +100,6 @@ public final class Storage {
     /** Whether writers may go on, or should wait for the disk. */
     public boolean hasRoom() {
         return !busy || heapBytes <= limitBytes + limitBytes / 2;
-    }
-
-    /** Whether the memory is taken by maps that are each too small to spill. */
-    public boolean isClogged() {
-        return !busy && heapBytes > limitBytes;
     }
 
     /** Runs the action once there is room, which may be at once. */
@@ -166,16 +167,47 @@ public final class Storage {
         if (!waitingSaves.isEmpty()) {
             busy = true;
             waitingSaves.remove().run();
-        } else if (census.biggest != null
-                && heapBytes > limitBytes
-                && census.biggestBytes > limitBytes / LEAST_SPILLED_SHARE) {
+        } else if (heapBytes > limitBytes && census.biggest != null) {
+            spill(census, census.biggest);
+        } else {
+            pack(packs.stragglers(census.packable));
+        }
+    }
+
+    private void spill(Census census, Spillable biggest) {
+        boolean worthFiles = census.biggestBytes > limitBytes / LEAST_SPILLED_SHARE;
+        if (biggest instanceof SpillingMap map
+                ? map.hasOwnFiles() || !fitsAPack(map) || (worthFiles && onDisk.size() < MANY_ON_DISK)
+                : worthFiles) {
             busy = true;
-            census.biggest.spill(env, this::onIdle);
+            biggest.spill(env, this::onIdle);
+        } else {
+            List<SpillingMap> stragglers = packs.stragglers(census.packable);
+            pack(stragglers.isEmpty()
+                    ? census.packable.stream()
+                            .filter(map -> map.heapBytes() > 0 && fitsAPack(map))
+                            .toList()
+                    : stragglers);
+        }
+    }
+
+    private boolean fitsAPack(SpillingMap map) {
+        return map.byteSize() < limitBytes / MOST_PACKED_SHARE;
+    }
+
+    private void pack(List<SpillingMap> candidates) {
+        if (!candidates.isEmpty()) {
+            busy = true;
+            Packs.spill(env, Packs.choose(candidates, limitBytes), this::onIdle);
         }
     }
 
     private static final class Census implements Consumer<Spillable> {
         final Set<DiskMap> onDisk = new HashSet<>();
+
+        /** The maps that have no files of their own, and aren't empty. */
+        final List<SpillingMap> packable = new ArrayList<>();
+
         long bytes;
         long heapBytes;
         long spilledBytes;
@@ -194,7 +226,12 @@ public final class Storage {
                 biggestBytes = inMemory;
             }
             DiskMap spilled = map.onDisk();
-            if (spilled != null && onDisk.add(spilled)) {
+            boolean ownsFiles = true;
+            if (map instanceof SpillingMap rows && !rows.hasOwnFiles() && (spilled != null || inMemory > 0)) {
+                ownsFiles = false;
+                packable.add(rows);
+            }
+            if (spilled != null && (onDisk.add(spilled) || !ownsFiles)) {
                 spilledBytes += map.byteSize();
             }
         }

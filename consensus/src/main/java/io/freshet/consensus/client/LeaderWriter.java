@@ -1,5 +1,6 @@
 package io.freshet.consensus.client;
 
+import java.util.ArrayList;
 import io.freshet.consensus.write.Stamp;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
@@ -34,6 +35,9 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
 
     /** After a longer pause of this process, the lack of a receipt might only mean that it has been forgotten. */
     private static final long MAX_INQUIRY_NANOS = Duration.ofMinutes(1).toNanos();
+
+    /** A request that ends whoever runs it must not be taken to every voter in turn. */
+    private static final int MAX_LOST_LEADERS = 2;
 
     /** What a leader sends about a request. */
     public interface Reply {
@@ -79,6 +83,7 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
     private long leaseEndNanos;
 
     private long sessions;
+    private String sessionMember = "";
     private long nextId;
     private boolean closed;
 
@@ -164,6 +169,16 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
         return unanswered.size();
     }
 
+    /** In ascending order. */
+    public long[] unansweredIds() {
+        return unanswered.keySet().toLongArray();
+    }
+
+    /** Every request so far has a lower id. */
+    public long nextId() {
+        return nextId;
+    }
+
     public boolean isClosed() {
         return closed;
     }
@@ -226,6 +241,7 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
             attempt = request.sent ? Stamp.Attempt.REPEAT : Stamp.Attempt.FIRST;
         }
         request.sent = true;
+        request.noteSentTo(sessionMember);
         link.send(request.message(new Stamp(request.id, unanswered.firstLongKey(), attempt)));
     }
 
@@ -297,13 +313,23 @@ public final class LeaderWriter<Q, R extends LeaderWriter.Reply> {
             link.sendFrame(new SessionFrame.Identify(writerId, ++sessions));
             onNewSession.run();
             unsent.clear();
+            sessionMember = member;
+            List<WriteRequest<Q, R>> suspects = new ArrayList<>();
             for (WriteRequest<Q, R> request : unanswered.values()) {
-                if (request.revoked == null) {
+                if (request.revoked != null) {
+                    transmit(request);
+                } else if (request.leadersBesides(member) < MAX_LOST_LEADERS) {
                     unsent.add(request);
                 } else {
-                    transmit(request);
+                    suspects.add(request);
                 }
             }
+            suspects.forEach(request -> cancel(
+                    request,
+                    new SqlError(
+                            SqlState.CANNOT_CONNECT_NOW,
+                            leader + " was lost twice while it had this request",
+                            "Nothing was committed. If this happens again, the request may be the cause.")));
         }
 
         @Override

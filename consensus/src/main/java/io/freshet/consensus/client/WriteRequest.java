@@ -20,6 +20,21 @@ public abstract class WriteRequest<Q, R> {
 
     Timer deadline = () -> {};
 
+    /** The member that it was last sent to, and how often that has been another than the time before. */
+    private @Nullable String member;
+
+    private int members;
+
+    final void noteSentTo(String leader) {
+        members += leader.equals(member) ? 0 : 1;
+        member = leader;
+    }
+
+    /** How many leaders it has been sent to, without an answer, before the term of this one. */
+    final int leadersBesides(String leader) {
+        return leader.equals(member) ? members - 1 : members;
+    }
+
     /** Whether running it may change the log. */
     protected abstract boolean commits();
 

@@ -1,5 +1,6 @@
 package io.freshet.consensus.write;
 
+import java.util.Arrays;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
@@ -43,6 +44,14 @@ public final class ReceiptBook<T> {
             issued.removeFirst();
         }
         issued.put(request, receipt);
+    }
+
+    /** Drops the writer's receipts for requests below {@code below}, except those in {@code open}, which is sorted. */
+    public void retain(long writer, long below, long[] open) {
+        Long2ObjectMap<T> issued = byWriter.get(writer);
+        if (issued != null) {
+            issued.keySet().removeIf(request -> request < below && Arrays.binarySearch(open, request) < 0);
+        }
     }
 
     /** In an order in which adding them rebuilds this. */

@@ -113,6 +113,23 @@ class DdlAndWritesSimulationTest {
         assertThat(succeed(two, "SELECT x FROM a.new")).isEqualTo("2");
     }
 
+    @Test
+    void theRowsOfATableThatTheCatalogRefusedAreNotAmongTheChanges() {
+        start(1);
+        succeed(one, "BEGIN; CREATE TABLE a.new (id int PRIMARY KEY); INSERT INTO a.new VALUES (1)");
+        sim.network().cut((from, to) -> from.startsWith("controller-") && to.equals("gateway-1"));
+        succeed(two, "CREATE TABLE a.new (id int PRIMARY KEY)");
+        sim.after(ofMillis(200), sim.network()::heal);
+
+        assertThat(one.run("COMMIT").state()).isEqualTo("42P07");
+        succeed(two, "INSERT INTO a.new VALUES (2)");
+        assertThat(succeed(
+                        two,
+                        "SELECT string_agg(new_row ->> 'id', ',') FROM freshet.changes('a', 0, 1000000)"
+                                + " WHERE table_name = 'new'"))
+                .isEqualTo("2");
+    }
+
     static LongStream seeds() {
         return LongStream.rangeClosed(1, Long.getLong("ddl.seeds", 4));
     }

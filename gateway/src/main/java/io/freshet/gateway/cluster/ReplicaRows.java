@@ -1,5 +1,6 @@
 package io.freshet.gateway.cluster;
 
+import io.freshet.gateway.limit.Claim;
 import io.freshet.core.KeyRange;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -28,7 +29,13 @@ import org.jspecify.annotations.Nullable;
  * @param <T> a chunk, as the source delivers it
  */
 public final class ReplicaRows<T> implements RowSource, SourceReader.Sink<T> {
+    /** A read that waits for its client holds the rows in hand, and the few chunks that a replica sends ahead. */
+    private static final int CHUNKS_AHEAD = 3;
+
+    private static final long MAX_BYTES_AHEAD = 2 << 20;
+
     private final Env env;
+    private final Claim memory = new Claim();
     private final Function<SourceReader.Sink<T>, SourceReader.Stream> start;
     private final Function<T, RowBatch> toRows;
     private final String notKeptMessage;
@@ -86,6 +93,10 @@ public final class ReplicaRows<T> implements RowSource, SourceReader.Sink<T> {
         RowBatch rows = converted.join();
         converted = null;
         convertNext();
+        long held = ended() ? 0 : rows.byteSize() + Math.min(MAX_BYTES_AHEAD, (long) CHUNKS_AHEAD * rows.byteSize());
+        if (!memory.tryResize(held)) {
+            throw Claim.refusal(held);
+        }
         return rows;
     }
 
@@ -118,6 +129,7 @@ public final class ReplicaRows<T> implements RowSource, SourceReader.Sink<T> {
     @Override
     public void close() {
         chunks.clear();
+        memory.close();
         if (stream != null) {
             stream.close();
         }
@@ -135,6 +147,9 @@ public final class ReplicaRows<T> implements RowSource, SourceReader.Sink<T> {
     @Override
     public void onComplete() {
         complete = true;
+        if (ended()) {
+            memory.close();
+        }
         changed.fire();
     }
 

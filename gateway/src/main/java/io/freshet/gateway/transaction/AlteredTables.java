@@ -109,6 +109,13 @@ final class AlteredTables {
                 .toList());
     }
 
+    /** Has a source forget new tables whose rows it has committed, after the catalog has refused them. */
+    CompletableFuture<?> discard(Job job, List<TableDef> tables) {
+        return Futures.all(tables.stream()
+                .map(table -> tell(job, table.source(), new Operation.Discard(table)))
+                .toList());
+    }
+
     private CompletableFuture<Done> checkFilled(Job job, Alteration alteration, int place) {
         TableDef table = alteration.latest();
         Expr isNull = new Expr.IsNull(new Expr.Column(place, table.types().get(place)));
@@ -123,8 +130,8 @@ final class AlteredTables {
     }
 
     /**
-     * The change has committed, so this goes on even if the client stops waiting, and its failure is not the client's: the
-     * controller tells the source instead.
+     * The DDL is decided, so this goes on even if the client stops waiting, and its failure is not the client's. The
+     * controller tells the source of a fence's outcome instead.
      */
     private CompletableFuture<Done> tell(Job job, String source, Operation news) {
         CompletableFuture<Done> told = new CompletableFuture<>();

@@ -1,5 +1,6 @@
 package io.freshet.gateway.transaction;
 
+import java.util.stream.Stream;
 import io.freshet.consensus.client.LeaderWriter;
 import io.freshet.consensus.write.TransactionId;
 import io.freshet.controller.client.CatalogWriter;
@@ -33,6 +34,10 @@ public final class Definitions {
     private final ReplacedViews replaced;
     private final List<Long> droppedViews = new ArrayList<>();
     private List<Operation.Fence> fences = List.of();
+
+    /** The new tables that may have rows at their source before the catalog has them. */
+    private List<TableDef> filled = List.of();
+
     private Catalog base;
     private Catalog overlaid;
 
@@ -116,6 +121,12 @@ public final class Definitions {
      */
     CompletableFuture<Done> prepare(Job job, SourceWork sources) {
         var _ = catalog();
+        filled = changes.stream()
+                .flatMap(change -> change instanceof CatalogChange.CreateTable(TableDef table)
+                                && table.source().equals(sources.target())
+                        ? Stream.of(table)
+                        : Stream.empty())
+                .toList();
         fences = altered.fences(base);
         Map<String, List<Operation>> bySource = new TreeMap<>();
         for (Operation.Fence fence : fences) {
@@ -132,6 +143,10 @@ public final class Definitions {
         guarded.addAll(changes);
         return altered.checkNewTables(job)
                 .thenCompose(_ -> changeCatalog(cluster, job, guarded, id))
+                .exceptionallyCompose(failure -> (Futures.hasState(failure, SqlState.STATEMENT_COMPLETION_UNKNOWN)
+                                ? Futures.done()
+                                : altered.discard(job, filled))
+                        .thenCompose(_ -> CompletableFuture.<Catalog>failedFuture(failure)))
                 .thenCompose(changed -> altered.announce(job, changed))
                 .thenCompose(_ -> awaitViewsGone(job))
                 .thenCompose(_ -> replaced.awaitSwitch(

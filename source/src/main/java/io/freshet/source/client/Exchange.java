@@ -1,5 +1,6 @@
 package io.freshet.source.client;
 
+import io.freshet.source.log.Receipt;
 import io.freshet.consensus.client.WriteRequest;
 import io.freshet.consensus.write.Stamp;
 import io.freshet.core.SqlError;
@@ -15,17 +16,17 @@ final class Exchange extends WriteRequest<WriterProtocol.Request, WriterProtocol
     final WriterProtocol.Then then;
 
     private final RemoteTransaction transaction;
-    private final StatementSlots slots;
+    private final PrimaryWriter writer;
     private final List<WriterProtocol.Rows> earlyRows = new ArrayList<>(0);
 
     Exchange(
             RemoteTransaction transaction,
-            StatementSlots slots,
+            PrimaryWriter writer,
             long firstStep,
             List<Recorded> steps,
             WriterProtocol.Then then) {
         this.transaction = transaction;
-        this.slots = slots;
+        this.writer = writer;
         this.firstStep = firstStep;
         this.steps = steps;
         this.then = then;
@@ -41,20 +42,24 @@ final class Exchange extends WriteRequest<WriterProtocol.Request, WriterProtocol
         List<WriterProtocol.Step> encoded = new ArrayList<>(steps.size());
         if (stamp.attempt() != Stamp.Attempt.INQUIRY) {
             earlyRows.clear();
-            for (Recorded step : steps) {
-                encoded.add(slots.encode(step));
+            for (int i = 0; i < steps.size(); i++) {
+                encoded.add(writer.slots().encode(steps.get(i), i == 0 ? null : steps.get(i - 1)));
             }
         }
         return new WriterProtocol.Run(
-                stamp, transaction.number(), firstStep, encoded, then, commits() ? transaction.id() : null);
+                stamp, transaction.number(), firstStep, encoded, then, commits() ? transaction.id() : null, transaction.patienceNanos());
     }
 
     @Override
     protected void onReply(WriterProtocol.Reply reply) {
         switch (reply) {
             case WriterProtocol.Rows rows -> earlyRows.add(rows);
-            case WriterProtocol.Done done ->
+            case WriterProtocol.Done done -> {
+                if (commits()) {
+                    writer.noteReceipt(Receipt.byteSize(done.effects()));
+                }
                 transaction.onDone(this, withRows(done.effects()), done.position(), done.kept());
+            }
             case WriterProtocol.Failed failed -> transaction.onFailed(withRows(failed.effects()), failed.error());
             case WriterProtocol.Lost lost -> transaction.onLost(lost.error());
             case WriterProtocol.NotCommitted _, WriterProtocol.Decided _ ->

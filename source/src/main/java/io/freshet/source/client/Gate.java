@@ -41,6 +41,9 @@ final class Gate {
     /** A late reader watches this many replicas at first, and one more each {@link #STALLED_TICKS}. */
     private static final int FIRST_WATCHED = 3;
 
+    /** A replica of a dropped source of the same name refuses reads until it is replaced. After this long, none will be. */
+    private static final int REFUSED_TICKS = 200;
+
     private static final long HOMING_NANOS = Duration.ofSeconds(3).toNanos();
 
     private static final long UNKNOWN = -1;
@@ -114,7 +117,7 @@ final class Gate {
 
     @Nullable
     String waitingFor() {
-        if (asked.isEmpty() || age() < STALLED_TICKS || current.canServe()) {
+        if (asked.isEmpty() || age() < STALLED_TICKS || (current.canServe() && current.refusal == null)) {
             return null;
         }
         return "a replica of " + source + " to replay position " + needed() + ": "
@@ -242,7 +245,9 @@ final class Gate {
     private void onChunk(ReadProtocol.Chunk chunk) {
         Asked read = asked.removeFirst();
         current.replayed = Math.max(current.replayed, read.rest().upto());
+        peers.forEach(peer -> peer.refusal = null);
         if (chunk.rest() != null) {
+            current.connect().send(new ReadProtocol.Took());
             asked.addFirst(new Asked(chunk.rest(), read.receiver(), read.sinceTick()));
         } else {
             peers.forEach(peer -> peer.lacksIt = false);
@@ -268,6 +273,11 @@ final class Gate {
         /** Whether it said that it doesn't keep what the oldest read needs. */
         private boolean lacksIt;
 
+        /** Why it has refused the oldest read, if it has, and since when. */
+        private @Nullable String refusal;
+
+        private long refusedTick;
+
         Peer(String name) {
             this.name = name;
         }
@@ -281,6 +291,9 @@ final class Gate {
         }
 
         String describe() {
+            if (refusal != null) {
+                return name + " " + refusal;
+            }
             if (lacksIt) {
                 return name + " no longer keeps the log before it";
             }
@@ -348,12 +361,19 @@ final class Gate {
                     }
                     reconsider();
                 }
-                case ReadProtocol.NotKept _ -> {
-                    lacksIt = true;
-                    disconnect();
-                    reconsider();
+                case ReadProtocol.NotKept _ -> leave(true);
+                case ReadProtocol.Refused(String reason) -> {
+                    refusedTick = refusal == null ? ticks : refusedTick;
+                    refusal = reason;
+                    leave(ticks - refusedTick >= REFUSED_TICKS);
                 }
             }
+        }
+
+        private void leave(boolean forGood) {
+            lacksIt = forGood;
+            disconnect();
+            reconsider();
         }
 
         @Override

@@ -20,10 +20,14 @@ import java.util.function.Consumer;
 public final class PrimaryWriter implements SourceWriter {
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
+    /** The source is told to let answered commits' receipts go whenever they have come to this much. */
+    private static final long RECEIPT_BYTES = 1 << 20;
+
     private final Env env;
     private final StatementSlots slots = new StatementSlots();
     private final LeaderWriter<WriterProtocol.Request, WriterProtocol.Reply> primary;
     private long nextNumber;
+    private long receiptBytes;
 
     public PrimaryWriter(Env env, String source) {
         this.env = env;
@@ -56,6 +60,19 @@ public final class PrimaryWriter implements SourceWriter {
         primary.close();
     }
 
+    StatementSlots slots() {
+        return slots;
+    }
+
+    /** A commit frees only the receipts below the oldest open request, which one long statement can be for hours. */
+    void noteReceipt(long bytes) {
+        receiptBytes += bytes;
+        if (receiptBytes >= RECEIPT_BYTES) {
+            receiptBytes = 0;
+            primary.tell(new WriterProtocol.Answered(primary.nextId(), primary.unansweredIds()));
+        }
+    }
+
     long newNumber() {
         return nextNumber++;
     }
@@ -70,7 +87,7 @@ public final class PrimaryWriter implements SourceWriter {
     }
 
     Exchange send(RemoteTransaction transaction, long firstStep, List<Recorded> steps, WriterProtocol.Then then) {
-        Exchange exchange = new Exchange(transaction, slots, firstStep, steps, then);
+        Exchange exchange = new Exchange(transaction, this, firstStep, steps, then);
         primary.send(exchange);
         return exchange;
     }

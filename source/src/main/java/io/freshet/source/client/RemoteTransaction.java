@@ -1,5 +1,6 @@
 package io.freshet.source.client;
 
+import java.time.Duration;
 import io.freshet.consensus.write.TransactionId;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
@@ -54,6 +55,7 @@ final class RemoteTransaction implements Transaction {
     private @Nullable Exchange inFlight;
     private int callsInFlight;
     private int reruns;
+    private long patienceNanos;
     private boolean hasWrites;
     private boolean committed;
     private boolean abandoned;
@@ -81,6 +83,15 @@ final class RemoteTransaction implements Transaction {
     public void identify(TransactionId known) {
         id = known;
         hasWrites = true;
+    }
+
+    long patienceNanos() {
+        return patienceNanos;
+    }
+
+    @Override
+    public void insist(Duration patience) {
+        patienceNanos = patience.toNanos();
     }
 
     @Override
@@ -276,8 +287,7 @@ final class RemoteTransaction implements Transaction {
         long bytes = 0;
         int next = (int) (keptSteps - forgottenSteps);
         for (; next < history.size() && bytes < REQUEST_BYTES; next++) {
-            steps.add(history.get(next));
-            bytes += history.get(next).byteSize();
+            bytes += append(steps, history.get(next));
         }
         callsInFlight = 0;
         boolean commits = false;
@@ -286,8 +296,7 @@ final class RemoteTransaction implements Transaction {
                 break;
             }
             for (Operation operation : call.operations()) {
-                steps.add(new Recorded(operation, null, null));
-                bytes += steps.getLast().byteSize();
+                bytes += append(steps, Recorded.of(operation, last(steps), null, null));
             }
             callsInFlight++;
             commits = call.commits();
@@ -299,7 +308,7 @@ final class RemoteTransaction implements Transaction {
                     "statements that are sent together may take " + (MAX_CALL_BYTES >> 20) + " MB at most"));
             return;
         }
-        boolean isShort = keptSteps == 0 && steps.size() < MAX_SHORT_STEPS && bytes < MAX_SHORT_BYTES;
+        boolean isShort = keptSteps == 0 && patienceNanos == 0 && steps.size() < MAX_SHORT_STEPS && bytes < MAX_SHORT_BYTES;
         WriterProtocol.Then unlessCommitted = isShort ? WriterProtocol.Then.DISCARD : WriterProtocol.Then.KEEP;
         inFlight = writer.send(this, keptSteps, steps, commits ? WriterProtocol.Then.COMMIT : unlessCommitted);
     }
@@ -314,19 +323,28 @@ final class RemoteTransaction implements Transaction {
         if (effects.size() < sent.size()
                 && forgottenSteps == 0
                 && DATA_ERROR_CLASSES.contains(error.state().code().substring(0, 2))) {
-            remember(new Recorded(
-                    sent.get(effects.size()), WriterProtocol.digest(error), new WriterProtocol.Undo(0, true, 0)));
+            remember(sent.get(effects.size()), WriterProtocol.digest(error), new WriterProtocol.Undo(0, true, 0));
         }
     }
 
-    private void remember(Recorded step) {
-        history.add(step);
-        historyBytes += step.byteSize();
+    private void remember(Operation operation, long digest, WriterProtocol.@Nullable Undo undo) {
+        historyBytes += append(history, Recorded.of(operation, last(history), digest, undo));
+    }
+
+    /** Returns the bytes that the step adds. */
+    private static long append(List<Recorded> steps, Recorded step) {
+        long bytes = step.bytesAfter(last(steps));
+        steps.add(step);
+        return bytes;
+    }
+
+    private static @Nullable Recorded last(List<Recorded> steps) {
+        return steps.isEmpty() ? null : steps.getLast();
     }
 
     private void remember(List<Operation> operations, List<TransactionResult.Effect> effects) {
         for (int i = 0; i < effects.size(); i++) {
-            remember(new Recorded(operations.get(i), WriterProtocol.digest(effects.get(i)), null));
+            remember(operations.get(i), WriterProtocol.digest(effects.get(i)), null);
         }
         if (forgottenSteps > 0 || historyBytes > maxHistoryBytes) {
             forgottenSteps += history.size();

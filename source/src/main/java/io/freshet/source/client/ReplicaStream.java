@@ -1,5 +1,6 @@
 package io.freshet.source.client;
 
+import io.freshet.source.Weights;
 import io.freshet.core.Check;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaStream implements SourceReader.RowStream {
     /** A reader deals with a part in one turn of its loop. */
     private static final int CHANGES_PER_PART = 2000;
+
+    /** It completes the rows that lack added columns, whose values may be long. */
+    private static final int PADDING_PER_PART = 1 << 20;
 
     private final Env env;
     private final Gate gate;
@@ -44,7 +48,7 @@ final class ReplicaStream implements SourceReader.RowStream {
     public void changes(long after, long upto, SourceReader.Sink<SourceReader.TableRows> sink) {
         Check.that(after <= upto, "there are no changes in (%d, %d]", after, upto);
         ask(
-                after == upto ? null : new ReadProtocol.ReadChanges(new ReadProtocol.LogRange(after, 0, upto)),
+                after == upto ? null : new ReadProtocol.ReadChanges(new ReadProtocol.LogRange(after, 0, upto), 0),
                 new Delivery<>(sink, ReplicaStream::rowsOf, false));
     }
 
@@ -118,7 +122,12 @@ final class ReplicaStream implements SourceReader.RowStream {
                 }
             });
         }
-        return changes.stream().gather(Gatherers.windowFixed(CHANGES_PER_PART)).toList();
+        long padding = log.tables().stream()
+                .mapToLong(table -> Weights.ofValues(table.backfill()))
+                .max()
+                .orElse(0);
+        int perPart = Math.clamp(PADDING_PER_PART / (1 + padding), 1, CHANGES_PER_PART);
+        return changes.stream().gather(Gatherers.windowFixed(perPart)).toList();
     }
 
     private final class Delivery<T> implements Gate.Receiver {

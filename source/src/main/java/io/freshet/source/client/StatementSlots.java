@@ -1,7 +1,6 @@
 package io.freshet.source.client;
 
 import io.freshet.core.row.RowBatch;
-import io.freshet.plan.Write;
 import io.freshet.source.Operation;
 import io.freshet.source.wire.WriterProtocol;
 import java.util.IdentityHashMap;
@@ -9,69 +8,72 @@ import org.jspecify.annotations.Nullable;
 
 /** Knows which statements the primary has in this session, so that each is sent and compiled once. */
 final class StatementSlots {
-    /** A long VALUES list is seldom run twice, and would take much memory at both ends. */
-    private static final int MAX_VALUES = 1024;
+    /** A long VALUES list or literal is seldom run twice, and would take much memory at both ends. */
+    private static final int MAX_STATEMENT_BYTES = 32 << 10;
 
+    private static final int MAX_BYTES = 1 << 20;
     private static final byte[] NO_PARAMETERS = {};
 
-    /** By identity, since hashing a statement costs about as much as running it. It is never iterated. */
+    /** It is never iterated. */
     private final IdentityHashMap<Object, Integer> slots = new IdentityHashMap<>();
 
-    private record Slot(int number, WriterProtocol.@Nullable Template unsent) {}
+    private long bytes;
 
     void clear() {
         slots.clear();
+        bytes = 0;
     }
 
-    /** The step for the next message of the session. */
-    WriterProtocol.Step encode(Recorded step) {
-        return switch (step.operation()) {
-            case Operation.Change change ->
-                step(slotOf(change.write()), change.parameters(), change.nowMicros(), null, step);
-            case Operation.Read read -> {
-                WriterProtocol.Template template = new WriterProtocol.ScanTemplate(read.scan(), read.digested());
-                Slot slot =
-                        read.digested() ? new Slot(WriterProtocol.NO_SLOT, template) : slotOf(read.scan(), template);
-                yield step(slot, read.parameters(), read.nowMicros(), null, step);
-            }
-            case Operation.Load load -> {
-                Slot slot = slotOf(load.table(), new WriterProtocol.LoadTemplate(load.table()));
-                yield step(slot, NO_PARAMETERS, 0, load.rows(), step);
-            }
-            case Operation.Drop drop -> once(new WriterProtocol.DropTemplate(drop.table()), step);
-            case Operation.Alter alter -> once(new WriterProtocol.AlterTemplate(alter.table()), step);
-            case Operation.Fence fence ->
-                once(new WriterProtocol.FenceTemplate(fence.table(), fence.unlessEmpty()), step);
+    /** The step for the next message of the session, in which it follows {@code previous}. */
+    WriterProtocol.Step encode(Recorded step, @Nullable Recorded previous) {
+        if (step.repeats(previous)) {
+            return step(WriterProtocol.NO_SLOT, null, step);
+        }
+        Integer known = slots.get(step.statement());
+        return known != null ? step(known, null, step) : step(newSlot(step), templateOf(step.operation()), step);
+    }
+
+    private int newSlot(Recorded step) {
+        if (step.statementBytes() > MAX_STATEMENT_BYTES || step.statement() instanceof Operation) {
+            return WriterProtocol.NO_SLOT;
+        }
+        if (slots.size() == WriterProtocol.SLOTS || bytes > MAX_BYTES) {
+            clear();
+        }
+        bytes += step.statementBytes();
+        slots.put(step.statement(), slots.size());
+        return slots.size() - 1;
+    }
+
+    private static WriterProtocol.Template templateOf(Operation operation) {
+        return switch (operation) {
+            case Operation.Change change -> new WriterProtocol.WriteTemplate(change.write());
+            case Operation.Read read -> new WriterProtocol.ScanTemplate(read.scan(), read.digested());
+            case Operation.Load load -> new WriterProtocol.LoadTemplate(load.table());
+            case Operation.Drop drop -> new WriterProtocol.DropTemplate(drop.table());
+            case Operation.Discard discard -> new WriterProtocol.DiscardTemplate(discard.table());
+            case Operation.Alter alter -> new WriterProtocol.AlterTemplate(alter.table());
+            case Operation.Fence fence -> new WriterProtocol.FenceTemplate(fence.table(), fence.unlessEmpty());
         };
     }
 
-    private static WriterProtocol.Step once(WriterProtocol.Template template, Recorded recorded) {
-        return step(new Slot(WriterProtocol.NO_SLOT, template), NO_PARAMETERS, 0, null, recorded);
-    }
-
-    private Slot slotOf(Write write) {
-        WriterProtocol.Template template = new WriterProtocol.WriteTemplate(write);
-        return Recorded.valueCount(write) > MAX_VALUES
-                ? new Slot(WriterProtocol.NO_SLOT, template)
-                : slotOf(write, template);
-    }
-
-    private Slot slotOf(Object statement, WriterProtocol.Template template) {
-        Integer known = slots.get(statement);
-        if (known != null) {
-            return new Slot(known, null);
-        }
-        if (slots.size() == WriterProtocol.SLOTS) {
-            slots.clear();
-        }
-        int number = slots.size();
-        slots.put(statement, number);
-        return new Slot(number, template);
+    private static WriterProtocol.Step step(int slot, WriterProtocol.@Nullable Template template, Recorded step) {
+        return switch (step.operation()) {
+            case Operation.Change change -> step(slot, template, change.parameters(), change.nowMicros(), null, step);
+            case Operation.Read read -> step(slot, template, read.parameters(), read.nowMicros(), null, step);
+            case Operation.Load load -> step(slot, template, NO_PARAMETERS, 0, load.rows(), step);
+            case Operation.Drop _, Operation.Discard _, Operation.Alter _, Operation.Fence _ ->
+                step(slot, template, NO_PARAMETERS, 0, null, step);
+        };
     }
 
     private static WriterProtocol.Step step(
-            Slot slot, byte[] parameters, long nowMicros, @Nullable RowBatch rows, Recorded recorded) {
-        return new WriterProtocol.Step(
-                slot.number(), slot.unsent(), parameters, nowMicros, rows, recorded.digest(), recorded.undo());
+            int slot,
+            WriterProtocol.@Nullable Template template,
+            byte[] parameters,
+            long nowMicros,
+            @Nullable RowBatch rows,
+            Recorded recorded) {
+        return new WriterProtocol.Step(slot, template, parameters, nowMicros, rows, recorded.digest(), recorded.undo());
     }
 }

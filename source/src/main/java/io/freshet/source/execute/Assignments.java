@@ -40,36 +40,55 @@ final class Assignments {
     }
 
     /** Input rows, and the values that the clause gives for them. */
-    record Assigned(RowBatch inputs, List<Vector> values) {}
+    static final class Assigned {
+        private final RowBatch.Cursor inputs;
+        private final Vector[] values;
+        private final RowBuilder updated = new RowBuilder();
+        private int row;
+
+        private Assigned(RowBatch inputs, Vector[] values) {
+            this.inputs = inputs.cursor();
+            this.values = values;
+        }
+    }
 
     /** Any thread may call it. */
     Assigned evaluate(RowBatch inputs, Bindings bindings) {
-        return new Assigned(inputs, List.of(values.evaluate(inputs, bindings)));
+        return new Assigned(inputs, values.evaluate(inputs, bindings));
     }
 
     /** Gives each old row, which is the start of an input row, with the checked row that it becomes. */
     void apply(Assigned assigned, BiConsumer<Slice, Slice> oldAndNew) {
-        RowBatch inputs = assigned.inputs();
-        RowBuilder updated = new RowBuilder();
-        byte[] data = inputs.data();
-        RowBatch.Cursor cursor = inputs.cursor();
-        for (int row = 0; cursor.next(); row++) {
-            updated.clear();
-            int at = cursor.offset();
-            for (int value : valueOfColumn) {
-                int next = RowFormat.skip(data, at);
-                if (value == UNASSIGNED) {
-                    updated.addEncoded(data, at, next - at);
-                } else {
-                    updated.add(assigned.values().get(value), row);
-                }
-                at = next;
-            }
-            // Columns that were added after the statement was bound keep their values.
-            int unknown = RowFormat.skip(data, at, extraInputs);
-            updated.addEncoded(data, unknown, cursor.offset() + cursor.length() - unknown);
-            oldAndNew.accept(new Slice(data, cursor.offset(), at - cursor.offset()), shape.check(Slice.of(updated)));
+        boolean more = true;
+        while (more) {
+            more = applyNext(assigned, oldAndNew);
         }
+    }
+
+    /** Gives only the next pair. Returns false if there was none. */
+    boolean applyNext(Assigned assigned, BiConsumer<Slice, Slice> oldAndNew) {
+        RowBatch.Cursor cursor = assigned.inputs;
+        if (!cursor.next()) {
+            return false;
+        }
+        RowBuilder updated = assigned.updated.clear();
+        byte[] data = cursor.data();
+        int at = cursor.offset();
+        for (int value : valueOfColumn) {
+            int next = RowFormat.skip(data, at);
+            if (value == UNASSIGNED) {
+                updated.addEncoded(data, at, next - at);
+            } else {
+                updated.add(assigned.values[value], assigned.row);
+            }
+            at = next;
+        }
+        assigned.row++;
+        // Columns that were added after the statement was bound keep their values.
+        int unknown = RowFormat.skip(data, at, extraInputs);
+        updated.addEncoded(data, unknown, cursor.offset() + cursor.length() - unknown);
+        oldAndNew.accept(new Slice(data, cursor.offset(), at - cursor.offset()), shape.check(Slice.of(updated)));
+        return true;
     }
 
     /** Replaces the old row. If the key changes, it only deletes the old row, and returns false. */

@@ -26,8 +26,11 @@ sealed interface Candidates {
 
         private final Iterator<Slice> keys;
         private final Function<Slice, @Nullable Slice> lookup;
+        private final long paddingBytes;
 
-        ByKey(List<Slice> keys, Function<Slice, @Nullable Slice> lookup) {
+        /** @param paddingBytes how much each row may grow when it is completed */
+        ByKey(List<Slice> keys, Function<Slice, @Nullable Slice> lookup, long paddingBytes) {
+            this.paddingBytes = paddingBytes;
             this.keys = keys.iterator();
             this.lookup = lookup;
         }
@@ -41,13 +44,13 @@ sealed interface Candidates {
         public RowBatch next(Turn turn) {
             RowBatch.Builder rows = RowBatch.builder();
             int count = 0;
-            for (; count < BATCH_ROWS && rows.byteSize() < BATCH_BYTES && keys.hasNext(); count++) {
+            for (; count < BATCH_ROWS && rows.byteSize() + count * paddingBytes < BATCH_BYTES && keys.hasNext(); count++) {
                 Slice row = lookup.apply(keys.next());
                 if (row != null) {
                     rows.add(1, row.data(), row.offset(), row.length());
                 }
             }
-            turn.spend(count, rows.byteSize());
+            turn.spend(count, rows.byteSize() + count * paddingBytes);
             return rows.build();
         }
 
@@ -62,9 +65,11 @@ sealed interface Candidates {
         private final RowBatch.Builder rows = RowBatch.builder();
         private final TableView table;
         private final boolean frozen;
+        private final long paddingBytes;
         private long place;
 
-        All(TableView table, boolean frozen) {
+        All(TableView table, boolean frozen, long paddingBytes) {
+            this.paddingBytes = paddingBytes;
             this.table = table;
             this.frozen = frozen;
         }
@@ -77,8 +82,8 @@ sealed interface Candidates {
         @Override
         public RowBatch next(Turn turn) {
             place = table.scanPage(
-                    place, RowMapView.END, (_, row) -> rows.add(1, row.data(), row.offset(), row.length()));
-            turn.spend(1 + rows.size(), rows.byteSize());
+                    place, RowMapView.END, paddingBytes, (_, row) -> rows.add(1, row.data(), row.offset(), row.length()));
+            turn.spend(1 + rows.size(), rows.byteSize() + rows.size() * paddingBytes);
             return rows.build();
         }
 

@@ -13,31 +13,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param database with the changes of every transaction that has been proposed
  * @param definitions the latest that the source knows of each table, by its id
- * @param maxTransactionBytes the most that one transaction may write, or one statement return
+ * @param maxTransactionBytes the most that one transaction may write
  */
 public record ExecutionContext(
         Database database,
         LongFunction<@Nullable TableDef> definitions,
         RecentWrites recentWrites,
-        IndexAdvisor advisor,
+        IndexAdvisor advisor, ReturnedRows returned,
         long maxTransactionBytes) {
 
-    /** A transaction's writes spill to disk, but the rows that a statement returns wait on the heap. */
-    private static final long MAX_RETURNED_BYTES = Heap.BYTES / 5;
-
     void checkWritten(long bytes) {
-        check(bytes, maxTransactionBytes, "the transaction writes");
-    }
-
-    void checkReturned(long bytes) {
-        check(bytes, Math.min(maxTransactionBytes, MAX_RETURNED_BYTES), "the statement returns");
-    }
-
-    private static void check(long bytes, long limit, String what) {
-        if (bytes > limit) {
+        if (bytes > maxTransactionBytes) {
             throw new SqlException(
                     SqlState.PROGRAM_LIMIT_EXCEEDED,
-                    what + " more than the limit of " + (limit >> 20) + " MB (source.transaction_bytes)");
+                    "the transaction writes more than the limit of " + (maxTransactionBytes >> 20)
+                            + " MB (source.transaction_bytes)");
         }
     }
 }

@@ -39,6 +39,11 @@ public final class Job {
     private final List<TransactionResult.Effect> effects = new ArrayList<>(2);
     private final Detour detour = new Detour();
     private int next;
+    private long returnedBytes;
+
+    /** How many stretches are left to undo after the step that has just run. */
+    private int closing;
+
     private @Nullable Running running;
     private @Nullable SqlError error;
 
@@ -58,6 +63,16 @@ public final class Job {
     /** The effects so far of the steps that had not been answered before. */
     public List<TransactionResult.Effect> effects() {
         return effects;
+    }
+
+    /** The size of the rows that it has to return so far. */
+    public long returnedBytes() {
+        return returnedBytes;
+    }
+
+    /** Ends the job early, between turns. */
+    public void fail(SqlError reason) {
+        error = reason;
     }
 
     /** Why the job ended early, if it did. */
@@ -104,6 +119,16 @@ public final class Job {
 
     /** Runs a step at the edge of a stretch that the client has rolled back. */
     private boolean advance(Call call, WriterProtocol.Undo undo, Turn turn) {
+        if (closing == 0 && !run(call, undo, turn)) {
+            return false;
+        }
+        while (closing > 0 && workspace.restore(turn)) {
+            closing--;
+        }
+        return closing == 0;
+    }
+
+    private boolean run(Call call, WriterProtocol.Undo undo, Turn turn) {
         for (int i = 0; running == null && i < undo.opens(); i++) {
             workspace.save();
         }
@@ -117,9 +142,7 @@ public final class Job {
             }
             running = null;
         }
-        for (int i = 0; i < undo.closes(); i++) {
-            workspace.restore();
-        }
+        closing = undo.closes();
         return true;
     }
 
@@ -138,17 +161,23 @@ public final class Job {
         Long expected = call.step().expected();
         if (expected == null) {
             effects.add(effect);
-        } else if (expected != WriterProtocol.digest(effect)) {
+        } else if (expected != (call.statement().isDigested() ? WriterProtocol.digest(effect) : effect.count())) {
             throw CONFLICT.toException();
         }
         return true;
     }
 
+    private void keep(long bytes) {
+        returnedBytes += bytes;
+        workspace.context().returned().check(returnedBytes);
+    }
+
+    /** A step that has been answered before keeps no rows. */
     private Running start(Call call) {
         WriterProtocol.Step step = call.step();
         TableWork work = workspace.open(call.statement());
         Bindings bindings = new Bindings(Datum.fromRow(step.parameters()), step.nowMicros());
-        Output output = call.statement().newOutput(work, bindings, detour);
+        Output output = call.statement().newOutput(this::keep, call.statement().isDigested() || step.expected() != null, bindings, detour);
         RowBatch rows = Objects.requireNonNullElse(step.rows(), RowBatch.EMPTY);
         return new Running(call.statement().start(new Execution.Inputs(work, bindings, rows, output, detour)), output);
     }

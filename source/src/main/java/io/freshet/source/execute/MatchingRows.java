@@ -1,5 +1,9 @@
 package io.freshet.source.execute;
 
+import io.freshet.source.state.TableView;
+import io.freshet.core.storage.RowMapView;
+import io.freshet.storage.SpillingMap;
+import java.util.function.BiConsumer;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.storage.Slice;
 import java.util.ArrayDeque;
@@ -22,8 +26,12 @@ abstract class MatchingRows implements Execution {
         this.finder = finder;
     }
 
-    /** Takes the next rows that pass; never none. If it needs a detour, that comes before anything else. */
-    abstract void accept(RowBatch rows);
+    /**
+     * Takes the next rows that pass; never none. If it needs a detour, that comes before anything else.
+     *
+     * @return false if the turn was not enough, so that it must be given the same rows again
+     */
+    abstract boolean accept(RowBatch rows, Turn turn);
 
     boolean wantsMore() {
         return true;
@@ -48,10 +56,10 @@ abstract class MatchingRows implements Execution {
                 passed = inputs.detour().evaluate(() -> finder.filter(found, inputs.bindings()));
                 unfiltered = null;
             }
-            if (!passed.isEmpty()) {
-                accept(passed);
-                passed = RowBatch.EMPTY;
+            if (!passed.isEmpty() && !accept(passed, turn)) {
+                return false;
             }
+            passed = RowBatch.EMPTY;
             if (!candidates.hasMore() || !wantsMore()) {
                 return true;
             }
@@ -72,10 +80,11 @@ abstract class MatchingRows implements Execution {
         }
 
         @Override
-        void accept(RowBatch rows) {
+        boolean accept(RowBatch rows, Turn turn) {
             for (RowBatch.Cursor row = rows.cursor(); wantsMore() && row.next(); ) {
                 inputs.output().add(Slice.of(row));
             }
+            return true;
         }
 
         @Override
@@ -96,40 +105,51 @@ abstract class MatchingRows implements Execution {
         }
 
         @Override
-        void accept(RowBatch rows) {
+        boolean accept(RowBatch rows, Turn turn) {
             TableWork work = inputs.work();
             for (RowBatch.Cursor cursor = rows.cursor(); cursor.next(); ) {
                 Slice row = Slice.of(cursor);
                 work.write(work.shape().keyOf(row), row, null);
                 inputs.output().add(row);
             }
+            return true;
         }
     }
 
     /** UPDATE. Rows whose keys change are put back last, so keys may be shifted or swapped in any order. */
     static final class Update extends MatchingRows {
+        private static final int MAX_GROWTH_BYTES = 1 << 20;
+
         private final Assignments assignments;
-        private final Deque<RowBatch> moved = new ArrayDeque<>(0);
+        private Assignments.@Nullable Assigned inHand;
+        private long putBackUpTo;
 
         Update(Inputs inputs, RowFinder finder, Assignments assignments) {
             super(inputs, finder);
             this.assignments = assignments;
         }
 
+        /** One parameter can make every row of a batch long, so the rows' growth counts against the turn. */
         @Override
-        void accept(RowBatch rows) {
-            RowBatch.Builder rekeyed = RowBatch.builder();
-            Assignments.Assigned assigned =
-                    inputs.detour().evaluate(() -> assignments.evaluate(rows, inputs.bindings()));
-            assignments.apply(assigned, (oldRow, newRow) -> {
+        boolean accept(RowBatch rows, Turn turn) {
+            if (inHand == null) {
+                inHand = inputs.detour().evaluate(() -> assignments.evaluate(rows, inputs.bindings()));
+            }
+            long[] grown = {0};
+            BiConsumer<Slice, Slice> write = (oldRow, newRow) -> {
+                grown[0] += Math.max(0, newRow.length() - oldRow.length());
                 if (!assignments.writeInPlace(inputs.work(), oldRow, newRow)) {
-                    rekeyed.add(1, newRow.data(), newRow.offset(), newRow.length());
+                    setAside(newRow);
                 }
                 inputs.output().add(newRow);
-            });
-            if (!rekeyed.isEmpty()) {
-                moved.add(rekeyed.build());
+            };
+            while (inHand != null && grown[0] < MAX_GROWTH_BYTES) {
+                if (!assignments.applyNext(inHand, write)) {
+                    inHand = null;
+                }
             }
+            turn.spend(0, grown[0]);
+            return inHand == null;
         }
 
         @Override
@@ -137,14 +157,29 @@ abstract class MatchingRows implements Execution {
             if (!super.advance(turn)) {
                 return false;
             }
-            while (!moved.isEmpty() && !turn.isSpent()) {
-                RowBatch rows = moved.removeFirst();
-                for (RowBatch.Cursor row = rows.cursor(); row.next(); ) {
-                    inputs.work().insert(Slice.of(row));
+            SpillingMap moved = inputs.work().movedIfAny();
+            while (moved != null && putBackUpTo < RowMapView.END) {
+                if (turn.isSpent()) {
+                    return false;
                 }
-                turn.spend(rows.size(), rows.byteSize());
+                long end = TableView.pageEnd(moved, putBackUpTo, 0);
+                moved.scan(putBackUpTo, end, (_, row) -> {
+                    inputs.work().insert(row);
+                    turn.spend(1, row.length());
+                });
+                putBackUpTo = end;
             }
-            return moved.isEmpty();
+            inputs.work().forgetMoved();
+            return true;
+        }
+
+        private void setAside(Slice row) {
+            TableWork work = inputs.work();
+            Slice key = work.shape().keyOf(row);
+            if (work.moved().get(key) != null) {
+                throw work.shape().duplicateKey(row).toException();
+            }
+            work.moved().replace(key, null, row);
         }
     }
 }

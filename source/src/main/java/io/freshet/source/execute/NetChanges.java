@@ -1,5 +1,6 @@
 package io.freshet.source.execute;
 
+import io.freshet.source.state.TableView;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.Slice;
 import io.freshet.source.log.Changes;
@@ -29,7 +30,7 @@ public final class NetChanges {
         boolean deleting = work.overlay().hidesTable() && !oldRowsDeleted;
         place = work.table().isPurged()
                 ? RowMapView.END
-                : deleting ? deleteOldRows(work.table(), visitor) : writeOverlay(work.table(), work.overlay(), visitor);
+                : deleting ? deleteOldRows(work.table(), visitor) : writeOverlay(work, visitor);
         if (place == RowMapView.END) {
             place = 0;
             oldRowsDeleted = deleting;
@@ -41,8 +42,11 @@ public final class NetChanges {
         return table.view().scanPage(place, RowMapView.END, (key, row) -> visitor.visit(table.id(), key, row, null));
     }
 
-    private long writeOverlay(Table table, Overlay overlay, Changes.Visitor visitor) {
-        long end = overlay.entries().pageEnd(place);
+    private long writeOverlay(TableWork work, Changes.Visitor visitor) {
+        Table table = work.table();
+        Overlay overlay = work.overlay();
+        // A deleted row takes no room in the overlay, however long it is.
+        long end = TableView.pageEnd(overlay.entries(), place, work.loggedBytes() / Math.max(1, work.loggedRows()));
         overlay.entries().scan(place, end, (key, value) -> {
             Slice oldRow = overlay.hidesTable() || overlay.onlyInserts() ? null : table.get(key);
             Slice newRow = Overlay.rowOf(value);

@@ -1,5 +1,6 @@
 package io.freshet.source.execute;
 
+import java.util.function.LongConsumer;
 import io.freshet.core.row.Allowance;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class Output {
     private static final int BATCH_BYTES = 64 << 10;
 
-    private final ExecutionContext context;
+    private final LongConsumer onKept;
     private final @Nullable RowExpressions returned;
     private final boolean digested;
     private final Bindings bindings;
@@ -27,19 +28,18 @@ final class Output {
     private final RowBatch.Builder pending = RowBatch.builder();
     private List<RowBatch> batches = List.of();
     private long count;
-    private long bytes;
     private long sumOfHashes;
 
-    /** If it is {@code digested}, it keeps only a hash of what is returned. */
+    /** If it is {@code digested}, it keeps only a hash of what is returned. Otherwise {@code onKept} hears of its bytes. */
     Output(
-            ExecutionContext context,
+            LongConsumer onKept,
             @Nullable RowExpressions returned,
             boolean digested,
             Bindings bindings,
             Detour detour) {
         this.digested = digested;
         this.detour = detour;
-        this.context = context;
+        this.onKept = onKept;
         this.returned = returned;
         this.bindings = bindings;
     }
@@ -79,8 +79,7 @@ final class Output {
     }
 
     private void keep(RowBatch projected) {
-        bytes += projected.byteSize();
-        context.checkReturned(bytes);
+        onKept.accept(projected.byteSize());
         if (batches.isEmpty()) {
             batches = new ArrayList<>();
         }

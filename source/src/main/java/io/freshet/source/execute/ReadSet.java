@@ -1,5 +1,7 @@
 package io.freshet.source.execute;
 
+import io.freshet.source.Weights;
+import java.util.function.Consumer;
 import io.freshet.core.row.Effort;
 import io.freshet.core.storage.RowMap;
 import io.freshet.core.storage.Slice;
@@ -17,7 +19,10 @@ final class ReadSet {
     /** Every condition is tested on every change that others commit, so many of them become the whole table. */
     private static final int MAX_CONDITIONS = 32;
 
-    private record Values(int column, KeyEncoder encoder, RowMap values) {}
+    /** So does one with long values, which would stay in memory for as long as the transaction is open. */
+    private static final int MAX_CONDITION_BYTES = 64 << 10;
+
+    private record Values(int column, KeyEncoder encoder, SpillingMap values) {}
 
     private record Condition(RowFilter filter, Bindings bindings) {}
 
@@ -27,8 +32,9 @@ final class ReadSet {
     private final Effort effort = new Effort();
     private boolean everything;
 
-    SpillingMap keys() {
-        return keys;
+    void forEachMap(Consumer<SpillingMap> visitor) {
+        visitor.accept(keys);
+        byColumn.forEach(read -> visitor.accept(read.values()));
     }
 
     void addEverything() {
@@ -45,14 +51,14 @@ final class ReadSet {
                 .findFirst()
                 .orElse(null);
         if (known == null) {
-            known = new Values(column.column(), KeyEncoder.of(column), RowMap.inMemory());
+            known = new Values(column.column(), KeyEncoder.of(column), new SpillingMap());
             byColumn.add(known);
         }
         known.values().put(value, Slice.EMPTY);
     }
 
     void addCondition(RowFilter filter, Bindings bindings) {
-        everything |= conditions.size() == MAX_CONDITIONS;
+        everything |= conditions.size() == MAX_CONDITIONS || filter.byteSize() + Weights.ofValues(bindings.parameters()) > MAX_CONDITION_BYTES;
         if (!everything) {
             conditions.add(new Condition(filter, bindings));
         }

@@ -45,7 +45,7 @@ public final class Rehearsal {
     public static void run() {
         Database database = new Database(Database.Use.VOTER, new LogPoint(0, 0, 0));
         ExecutionContext context = new ExecutionContext(
-                database, _ -> null, new RecentWrites(), new IndexAdvisor(_ -> {}), Long.MAX_VALUE);
+                database, _ -> null, new RecentWrites(), new IndexAdvisor(_ -> {}), new ReturnedRows(Long.MAX_VALUE), Long.MAX_VALUE);
         List<Statement> statements = new ArrayList<>();
         for (int round = 0; round < ROUNDS; round++) {
             List<Job.Call> calls = new ArrayList<>();
@@ -69,7 +69,7 @@ public final class Rehearsal {
         }
         Codec<WriterProtocol.Request> codec = WriterProtocol.PROTOCOL.requests();
         return (WriterProtocol.Run) codec.decode(codec.encode(new WriterProtocol.Run(
-                new Stamp(0, 0, Stamp.Attempt.FIRST), 0, 0, steps, WriterProtocol.Then.COMMIT, null)));
+                new Stamp(0, 0, Stamp.Attempt.FIRST), 0, 0, steps, WriterProtocol.Then.COMMIT, null, 0)));
     }
 
     private static List<Write> writes() {

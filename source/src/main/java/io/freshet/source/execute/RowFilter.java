@@ -1,5 +1,6 @@
 package io.freshet.source.execute;
 
+import io.freshet.source.Weights;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.Vector;
 import io.freshet.core.storage.Slice;
@@ -14,10 +15,16 @@ final class RowFilter {
     private final RowExpressions condition;
 
     private final Padding padding;
+    private final long byteSize;
 
     RowFilter(Expr where, Padding padding) {
         this.padding = padding;
         this.condition = new RowExpressions(List.of(where));
+        this.byteSize = Weights.of(where);
+    }
+
+    long byteSize() {
+        return byteSize;
     }
 
     /** The rows for which the condition is true. If it fails on one, so does the statement. */

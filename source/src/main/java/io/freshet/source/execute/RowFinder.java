@@ -48,7 +48,7 @@ final class RowFinder {
     @Nullable
     Candidates open(TableWork work, Bindings bindings, Turn turn) {
         if (keys != null) {
-            return new Candidates.ByKey(keys.keys(bindings), work::read);
+            return new Candidates.ByKey(keys.keys(bindings), work::read, padding.backfill().length);
         }
         boolean onlyTurn = turn.kind() == Turn.Kind.ONLY;
         Candidates indexed = lookUp(work, bindings, onlyTurn ? Turn.ROWS : MAX_INDEX_MATCHES);
@@ -71,8 +71,8 @@ final class RowFinder {
                 .noteScan(table, lookups.stream().map(Lookup::column).toList());
         work.noteScan(filter, bindings);
         return onlyTurn
-                ? new Candidates.All(live, false)
-                : new Candidates.All(table.image().underImageOf(work.overlay()), true);
+                ? new Candidates.All(live, false, padding.backfill().length)
+                : new Candidates.All(table.image().underImageOf(work.overlay()), true, padding.backfill().length);
     }
 
     /** The candidates that pass, with at least the columns that the statement knows. */
@@ -113,7 +113,7 @@ final class RowFinder {
                 }
             }
         }
-        return best == null ? null : new Candidates.ByKey(keysIn(work, best, bestValues), work::peek);
+        return best == null ? null : new Candidates.ByKey(keysIn(work, best, bestValues), work::peek, padding.backfill().length);
     }
 
     /** The index knows nothing of the transaction's own changes, so every row that it wrote is a candidate too. */

@@ -1,5 +1,6 @@
 package io.freshet.source.execute;
 
+import java.util.function.LongConsumer;
 import io.freshet.core.SqlError;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
@@ -37,6 +38,10 @@ public final class Statement {
         return template instanceof WriterProtocol.ScanTemplate;
     }
 
+    public boolean isDiscard() {
+        return template instanceof WriterProtocol.DiscardTemplate;
+    }
+
     public boolean isDrop() {
         return template instanceof WriterProtocol.DropTemplate;
     }
@@ -65,10 +70,14 @@ public final class Statement {
         return shape;
     }
 
+    /** Whether its effect is only a digest. */
+    boolean isDigested() {
+        return template instanceof WriterProtocol.ScanTemplate scan && scan.digested();
+    }
+
     /** What a run's results are gathered in. */
-    Output newOutput(TableWork work, Bindings bindings, Detour detour) {
-        boolean digested = template instanceof WriterProtocol.ScanTemplate scan && scan.digested();
-        return new Output(work.context(), compiled().returned(), digested, bindings, detour);
+    Output newOutput(LongConsumer onKept, boolean digested, Bindings bindings, Detour detour) {
+        return new Output(onKept, compiled().returned(), digested, bindings, detour);
     }
 
     Execution start(Execution.Inputs inputs) {
@@ -86,7 +95,7 @@ public final class Statement {
                 case WriterProtocol.ScanTemplate scan -> compile(scan.scan());
                 case WriterProtocol.LoadTemplate _ -> new Compiled(NewRows::ofLoad, null);
                 case WriterProtocol.DropTemplate _ -> new Compiled(Statement::truncate, null);
-                case WriterProtocol.AlterTemplate _ -> new Compiled(_ -> _ -> true, null);
+                case WriterProtocol.AlterTemplate _, WriterProtocol.DiscardTemplate _ -> new Compiled(_ -> _ -> true, null);
                 case WriterProtocol.FenceTemplate fence -> new Compiled(inputs -> fence(inputs, fence), null);
             };
         }

@@ -1,5 +1,7 @@
 package io.freshet.source.execute;
 
+import java.util.ArrayList;
+import java.util.List;
 import io.freshet.core.Check;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
@@ -33,11 +35,17 @@ final class TableWork {
     private long loggedRows;
     private long loggedBytes;
 
-    /** Whether writes are going to be undone. The overlay then no longer stands for the keys that they read. */
-    private boolean undoable;
+    /**
+     * How many stretches the running statement is in. In any, its writes are going to be undone, and the overlay no longer
+     * stands for the keys that they read.
+     */
+    private int depth;
 
-    /** The writes so far. */
-    record Saved(Overlay overlay, long loggedRows, long loggedBytes) {}
+    /** For those of the open stretches that have written, innermost last. */
+    private final List<UndoLog> undoLogs = new ArrayList<>(0);
+
+    /** The running statement's rows that wait for their new keys, by those keys. */
+    private @Nullable SpillingMap moved;
 
     TableWork(ExecutionContext context, TableShape shape, boolean watched) {
         this.context = context;
@@ -118,8 +126,12 @@ final class TableWork {
     void forEachMap(Consumer<SpillingMap> visitor) {
         visitor.accept(overlay.entries());
         if (reads != null) {
-            visitor.accept(reads.keys());
+            reads.forEachMap(visitor);
         }
+        if (moved != null) {
+            visitor.accept(moved);
+        }
+        undoLogs.forEach(log -> log.forEachMap(visitor));
     }
 
     Overlay overlay() {
@@ -182,7 +194,7 @@ final class TableWork {
         } else {
             observe(context.recentWrites().ofTable(table));
         }
-        if ((undoable ? read(key) : peek(key)) != null) {
+        if ((depth > 0 ? read(key) : peek(key)) != null) {
             throw shape.duplicateKey(row).toException();
         }
         add(key, row);
@@ -196,6 +208,9 @@ final class TableWork {
 
     /** Replaces or deletes a row that has been read. */
     void write(Slice key, @Nullable Slice oldRow, @Nullable Slice newRow) {
+        if (depth > 0) {
+            undoLog().beforeWrite(key);
+        }
         loggedRows++;
         loggedBytes += key.length() + (oldRow == null ? 0 : oldRow.length()) + (newRow == null ? 0 : newRow.length());
         overlay.write(key, oldRow != null, newRow);
@@ -213,8 +228,11 @@ final class TableWork {
     /** Deletes every row, and returns how many there were. */
     long empty() {
         observe(context.recentWrites().ofTable(table));
-        if (undoable && reads != null) {
-            reads.addEverything();
+        if (depth > 0) {
+            undoLog().beforeEmptying();
+            if (reads != null) {
+                reads.addEverything();
+            }
         }
         long count = rowCount();
         overlay = new Overlay(true);
@@ -223,18 +241,50 @@ final class TableWork {
         return count;
     }
 
-    void setUndoable(boolean undoable) {
-        this.undoable = undoable;
+    /** A map that may spill, for the rows that the running statement takes out and puts back under other keys. */
+    SpillingMap moved() {
+        if (moved == null) {
+            moved = new SpillingMap();
+        }
+        return moved;
     }
 
-    Saved save() {
-        return new Saved(overlay.fork(), loggedRows, loggedBytes);
+    /** Returns the {@link #moved} rows, or null if there are none. */
+    @Nullable
+    SpillingMap movedIfAny() {
+        return moved;
     }
 
-    void restore(Saved saved) {
-        overlay = saved.overlay;
-        loggedRows = saved.loggedRows;
-        loggedBytes = saved.loggedBytes;
+    void forgetMoved() {
+        moved = null;
+    }
+
+    /** @param stretches how many the statement is in */
+    void startStatement(int stretches) {
+        depth = stretches;
+        forgetMoved();
+    }
+
+    /** Undoes the writes of the innermost of so many stretches, and says whether the turn was enough. */
+    boolean undo(int stretches, Turn turn) {
+        if (undoLogs.isEmpty() || undoLogs.getLast().depth() < stretches) {
+            return true;
+        }
+        if (!undoLogs.getLast().undo(turn)) {
+            return false;
+        }
+        UndoLog.Start start = undoLogs.removeLast().start();
+        overlay = start.overlay();
+        loggedRows = start.loggedRows();
+        loggedBytes = start.loggedBytes();
+        return true;
+    }
+
+    private UndoLog undoLog() {
+        if (undoLogs.isEmpty() || undoLogs.getLast().depth() < depth) {
+            undoLogs.add(new UndoLog(depth, new UndoLog.Start(overlay, overlay.addedRows(), loggedRows, loggedBytes)));
+        }
+        return undoLogs.getLast();
     }
 
     /** Whether another transaction's change could alter anything that this one read or wrote. */

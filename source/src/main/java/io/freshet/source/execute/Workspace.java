@@ -1,5 +1,6 @@
 package io.freshet.source.execute;
 
+import java.util.function.LongPredicate;
 import io.freshet.core.SqlError;
 import io.freshet.core.storage.Slice;
 import io.freshet.plan.TableDef;
@@ -21,8 +22,8 @@ public final class Workspace {
     private final boolean watched;
     private final List<TableWork> tables = new ArrayList<>(2);
 
-    /** The tables as they were at the start of each stretch of steps that is going to be undone, innermost last. */
-    private final List<List<TableWork.Saved>> saved = new ArrayList<>(0);
+    /** How many stretches of steps are open that are going to be undone. */
+    private int depth;
 
     private boolean onlyLoads = true;
 
@@ -38,13 +39,29 @@ public final class Workspace {
 
     /** Whether committing it takes no longer than a turn. */
     public boolean isSmall() {
-        long rows = 0;
+        return loggedRows() <= MAX_SMALL_ROWS && loggedBytes() <= MAX_SMALL_BYTES;
+    }
+
+    /** Whether it leaves fewer rows, changes no more than a small one does, and brings little of its own. */
+    public boolean deletesAFew() {
+        return addedRows() < 0 && loggedRows() <= MAX_SMALL_ROWS && byteSize() <= MAX_SMALL_BYTES;
+    }
+
+    /** About how much committing it would log. */
+    public long loggedBytes() {
         long bytes = 0;
         for (TableWork work : tables) {
-            rows += work.loggedRows();
             bytes += work.loggedBytes();
         }
-        return rows <= MAX_SMALL_ROWS && bytes <= MAX_SMALL_BYTES;
+        return bytes;
+    }
+
+    private long loggedRows() {
+        long rows = 0;
+        for (TableWork work : tables) {
+            rows += work.loggedRows();
+        }
+        return rows;
     }
 
     /** The size of the rows that it holds. */
@@ -112,6 +129,10 @@ public final class Workspace {
         return find(tableId) != null;
     }
 
+    public boolean usesAny(LongPredicate tableIds) {
+        return tables.stream().anyMatch(work -> tableIds.test(work.table().id()));
+    }
+
     public boolean fences(long tableId) {
         TableWork work = find(tableId);
         return work != null && work.fence() != null;
@@ -162,7 +183,7 @@ public final class Workspace {
             work = new TableWork(context, statement.shape(), watched);
             tables.add(work);
         }
-        work.setUndoable(!saved.isEmpty());
+        work.startStatement(depth);
         work.setShape(statement.shape());
         return work;
     }
@@ -170,15 +191,22 @@ public final class Workspace {
     /** Starts a stretch of steps that {@link #restore} will undo. */
     void save() {
         onlyLoads = false;
-        saved.add(tables.stream().map(TableWork::save).toList());
+        depth++;
     }
 
-    /** Undoes the writes since the last {@link #save}. What was read since then stays watched. */
-    void restore() {
-        List<TableWork.Saved> before = saved.removeLast();
-        for (int i = 0; i < tables.size(); i++) {
-            tables.get(i).restore(i < before.size() ? before.get(i) : new TableWork.Saved(new Overlay(false), 0, 0));
+    /** Undoes the writes since the last {@link #save}, and says whether the turn was enough. What was read stays watched. */
+    boolean restore(Turn turn) {
+        for (TableWork work : tables) {
+            if (!work.undo(depth, turn)) {
+                return false;
+            }
         }
+        depth--;
+        return true;
+    }
+
+    ExecutionContext context() {
+        return context;
     }
 
     void checkSize() {

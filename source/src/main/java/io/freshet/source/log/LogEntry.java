@@ -68,7 +68,7 @@ public sealed interface LogEntry {
     @Tag(10)
     record Fill(byte[] changes) implements LogEntry {}
 
-    /** Removes a captured table. Its id may be defined again. */
+    /** Removes a captured table, or a new one that the catalog refused. Its id may be defined again. */
     @Tag(11)
     record Forget(long tableId) implements LogEntry {}
 
@@ -83,6 +83,10 @@ public sealed interface LogEntry {
     /** The transaction with this id can't commit from now on, unless it has. */
     @Tag(14)
     record Bar(TransactionId transaction) implements LogEntry {}
+
+    /** The writer needs no receipt for a request below {@code below}, except for the {@code open} ones. */
+    @Tag(15)
+    record Answered(long writer, long below, long[] open) implements LogEntry {}
 
     /** A column that has an index. */
     record IndexedColumn(int column, SqlType type, Padding padding) {}
@@ -103,7 +107,7 @@ public sealed interface LogEntry {
                     SparseCommits _,
                     SparseSeal _,
                     EmptyCommit _,
-                    Bar _ -> this;
+                    Bar _, Answered _ -> this;
         };
     }
 
@@ -114,7 +118,7 @@ public sealed interface LogEntry {
             case Seal _ -> before + 1;
             case SparseCommits commits -> commits.head();
             case SparseSeal seal -> seal.position();
-            case Piece _, Discard _, Define _, Retire _, Purge _, Fill _, Forget _, Index _, EmptyCommit _, Bar _ ->
+            case Piece _, Discard _, Define _, Retire _, Purge _, Fill _, Forget _, Index _, EmptyCommit _, Bar _, Answered _ ->
                 before;
         };
     }

@@ -17,4 +17,19 @@ public record Receipt(
         long request,
         long answeredBelow,
         @Nullable List<TransactionResult.Effect> effects,
-        @Nullable TransactionId known) {}
+        @Nullable TransactionId known) {
+    private static final int BYTES_PER_RECEIPT = 160;
+    private static final int BYTES_PER_EFFECT = 32;
+
+    public Receipt withoutEffects() {
+        return new Receipt(writer, request, answeredBelow, null, known);
+    }
+
+    /** About the size of a receipt that has these effects. */
+    public static long byteSize(@Nullable List<TransactionResult.Effect> effects) {
+        return BYTES_PER_RECEIPT
+                + (effects == null
+                        ? 0
+                        : (long) BYTES_PER_EFFECT * effects.size() + TransactionResult.rowBytes(effects));
+    }
+}

@@ -1,5 +1,7 @@
 package io.freshet.source.replica;
 
+import io.freshet.storage.SpillingMap;
+import java.util.function.Consumer;
 import io.freshet.source.wire.ReadProtocol;
 import java.util.List;
 import java.util.Optional;
@@ -11,11 +13,17 @@ interface ActiveRead {
     /** Plans the next step, on the loop. */
     Step nextStep();
 
+    /** Lists what it keeps that may spill. */
+    default void forEachMap(Consumer<SpillingMap> visitor) {}
+
     /** What to do next. */
     sealed interface Step {}
 
     /** Nothing, until the session's {@link EntryReader} calls back. */
     record AwaitDisk() implements Step {}
+
+    /** Nothing, until the storage has room. */
+    record AwaitRoom() implements Step {}
 
     record NotKept() implements Step {}
 

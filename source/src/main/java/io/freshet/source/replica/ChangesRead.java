@@ -1,29 +1,91 @@
 package io.freshet.source.replica;
 
+import io.freshet.source.log.Changes;
 import io.freshet.source.wire.ReadProtocol;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** The selected changes of a range, as signed rows. */
-record ChangesRead(LogWalk walk, Projector projector, ChangeIndexes indexes) implements ActiveRead {
+/** The selected changes of a range, as signed rows. Padding can make those far bigger than the log, so a chunk may end at any change. */
+final class ChangesRead implements ActiveRead {
+    private static final int CHUNK_BYTES = 2 << 20;
+
+    /** Padding that leaves a whole step of the walk small enough for one chunk. */
+    private static final int LIGHT_PADDING_BYTES = 64;
+
+    private final LogWalk walk;
+    private final Projector projector;
+    private final ChangeIndexes indexes;
+
+    /** What is left of the walk's last step. */
+    private final Deque<Changes> inHand = new ArrayDeque<>();
+
+    /** The range before that step and after it, which is null at the end. */
+    private ReadProtocol.LogRange before;
+
+    private ReadProtocol.@Nullable LogRange after;
+
+    /** How many changes from {@link #before} on have been looked at. */
+    private long passed;
+
+    /** How many of the next changes the reader has had already. */
+    private long toSkip;
+
+    ChangesRead(ReadProtocol.ReadChanges read, LogWalk walk, Projector projector, ChangeIndexes indexes) {
+        this.walk = walk;
+        this.projector = projector;
+        this.indexes = indexes;
+        this.before = read.range();
+        this.toSkip = read.skipped();
+    }
+
     @Override
     public Step nextStep() {
+        if (!inHand.isEmpty()) {
+            return new Work(this::nextChunk, true);
+        }
         return ActiveRead.walk(walk, spans -> {
-            ReadProtocol.Read rest = walk.isFinished() ? null : new ReadProtocol.ReadChanges(walk.rest());
-            // The indexes belong to the loop. With them even a big step is little work, since it is only a range's
-            // part.
-            boolean indexed = spans.stream().allMatch(span -> ChangeIndexes.suits(span, projector));
-            Supplier<Optional<ReadProtocol.Chunk>> work = () -> {
-                for (LogWalk.Span span : spans) {
-                    if (indexed) {
-                        indexes.project(span, projector);
-                    } else {
-                        projector.addChanges(span.changes());
-                    }
-                }
-                return Optional.of(new ReadProtocol.RowChunk(projector.take(), rest));
-            };
-            return indexed ? new Work(work, false) : Work.over(spans, work);
+            before = after == null ? before : after;
+            after = walk.isFinished() ? null : walk.rest();
+            passed = 0;
+            if (toSkip == 0
+                    && projector.paddingBytes() <= LIGHT_PADDING_BYTES
+                    && spans.stream().allMatch(span -> ChangeIndexes.suits(span, projector))) {
+                // The indexes belong to the loop. With them even a big step is little work, since it is only a range's part.
+                return new Work(() -> indexedChunk(spans), false);
+            }
+            spans.forEach(span -> inHand.add(span.changes()));
+            return Work.over(spans, this::nextChunk);
         });
+    }
+
+    private Optional<ReadProtocol.Chunk> indexedChunk(List<LogWalk.Span> spans) {
+        spans.forEach(span -> indexes.project(span, projector));
+        return chunk();
+    }
+
+    private Optional<ReadProtocol.Chunk> nextChunk() {
+        while (!inHand.isEmpty() && projector.byteSize() < CHUNK_BYTES) {
+            if (!inHand.getFirst().next()) {
+                inHand.removeFirst();
+                continue;
+            }
+            passed++;
+            if (toSkip > 0) {
+                toSkip--;
+            } else {
+                projector.addChange(inHand.getFirst());
+            }
+        }
+        return chunk();
+    }
+
+    private Optional<ReadProtocol.Chunk> chunk() {
+        ReadProtocol.Read rest = !inHand.isEmpty()
+                ? new ReadProtocol.ReadChanges(before, passed)
+                : after == null ? null : new ReadProtocol.ReadChanges(after, toSkip);
+        return Optional.of(new ReadProtocol.RowChunk(projector.take(), rest));
     }
 }

@@ -1,5 +1,6 @@
 package io.freshet.source.replica;
 
+import io.freshet.runtime.disk.Inheritance;
 import io.freshet.consensus.storage.CheckpointLog;
 import io.freshet.consensus.storage.LogPosition;
 import io.freshet.core.Check;
@@ -22,6 +23,7 @@ final class Checkpoints {
     private static final Codec<Preface> PREFACES = Codec.of(Preface.class);
     private static final int SEGMENT_BYTES = 16 << 20;
     private static final long NO_CHECKPOINT = -1;
+    private static final String PART = "replica";
 
     /** A checkpoint's first piece. The others are a {@link DatabaseImage}. */
     record Preface(List<ReplicaLog.Mark> marks) {}
@@ -54,11 +56,17 @@ final class Checkpoints {
     void load(BiConsumer<Database, List<ReplicaLog.Mark>> done) {
         files.load(() -> {
             if (files.latest() == null) {
+                Inheritance.settle(env.disk(), PART);
                 startEmpty(done);
             } else {
                 new Reader().read(done);
             }
         });
+    }
+
+    /** Whether the tables that were loaded may be a copy that an earlier release made from a snapshot which lost rows. */
+    boolean areSuspect() {
+        return Inheritance.isPending(env.disk(), PART);
     }
 
     /** The database was replaced, so no checkpoint so far leads to it. */
@@ -71,12 +79,17 @@ final class Checkpoints {
 
     /** Trims the log, and starts a checkpoint if that needs one or the log has grown enough. */
     void keepUp(Database database) {
+        keepUp(database, Long.MAX_VALUE);
+    }
+
+    /** The same, while readers need the log after a position. */
+    void keepUp(Database database, long neededAfter) {
         // After a loss of power the primary has only its last few seconds to make up for what was not synced.
         if (log.bytesAdded() > logBytesAtSync) {
             logBytesAtSync = log.bytesAdded();
             log.sync(() -> {});
         }
-        ReplicaLog.Mark start = retention.firstWanted(database.point().sequence());
+        ReplicaLog.Mark start = retention.firstWanted(database.point().sequence(), neededAfter);
         boolean inTheWay = start.sequence() > savedSequence;
         if (savedSequence != NO_CHECKPOINT) {
             log.discardUpTo(Math.min(start.sequence(), savedSequence));
@@ -157,6 +170,9 @@ final class Checkpoints {
         private void onSaved() {
             savedSequence = obsolete ? NO_CHECKPOINT : image.point().sequence();
             writer = null;
+            if (!obsolete) {
+                Inheritance.settle(env.disk(), PART);
+            }
         }
     }
 }

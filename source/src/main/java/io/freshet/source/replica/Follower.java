@@ -41,6 +41,7 @@ final class Follower {
     private @Nullable Backfill backfill;
     private @Nullable DatabaseLoader copy;
     private boolean waitingForDisk;
+    private boolean fetchingPast;
 
     Follower(Env env, ReplicaLog log, Replica replica) {
         String source = Check.notNull(env.self().source(), "the replica's source");
@@ -55,7 +56,7 @@ final class Follower {
 
     /** Whether the log is known to be as new as the primary's, give or take what is on its way. */
     boolean isFed() {
-        return relay != null ? relay.isFlowing() : primary.isResponsive() && backfill == null && copy == null;
+        return relay != null ? relay.isFlowing() : primary.isResponsive() && backfill == null && copy == null && !fetchingPast;
     }
 
     /** A few words for the operator; none while it simply follows. */
@@ -69,11 +70,34 @@ final class Follower {
         if (copy != null) {
             return "copying the primary's tables";
         }
+        if (fetchingPast) {
+            return "fetching the kept log again";
+        }
         return primary.isResponsive() ? "" : "waiting for a primary";
     }
 
     /** Drops whatever is on its way, and follows from the end of the log. */
     void restart() {
+        disconnect();
+        fetchingPast = false;
+        primary = new LeaderLink<>(env, voters, FeedProtocol.PROTOCOL, new FromPrimary());
+        primary.setReading(!waitingForDisk);
+    }
+
+    /** Replaces the log up to the database with another replica's. If none gives any, it stays as it is. */
+    void mendPast() {
+        disconnect();
+        replica.suspend();
+        findPeers();
+        fetchPast(replica.database(), 0);
+    }
+
+    /** Whether the log is being written anew from its start, so that it does not end at the database. */
+    boolean isFetchingPast() {
+        return fetchingPast;
+    }
+
+    private void disconnect() {
         copy = null;
         endBackfill();
         primary.close();
@@ -81,8 +105,6 @@ final class Follower {
             relay.close();
             relay = null;
         }
-        primary = new LeaderLink<>(env, voters, FeedProtocol.PROTOCOL, new FromPrimary());
-        primary.setReading(!waitingForDisk);
     }
 
     void forEachMap(Consumer<SpillingMap> visitor) {
@@ -102,10 +124,14 @@ final class Follower {
     }
 
     private void startBackfill() {
+        findPeers();
+        backfillFrom(0);
+    }
+
+    private void findPeers() {
         peers = env.config().replicas(Check.notNull(env.self().source(), "the replica's source")).stream()
                 .filter(name -> !name.equals(env.self().name()))
                 .toList();
-        backfillFrom(0);
     }
 
     private void follow() {
@@ -128,8 +154,13 @@ final class Follower {
 
     /** The copy stays where its maps can spill until the log has reached it. */
     private void fetchPast(Database copied, int peer) {
+        fetchingPast = true;
         if (peer == peers.size()) {
-            replica.replaceWith(copied);
+            if (log.received().equals(copied.point())) {
+                replica.goOnFrom(copied);
+            } else {
+                replica.replaceWith(copied);
+            }
             restart();
             return;
         }

@@ -1,5 +1,7 @@
 package io.freshet.source.replica;
 
+import io.freshet.plan.Padding;
+import java.util.Arrays;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowReader;
@@ -21,6 +23,12 @@ final class Projector {
     /** A table's places in the selection. */
     private final Long2ObjectMap<IntArrayList> placesOfTable = new Long2ObjectOpenHashMap<>();
 
+
+    /** Each table's, or none if every row has all its selected columns. */
+    private final Padding[] paddings;
+
+    private final int paddingBytes;
+    private long byteSize;
     private final RowReader reader = new RowReader();
     private final RowBuilder padded = new RowBuilder();
     private final RowBuilder oldColumns = new RowBuilder();
@@ -29,6 +37,8 @@ final class Projector {
     Projector(Selection selection) {
         this.selection = selection;
         this.gathered = new RowBatch.Builder[selection.tables().size()];
+        this.paddings = selection.tables().stream().map(Projector::paddingOf).toArray(Padding[]::new);
+        this.paddingBytes = Arrays.stream(paddings).mapToInt(padding -> padding.backfill().length).max().orElse(0);
         for (int table = 0; table < gathered.length; table++) {
             gathered[table] = RowBatch.builder();
             placesOfTable
@@ -49,23 +59,34 @@ final class Projector {
     }
 
     void addRow(int table, Slice row) {
-        gathered[table].add(1, project(table, row, newColumns));
+        gather(table, 1, project(table, row, newColumns));
     }
 
     /** Adds the selected ones among these changes. An update's two rows are adjacent. */
     void addChanges(Changes changes) {
         while (changes.next()) {
-            if (selects(changes)) {
-                IntArrayList places = placesOfTable.get(changes.tableId());
-                for (int i = 0; i < places.size(); i++) {
-                    addChange(places.getInt(i), changes.oldRow(), changes.newRow());
-                }
+            addChange(changes);
+        }
+    }
+
+    /** Adds the change that the cursor stands on, if it is selected. */
+    void addChange(Changes change) {
+        if (selects(change)) {
+            IntArrayList places = placesOfTable.get(change.tableId());
+            for (int i = 0; i < places.size(); i++) {
+                addChange(places.getInt(i), change.oldRow(), change.newRow());
             }
         }
     }
 
-    int byteSize(int table) {
-        return gathered[table].byteSize();
+    /** The size of the rows that have been gathered. */
+    long byteSize() {
+        return byteSize;
+    }
+
+    /** The most by which a row may grow when it is completed. */
+    int paddingBytes() {
+        return paddingBytes;
     }
 
     /** Hands over what has been gathered. */
@@ -76,6 +97,7 @@ final class Projector {
                 rows.add(new SourceReader.TableRows(table, gathered[table].build()));
             }
         }
+        byteSize = 0;
         return rows;
     }
 
@@ -86,16 +108,27 @@ final class Projector {
             return;
         }
         if (before != null) {
-            gathered[table].add(-1, before);
+            gather(table, -1, before);
         }
         if (after != null) {
-            gathered[table].add(1, after);
+            gather(table, 1, after);
         }
+    }
+
+    private void gather(int table, int count, RowBuilder row) {
+        gathered[table].add(count, row);
+        byteSize += row.length();
+    }
+
+    private static Padding paddingOf(Selection.TableColumns table) {
+        return Arrays.stream(table.columns()).allMatch(column -> column < table.padding().firstWidth())
+                ? Padding.NONE
+                : table.padding();
     }
 
     private RowBuilder project(int table, Slice row, RowBuilder out) {
         Selection.TableColumns wanted = selection.tables().get(table);
-        Slice whole = wanted.padding().apply(row, padded);
+        Slice whole = paddings[table].apply(row, padded);
         return reader.wrap(whole.data(), whole.offset(), whole.length()).project(wanted.columns(), out.clear());
     }
 }

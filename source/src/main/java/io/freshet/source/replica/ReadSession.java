@@ -1,5 +1,6 @@
 package io.freshet.source.replica;
 
+import io.freshet.storage.SpillingMap;
 import io.freshet.core.Check;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.net.Link;
@@ -16,6 +17,9 @@ final class ReadSession implements Link.Listener<ReadProtocol.Request> {
     private static final int STEPS_PER_TURN = 4;
     private static final long NOT_WATCHING = -1;
 
+    /** How many chunks of unfinished reads may be ahead of the reader. A link's own window is too much for each of many. */
+    private static final int MAX_UNTAKEN = 3;
+
     private final Env env;
     private final Link<ReadProtocol.Reply> link;
     private final Replica replica;
@@ -30,6 +34,11 @@ final class ReadSession implements Link.Listener<ReadProtocol.Request> {
     private boolean busy;
 
     private boolean refused;
+    private int untaken;
+    private long lastSentNanos;
+
+    /** Where the last read that was completed ended, from which the next may go on. */
+    private long lastPosition = Long.MAX_VALUE;
 
     ReadSession(
             Env env, Link<ReadProtocol.Reply> link, Replica replica, ReplicaLog log, Consumer<ReadSession> onEnded) {
@@ -49,6 +58,10 @@ final class ReadSession implements Link.Listener<ReadProtocol.Request> {
                 watched = watch.position();
                 reportProgress();
             }
+            case ReadProtocol.Took _ -> {
+                untaken--;
+                work();
+            }
             case ReadProtocol.Read read -> {
                 reads.add(read);
                 work();
@@ -63,6 +76,7 @@ final class ReadSession implements Link.Listener<ReadProtocol.Request> {
 
     @Override
     public void onClosed() {
+        refused = true;
         onEnded.accept(this);
     }
 
@@ -77,6 +91,31 @@ final class ReadSession implements Link.Listener<ReadProtocol.Request> {
     void beat() {
         if ((watched != NOT_WATCHING || !reads.isEmpty()) && link.isWritable()) {
             reportProgress();
+        }
+    }
+
+    /** The position after which its reader may still need the log. */
+    long neededAfter() {
+        return switch (reads.peekFirst()) {
+            case null -> lastPosition;
+            case ReadProtocol.ReadSnapshot snapshot -> snapshot.upto();
+            case ReadProtocol.ReadChanges changes -> changes.range().after();
+            case ReadProtocol.ReadLog whole -> whole.range().after();
+        };
+    }
+
+    /** Whether it is in the middle of a read, and waits for its reader. */
+    boolean isStalled() {
+        return active != null && (untaken >= MAX_UNTAKEN || !link.isWritable());
+    }
+
+    long lastSentNanos() {
+        return lastSentNanos;
+    }
+
+    void forEachMap(Consumer<SpillingMap> visitor) {
+        if (active != null) {
+            active.forEachMap(visitor);
         }
     }
 
@@ -109,6 +148,7 @@ final class ReadSession implements Link.Listener<ReadProtocol.Request> {
                 && reads.getFirst().upto() <= replica.readable()
                 && !busy
                 && !refused
+                && untaken < MAX_UNTAKEN
                 && link.isWritable();
     }
 
@@ -118,7 +158,7 @@ final class ReadSession implements Link.Listener<ReadProtocol.Request> {
             if (!replica.hasTablesOf(
                     Check.notNull(projector, "the stream's selection").selection())) {
                 refused = true;
-                env.execute(this::close);
+                link.send(new ReadProtocol.Refused("no longer has a table that is read"));
                 return false;
             }
             active = start(reads.getFirst());
@@ -126,6 +166,10 @@ final class ReadSession implements Link.Listener<ReadProtocol.Request> {
         switch (active.nextStep()) {
             case ActiveRead.AwaitDisk _ -> {
                 return false;
+            }
+            case ActiveRead.AwaitRoom _ -> {
+                busy = true;
+                replica.storage().whenRoom(() -> resume(Optional.empty()));
             }
             case ActiveRead.NotKept _ -> {
                 refused = true;
@@ -149,9 +193,15 @@ final class ReadSession implements Link.Listener<ReadProtocol.Request> {
 
     private void send(ReadProtocol.Chunk chunk) {
         link.send(chunk);
-        if (chunk.rest() == null) {
-            reads.removeFirst();
+        lastSentNanos = env.nanoTime();
+        ReadProtocol.Read read = reads.removeFirst();
+        ReadProtocol.Read rest = chunk.rest();
+        if (rest == null) {
+            lastPosition = read instanceof ReadProtocol.ReadLog ? Long.MAX_VALUE : read.upto();
             active = null;
+        } else {
+            reads.addFirst(rest);
+            untaken++;
         }
     }
 
@@ -159,9 +209,9 @@ final class ReadSession implements Link.Listener<ReadProtocol.Request> {
         Projector selected = Check.notNull(projector, "the stream's selection");
         return switch (read) {
             case ReadProtocol.ReadSnapshot snapshot ->
-                new SnapshotRead(snapshot, selected, replica.database(), log, entries);
+                new SnapshotRead(snapshot, selected, replica.database(), replica.storage(), env.disk(), log, entries);
             case ReadProtocol.ReadChanges changes ->
-                new ChangesRead(new LogWalk(log, entries, changes.range()), selected, replica.indexes());
+                new ChangesRead(changes, new LogWalk(log, entries, changes.range()), selected, replica.indexes());
             case ReadProtocol.ReadLog whole ->
                 new LogRead(new LogWalk(log, entries, whole.range()), replica.database());
         };

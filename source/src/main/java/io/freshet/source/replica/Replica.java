@@ -27,12 +27,13 @@ import org.slf4j.LoggerFactory;
 public final class Replica {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
     private static final Duration UPKEEP = Duration.ofSeconds(2);
+    private static final Duration MENDING_PAUSE = Duration.ofSeconds(30);
 
     private final Env env;
     private final boolean builtIn;
     private final Storage storage;
     private final Housekeeper housekeeper;
-    private final Set<ReadSession> readers = new LinkedHashSet<>();
+    private final Readers readers;
     private final List<PeerFeed> peers = new ArrayList<>();
     private final ChangeIndexes indexes = new ChangeIndexes();
     private final ReplicaLog log;
@@ -43,14 +44,21 @@ public final class Replica {
     /** A disk may hold another history, so nothing is served until the primary has vouched for the log. */
     private boolean vouchedFor;
 
+    /** Set while {@link #database} has no tables and only keeps its place in the log, because it can't be trusted. */
+    private @Nullable Recopy recopy;
+
+    private long nextMendingNanos;
+
     public Replica(Env env) {
         this.env = env;
         this.builtIn = env.config().isBuiltIn(Check.notNull(env.self().source(), "the replica's source"));
         this.database = emptyDatabase(env);
+        this.readers = new Readers(env);
         this.storage = new Storage(env);
         var _ = storage.watch(this::forEachMap);
         this.housekeeper = new Housekeeper(env, storage, () -> database);
         this.log = new ReplicaLog(env, storage);
+        this.nextMendingNanos = env.nanoTime();
         this.checkpoints = new Checkpoints(env, storage, log);
         this.replayer = new Replayer(env, log, this);
         env.network().serve(ReadProtocol.PROTOCOL, this::acceptReader);
@@ -58,6 +66,11 @@ public final class Replica {
         checkpoints.load((loaded, marks) -> {
             LOG.info("Replaying the log after entry {}", loaded.point().sequence());
             database = loaded;
+            if (checkpoints.areSuspect()) {
+                LOG.info("An earlier release made these tables, so they are copied again from the primary");
+                database = new Database(Database.Use.REPLICA, loaded.point());
+                recopy = new Recopy(env, storage, this::takeRecopied);
+            }
             housekeeper.wake();
             log.recover(loaded.point(), marks, this::apply, this::onRecovered);
         });
@@ -65,10 +78,12 @@ public final class Replica {
 
     public NodeStatus status() {
         String detail = follower == null ? "reading its disk" : follower.activity();
-        if (detail.isEmpty() && !replayer.lag().isZero()) {
+        if (detail.isEmpty() && recopy != null) {
+            detail = "copying the primary's tables";
+        } else if (detail.isEmpty() && !replayer.lag().isZero()) {
             detail = "replaying " + replayer.lag().toMillis() + " ms late";
         }
-        return new NodeStatus(vouchedFor, false, database.point().head(), detail);
+        return new NodeStatus(readable() >= 0, false, database.point().head(), detail);
     }
 
     public void setLag(Duration lag) {
@@ -89,7 +104,7 @@ public final class Replica {
 
     /** The last position that may be read, or -1 if none may. */
     long readable() {
-        return vouchedFor ? database.point().head() : -1;
+        return vouchedFor && recopy == null ? database.point().head() : -1;
     }
 
     /**
@@ -113,6 +128,10 @@ public final class Replica {
     }
 
     void apply(CommittedEntry entry) {
+        if (recopy != null) {
+            database = new Database(Database.Use.REPLICA, entry.point());
+            return;
+        }
         database.apply(entry);
         storage.noteWritten(entry.byteSize());
         housekeeper.onApplied(entry.entry());
@@ -120,7 +139,8 @@ public final class Replica {
 
     /** Lets readers go on after entries were applied. */
     void onReplayed() {
-        readers.forEach(ReadSession::onReplayed);
+        takeRecopied();
+        readers.onReplayed();
     }
 
     /** Gives up the state and the log, which nobody can continue, and starts again from this database. */
@@ -131,6 +151,10 @@ public final class Replica {
 
     /** Gives up the state for this one, at which the log ends. */
     void goOnFrom(Database replacement) {
+        if (recopy != null) {
+            recopy.close();
+            recopy = null;
+        }
         database = replacement;
         housekeeper.wake();
         vouchedFor = false;
@@ -148,8 +172,43 @@ public final class Replica {
         Check.notNull(follower, "the follower").restart();
     }
 
-    private void forEachMap(Consumer<SpillingMap> visitor) {
+    /** Stops serving, while the log up to the database is fetched again. */
+    void suspend() {
+        vouchedFor = false;
+        forgetReadsInProgress();
+        log.truncateAfter(database.point());
+    }
+
+    /** The log must have passed the copy, and be of the same history. What follows the copy is then replayed again. */
+    private void takeRecopied() {
+        Database copied = recopy == null ? null : recopy.copied();
+        if (copied != null && vouchedFor && copied.point().sequence() <= database.point().sequence()) {
+            recopy = null;
+            database = copied;
+            housekeeper.wake();
+            checkpoints.invalidate();
+            env.execute(replayer::onReceived);
+        }
+    }
+
+    private void keepUp() {
+        if (recopy != null || follower == null || follower.isFetchingPast()) {
+            return;
+        }
+        checkpoints.keepUp(database, readers.neededAfter());
+        if (log.isDamagedUpTo(database.point()) && vouchedFor && env.nanoTime() - nextMendingNanos >= 0) {
+            LOG.warn("The kept log is damaged, and will be fetched again from another replica. Check the disk.");
+            nextMendingNanos = env.nanoTime() + MENDING_PAUSE.toNanos();
+            follower.mendPast();
+        }
+    }
+
+    void forEachMap(Consumer<SpillingMap> visitor) {
         database.forEachMap(visitor);
+        readers.forEachMap(visitor);
+        if (recopy != null) {
+            recopy.forEachMap(visitor);
+        }
         if (follower != null) {
             follower.forEachMap(visitor);
         }
@@ -157,7 +216,7 @@ public final class Replica {
 
     private void forgetReadsInProgress() {
         replayer.reset();
-        List.copyOf(readers).forEach(ReadSession::close);
+        readers.closeAll();
         peers.forEach(PeerFeed::close);
     }
 
@@ -165,11 +224,12 @@ public final class Replica {
         LOG.info("Recovered up to entry {}", log.received().sequence());
         follower = new Follower(env, log, this);
         env.network().serve(FeedProtocol.PROTOCOL, this::acceptPeer);
-        env.every(UPKEEP, () -> checkpoints.keepUp(database));
+        env.every(UPKEEP, this::keepUp);
+        log.scrubUpTo(log.received().sequence());
     }
 
     private void beat() {
-        readers.forEach(ReadSession::beat);
+        readers.beat();
         peers.removeIf(peer -> !peer.isOpen());
         if (follower != null && follower.isFed()) {
             peers.forEach(PeerFeed::beat);

@@ -1,5 +1,6 @@
 package io.freshet.source.replica;
 
+import java.time.Duration;
 import io.freshet.core.Check;
 import io.freshet.core.codec.Codec;
 import io.freshet.runtime.Env;
@@ -29,6 +30,7 @@ final class ReplicaLog {
     private static final int PAGE_BYTES = 1 << 20;
     private static final long MARK_MICROS = 1_000_000;
     private static final long MARK_BYTES = 2 << 20;
+    private static final Duration SCRUB_PAUSE = Duration.ofMillis(50);
 
     /** A point from which the disk can be searched, and when the entry before it arrived. */
     record Mark(long sequence, long head, long wallMicros) {}
@@ -47,6 +49,9 @@ final class ReplicaLog {
 
     private long bytesSinceMark;
     private long bytesAdded;
+
+    /** The last entry that a read has found damaged, or 0. */
+    private long damaged;
 
     ReplicaLog(Env env, Storage storage) {
         this.storage = storage;
@@ -93,6 +98,7 @@ final class ReplicaLog {
     /** Forgets everything, and goes on after this point. */
     void reset(LogPoint point) {
         segments.reset(point.sequence());
+        damaged = 0;
         pages.clear();
         window.reset(point);
         marks.clear();
@@ -101,6 +107,7 @@ final class ReplicaLog {
 
     void truncateAfter(LogPoint point) {
         segments.truncateAfter(point.sequence());
+        damaged = damaged > point.sequence() ? 0 : damaged;
         pages.clear();
         window.reset(point);
         marks.removeIf(mark -> mark.sequence() > point.sequence());
@@ -148,10 +155,38 @@ final class ReplicaLog {
     }
 
     private void readPage(long sequence, Consumer<List<CommittedEntry>> done) {
-        segments.read(
-                sequence - 1,
-                PAGE_BYTES,
-                page -> done.accept(decode(page).stream().map(Stored::entry).toList()));
+        read(sequence, page -> done.accept(decode(page).stream().map(Stored::entry).toList()));
+    }
+
+    /** Whether an entry that is kept, and that leads up to this point, has been found damaged. */
+    boolean isDamagedUpTo(LogPoint point) {
+        return damaged > marks.getFirst().sequence() && damaged <= point.sequence();
+    }
+
+    /** Reads the kept log through once, slowly, so that damage is found while another replica can still mend it. */
+    void scrubUpTo(long last) {
+        scrub(marks.getFirst().sequence() + 1, last);
+    }
+
+    private void scrub(long from, long last) {
+        long next = Math.max(from, segments.baseKey() + 1);
+        if (next <= Math.min(last, segments.lastKey())) {
+            read(next, page -> {
+                if (page instanceof SegmentLog.Page.Entries(List<SegmentLog.Entry> entries) && !entries.isEmpty()) {
+                    long read = entries.getLast().key();
+                    env.schedule(SCRUB_PAUSE, () -> scrub(read + 1, last));
+                }
+            });
+        }
+    }
+
+    private void read(long sequence, Consumer<SegmentLog.Page> done) {
+        segments.read(sequence - 1, PAGE_BYTES, page -> {
+            if (page instanceof SegmentLog.Page.Damaged) {
+                damaged = Math.max(damaged, sequence);
+            }
+            done.accept(page);
+        });
     }
 
     void sync(Runnable done) {

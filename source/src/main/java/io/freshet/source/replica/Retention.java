@@ -5,7 +5,7 @@ import io.freshet.runtime.config.ClusterSetting;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** How much of its log a replica keeps: the last 15 minutes, as far as the disk allows. */
+/** How much of its log a replica keeps: the last 15 minutes and what its readers still need, as far as the disk allows. */
 final class Retention {
     private static final long MIN_FREE_BYTES = 1L << 30;
     /** Less than this is not worth giving up, however full the disk is. */
@@ -25,8 +25,8 @@ final class Retention {
         this.maxBytes = env.config().get(ClusterSetting.SOURCE_RETENTION_BYTES);
     }
 
-    /** The mark at which the log should start. Entries after {@code replayed} are always wanted. */
-    ReplicaLog.Mark firstWanted(long replayed) {
+    /** The mark at which the log should start. Entries after {@code replayed} are always wanted, and positions after {@code neededAfter} if there is room. */
+    ReplicaLog.Mark firstWanted(long replayed, long neededAfter) {
         List<ReplicaLog.Mark> marks = log.marks();
         long size = log.bytesOnDisk();
         boolean tooBig = size > maxBytes || (size > MIN_LOG_BYTES && env.disk().freeBytes() < MIN_FREE_BYTES);
@@ -35,7 +35,7 @@ final class Retention {
         int first = 0;
         while (first + 1 < marks.size()
                 && marks.get(first + 1).sequence() <= replayed
-                && (first < forced || marks.get(first + 1).wallMicros() < cutoff)) {
+                && (first < forced || (marks.get(first + 1).wallMicros() < cutoff && marks.get(first + 1).head() <= neededAfter))) {
             first++;
         }
         return marks.get(first);

@@ -1,5 +1,11 @@
 package io.freshet.source.replica;
 
+import org.jspecify.annotations.Nullable;
+import io.freshet.core.storage.Slice;
+import io.freshet.runtime.disk.Disk;
+import io.freshet.storage.Storage;
+import io.freshet.storage.SpillingMap;
+import java.util.function.Consumer;
 import io.freshet.core.KeyRange;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.source.Selection;
@@ -24,6 +30,17 @@ final class SnapshotRead implements ActiveRead {
     /** Bounds a step whose rows have few or no columns. */
     private static final int CHUNK_PAGES = 128;
 
+    /** Old rows are not worth the last of the disk. */
+    private static final long MIN_FREE_BYTES = 128 << 20;
+
+    private record OldRow(long tableId, Slice key, boolean existsAfter, @Nullable Slice row) {}
+
+    private final Storage storage;
+    private final Disk disk;
+
+    /** Found on any thread, and not yet in {@link #oldRows}, which belong to the loop since they may spill. */
+    private final List<OldRow> found = new ArrayList<>();
+
     private final long position;
     private final Projector projector;
     private final List<TableView> tables = new ArrayList<>();
@@ -32,6 +49,10 @@ final class SnapshotRead implements ActiveRead {
     private final long firstPlace;
     private final long endPlace;
     private boolean anyPurged;
+
+    /** The table that the next chunk is read from, as it was at the position. */
+    private TableView scanned = TableView.empty();
+
     private int table;
     private long place;
 
@@ -39,9 +60,13 @@ final class SnapshotRead implements ActiveRead {
             ReadProtocol.ReadSnapshot read,
             Projector projector,
             Database database,
+            Storage storage,
+            Disk disk,
             ReplicaLog log,
             EntryReader entries) {
         KeyRange range = projector.selection().range();
+        this.storage = storage;
+        this.disk = disk;
         this.position = read.upto();
         this.projector = projector;
         this.laterChanges = new LogWalk(
@@ -54,51 +79,79 @@ final class SnapshotRead implements ActiveRead {
         this.place = Math.max(firstPlace, read.place());
         for (Selection.TableColumns selected : projector.selection().tables()) {
             anyPurged |= database.table(selected.tableId()).isPurged();
-            Overlay undo = oldRows.computeIfAbsent(selected.tableId(), _ -> new Overlay(false));
-            tables.add(database.table(selected.tableId()).image().under(undo));
+            oldRows.computeIfAbsent(selected.tableId(), _ -> new Overlay(false));
+            tables.add(database.table(selected.tableId()).image());
         }
     }
 
     @Override
     public Step nextStep() {
-        if (anyPurged) {
+        if (anyPurged || !keepFound()) {
             return new NotKept();
         }
         if (laterChanges.isFinished()) {
+            layOldRowsOver();
             return new Work(() -> Optional.of(nextChunk()), true);
+        }
+        if (!storage.hasRoom()) {
+            return new AwaitRoom();
         }
         return ActiveRead.walk(
                 laterChanges,
                 spans -> Work.over(spans, () -> {
-                    spans.forEach(span -> undo(span.changes()));
+                    spans.forEach(span -> find(span.changes()));
                     return Optional.empty();
                 }));
     }
 
-    /** A key's first change after the position starts from the row that it had then. */
-    private void undo(Changes changes) {
+    @Override
+    public void forEachMap(Consumer<SpillingMap> visitor) {
+        oldRows.values().forEach(undo -> visitor.accept(undo.entries()));
+    }
+
+    private void find(Changes changes) {
         while (changes.next()) {
             if (projector.selects(changes)) {
-                Overlay undo = oldRows.get(changes.tableId());
-                if (!undo.covers(changes.key())) {
-                    undo.write(changes.key(), changes.newRow() != null, changes.oldRow());
-                }
+                found.add(new OldRow(changes.tableId(), changes.key(), changes.newRow() != null, changes.oldRow()));
             }
         }
     }
 
+    /** A key's first change after the position starts from the row that it had then. Returns false if there is no room. */
+    private boolean keepFound() {
+        long bytes = 0;
+        boolean spilled = false;
+        for (OldRow old : found) {
+            Overlay undo = oldRows.get(old.tableId);
+            if (!undo.covers(old.key)) {
+                undo.write(old.key, old.existsAfter, old.row);
+                bytes += old.key.length() + (old.row == null ? 0L : old.row.length());
+                spilled |= undo.entries().hasSpilled();
+            }
+        }
+        found.clear();
+        storage.noteWritten(bytes);
+        return !spilled || disk.freeBytes() >= MIN_FREE_BYTES;
+    }
+
+    /** Images are taken for each chunk, so that the rows can go on to disk while a reader takes its time. */
+    private void layOldRowsOver() {
+        if (table < tables.size()) {
+            long id = projector.selection().tables().get(table).tableId();
+            scanned = tables.get(table).underImageOf(oldRows.get(id));
+        }
+    }
+
     private ReadProtocol.Chunk nextChunk() {
-        for (int pages = 0; table < tables.size() && pages < CHUNK_PAGES; pages++) {
-            int scanned = table;
-            place = tables.get(scanned).scanPage(place, endPlace, (_, row) -> projector.addRow(scanned, row));
+        for (int pages = 0; table < tables.size() && pages < CHUNK_PAGES && projector.byteSize() < CHUNK_BYTES; pages++) {
+            place = scanned.scanPage(place, endPlace, projector.paddingBytes(), (_, row) -> projector.addRow(table, row));
             if (place == endPlace) {
                 table++;
                 place = firstPlace;
-            }
-            if (projector.byteSize(scanned) >= CHUNK_BYTES) {
                 break;
             }
         }
+        scanned = TableView.empty();
         ReadProtocol.Read rest = table < tables.size() ? new ReadProtocol.ReadSnapshot(position, table, place) : null;
         return new ReadProtocol.RowChunk(projector.take(), rest);
     }

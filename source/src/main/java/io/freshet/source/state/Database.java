@@ -118,6 +118,7 @@ public final class Database implements MapOwner {
             case LogEntry.EmptyCommit commit ->
                 addReceipt(new Receipts.Issued(commit.receipt(), TransactionResult.NO_POSITION));
             case LogEntry.Bar bar -> receipts.fates().bar(bar.transaction());
+            case LogEntry.Answered answered -> receipts.retain(answered);
             case LogEntry.SparseCommits _, LogEntry.Fill _ -> {}
             case LogEntry.Forget forget -> {
                 tables.remove(forget.tableId());

@@ -30,11 +30,6 @@ public final class Overlay {
         this.addedRows = addedRows;
     }
 
-    /** A copy that shares its pages until either is written. */
-    public Overlay fork() {
-        return new Overlay(entries.fork(), hidesTable, addedRows);
-    }
-
     /**
      * An empty overlay for the changes of a big transaction to one table, sized from their first piece. They come in the
      * order of their places, so how far that piece gets shows how many follow.
@@ -100,6 +95,19 @@ public final class Overlay {
             return rowOf(value);
         }
         return hidesTable ? null : table.get(key);
+    }
+
+    /** Puts a key's entry back as it once was. Once all are back, {@link #restoreCount} must follow. */
+    public void restore(Slice key, @Nullable Slice entry) {
+        if (entry == null) {
+            entries.remove(key);
+        } else {
+            entries.put(key, entry);
+        }
+    }
+
+    public void restoreCount(long earlierAddedRows) {
+        addedRows = earlierAddedRows;
     }
 
     /** Sets or deletes the row under a key, which did or did not have one until now. */

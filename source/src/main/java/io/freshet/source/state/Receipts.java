@@ -1,5 +1,7 @@
 package io.freshet.source.state;
 
+import io.freshet.core.Heap;
+import io.freshet.source.log.LogEntry;
 import io.freshet.consensus.write.Fates;
 import io.freshet.consensus.write.ReceiptBook;
 import io.freshet.source.log.Receipt;
@@ -10,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 public final class Receipts {
     /** A receipt, and the position that its transaction took. */
     public record Issued(Receipt receipt, long position) {}
+
+    /** Earlier releases let receipts pile up. Beyond this the oldest only prove their commits. */
+    private static final long MAX_LOADED_BYTES = Heap.BYTES / 4;
 
     private final ReceiptBook<Issued> book = new ReceiptBook<>();
     private final Fates fates = new Fates();
@@ -36,9 +41,17 @@ public final class Receipts {
         }
     }
 
+    void retain(LogEntry.Answered answered) {
+        book.retain(answered.writer(), answered.below(), answered.open());
+    }
+
     /** Takes in what an image has saved. One from before transactions had ids has no fates. */
     void load(List<Issued> all, Fates.@Nullable Image saved) {
-        all.forEach(this::keep);
+        long bytes = all.stream().mapToLong(issued -> Receipt.byteSize(issued.receipt().effects())).sum();
+        for (Issued issued : all) {
+            keep(bytes > MAX_LOADED_BYTES ? new Issued(issued.receipt().withoutEffects(), issued.position()) : issued);
+            bytes -= Receipt.byteSize(issued.receipt().effects());
+        }
         if (saved != null) {
             fates.load(saved);
         }

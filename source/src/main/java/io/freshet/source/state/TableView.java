@@ -13,6 +13,19 @@ import java.util.List;
  * @param layers the topmost first; never empty
  */
 public record TableView(List<RowMapView> layers) {
+    private static final long PAGE_BYTES = 1 << 20;
+
+    /**
+     * Where a page of about a megabyte at most ends. A map's own pages hold some rows however long they are, but keys are
+     * hashes, so a narrower range holds fewer in proportion.
+     *
+     * @param addedBytes what the reader adds to each entry
+     */
+    public static long pageEnd(RowMapView map, long from, long addedBytes) {
+        long pages = 1 + (map.byteSize() + map.size() * addedBytes) / PAGE_BYTES;
+        return Math.min(map.pageEnd(from), from + Math.max(1, RowMapView.END / pages));
+    }
+
     /** A table with no rows. */
     public static TableView empty() {
         return new TableView(List.of(RowMap.inMemory()));
@@ -39,9 +52,14 @@ public record TableView(List<RowMapView> layers) {
 
     /** Visits the rows in the next page from {@code from}, but not beyond {@code to}, and returns where it stopped. */
     public long scanPage(long from, long to, RowMapView.Visitor visitor) {
+        return scanPage(from, to, 0, visitor);
+    }
+
+    /** The same, for a reader that pads each row by up to so many bytes. */
+    public long scanPage(long from, long to, long addedBytes, RowMapView.Visitor visitor) {
         long end = to;
         for (RowMapView layer : layers) {
-            end = Math.min(end, layer.pageEnd(from));
+            end = Math.min(end, pageEnd(layer, from, addedBytes));
         }
         for (int depth = 0; depth < layers.size(); depth++) {
             int layersAbove = depth;

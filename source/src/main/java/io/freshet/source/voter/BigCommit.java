@@ -1,5 +1,6 @@
 package io.freshet.source.voter;
 
+import io.freshet.core.SqlError;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Slice;
 import io.freshet.source.TransactionResult;
@@ -68,7 +69,16 @@ final class BigCommit {
     }
 
     void advance(Turn turn) {
-        if (changes.hasMore()) {
+        // A delete that was let onto nearly full disks has been checked for all that it logs.
+        SqlError refusal = changes.hasMore() && !job.workspace().deletesAFew()
+                ? committer.diskRefusalOf(job.workspace())
+                : null;
+        if (refusal != null) {
+            discard();
+            job.fail(refusal);
+            committer.refuse(submission, job);
+            onEnded.run();
+        } else if (changes.hasMore()) {
             turn.spend(Turn.ROWS_PER_PAGE, 0);
             changes.nextPage(this::add);
         } else if (piece.length() > 0) {

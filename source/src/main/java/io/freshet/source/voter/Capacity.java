@@ -14,55 +14,68 @@ import org.jspecify.annotations.Nullable;
 final class Capacity {
     private static final long MEASURE_NANOS = Duration.ofMillis(100).toNanos();
 
-    /** An open transaction of this size is not worth measuring for. */
-    private static final long LIGHT_BYTES = 32 << 10;
+    /** If a lighter transaction fills this disk, the disk is at fault, and the next primary will take it. */
+    private static final long HEAVY_BYTES = 16 << 20;
+
+    private static final long MAX_SLACK_BYTES = 128 << 20;
+    private static final SqlError DISK_FULL = new SqlError(
+            SqlState.DISK_FULL,
+            "the source's disks are nearly full",
+            "Free some space on its voters' machines. Writes then resume by themselves.");
 
     private final Env env;
     private final Database database;
     private final KeptWorkspaces kept;
     private final Proposer proposer;
     private final long maxBytes;
-    private final Storage storage;
+
+    /** What a heavy transaction must leave free on this disk, whatever the others have. */
+    private final long slackBytes;
+
     private long tableBytes;
     private long keptBytes;
     private long measuredNanos;
 
-    Capacity(Env env, Database database, KeptWorkspaces kept, Proposer proposer, Storage storage) {
-        this.storage = storage;
+    Capacity(Env env, Database database, KeptWorkspaces kept, Proposer proposer) {
         this.env = env;
         this.database = database;
         this.kept = kept;
         this.proposer = proposer;
         this.maxBytes = env.config().get(ClusterSetting.SOURCE_DATA_BYTES);
+        this.slackBytes = Math.min(MAX_SLACK_BYTES, env.config().get(ClusterSetting.CONSENSUS_DISK_RESERVE_BYTES) / 2);
         this.measuredNanos = env.nanoTime() - MEASURE_NANOS;
+    }
+
+    /** Why the disks have no room for the transaction, or null if they have. A big one asks as it grows, and as it is logged. */
+    @Nullable
+    SqlError diskRefusalOf(Workspace workspace) {
+        // The log keeps the rows that are deleted, so only a few at a time fit on a nearly full disk.
+        boolean fits = proposer.hasDiskRoom() || !workspace.hasWrites() || workspace.deletesAFew();
+        long logged = workspace.loggedBytes();
+        if (fits && logged > HEAVY_BYTES) {
+            // What is in memory may spill at any time, and all at once.
+            long needed = workspace.deletesAFew() ? logged : Math.min(workspace.byteSize(), env.mapMemoryBytes());
+            fits = env.disk().freeBytes() > slackBytes + needed;
+        }
+        return fits ? null : DISK_FULL;
     }
 
     /** Why the transaction can't go on, or null if there is room for it. */
     @Nullable
-    SqlError refusalOf(Workspace workspace, boolean commits) {
+    SqlError refusalOf(Workspace workspace) {
         boolean small = workspace.isSmall();
         long addedRows = workspace.addedRows();
-        // The log keeps the rows that are deleted, so only a few at a time fit on a full disk.
-        if (!proposer.hasDiskRoom() && workspace.hasWrites() && !(small && addedRows < 0)) {
-            return new SqlError(
-                    SqlState.DISK_FULL,
-                    "the source's disks are nearly full",
-                    "Free some space on its voters' machines. Writes then resume by themselves.");
+        SqlError full = diskRefusalOf(workspace);
+        if (full != null) {
+            return full;
         }
         if (addedRows < 0 || (small && addedRows == 0)) {
             return null;
         }
-        boolean stays = !commits && workspace.byteSize() > LIGHT_BYTES;
-        if (!small || stays || env.nanoTime() - measuredNanos >= MEASURE_NANOS) {
+        if (!small || env.nanoTime() - measuredNanos >= MEASURE_NANOS) {
             measuredNanos = env.nanoTime();
             tableBytes = database.byteSize();
             keptBytes = kept.byteSize();
-        }
-        if (stays && storage.isClogged()) {
-            return new SqlError(
-                    SqlState.OUT_OF_MEMORY,
-                    "the source has no room for another open transaction of this size",
-                    "Too many are open. Try again when some have ended.");
         }
         // While a big transaction commits, the primary has it both in its workspace and staged.
         long needed = small ? workspace.byteSize() : 2 * workspace.byteSize() + keptBytes;

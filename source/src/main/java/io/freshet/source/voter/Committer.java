@@ -33,9 +33,10 @@ final class Committer {
     /** Whoever may have to be committed before a change can be. */
     @FunctionalInterface
     interface Guard {
-        Guard NONE = _ -> true;
+        Guard NONE = (_, _) -> true;
 
-        boolean allows(Changes changes);
+        /** Whether these changes, in the format of {@link Changes}, may be committed now. */
+        boolean allows(Submission submission, RowBuilder changes);
 
         default boolean allowsFence(TableDef table) {
             return true;
@@ -44,7 +45,6 @@ final class Committer {
 
     Committer(
             Env env,
-            Storage storage,
             ExecutionContext context,
             Proposer proposer,
             Acknowledgements acknowledgements,
@@ -57,7 +57,7 @@ final class Committer {
         this.proposer = proposer;
         this.acknowledgements = acknowledgements;
         this.kept = kept;
-        this.capacity = new Capacity(env, context.database(), kept, proposer, storage);
+        this.capacity = new Capacity(env, context.database(), kept, proposer);
     }
 
     /** Answers a job that failed, or that has written what the source has no room for. Returns false otherwise. */
@@ -70,7 +70,7 @@ final class Committer {
                     && !job.effects().isEmpty();
             List<TransactionResult.Effect> effects =
                     job.effects().subList(0, job.effects().size() - (blamesLast ? 1 : 0));
-            proposer.whenAcknowledged(() -> submission.fail(effects, refusal));
+            whenAcknowledged(job, () -> submission.fail(effects, refusal));
         }
         return refusal != null;
     }
@@ -84,7 +84,7 @@ final class Committer {
         if (!submission.reads() && job.workspace().observed() <= acknowledgements.acknowledged()) {
             answer.run();
         } else {
-            proposer.whenAcknowledged(answer);
+            whenAcknowledged(job, answer);
         }
     }
 
@@ -103,7 +103,7 @@ final class Committer {
             commitNothing(submission, job);
             return true;
         }
-        if (!guard.allows(new Changes(changes.data(), 0, changes.length()))) {
+        if (!guard.allows(submission, changes)) {
             return false;
         }
         defineTables(job.workspace());
@@ -132,7 +132,22 @@ final class Committer {
 
     private void answerCommitted(Submission submission, Job job, long position) {
         List<TransactionResult.Effect> effects = job.effects();
-        proposer.whenAcknowledged(() -> submission.succeed(effects, position, false));
+        whenAcknowledged(job, () -> submission.succeed(effects, position, false));
+    }
+
+    private void whenAcknowledged(Job job, Runnable answer) {
+        long bytes = job.returnedBytes();
+        context.returned().hold(bytes);
+        proposer.whenAcknowledged(() -> {
+            context.returned().release(bytes);
+            answer.run();
+        });
+    }
+
+    /** See {@link Capacity#diskRefusalOf}. */
+    @Nullable
+    SqlError diskRefusalOf(Workspace workspace) {
+        return capacity.diskRefusalOf(workspace);
     }
 
     /** Logs the definitions of the tables that the workspace is the first to write. */
@@ -152,7 +167,7 @@ final class Committer {
     }
 
     private @Nullable SqlError refusalOf(Submission submission, Job job) {
-        SqlError error = job.error() == null ? capacity.refusalOf(job.workspace(), submission.commits()) : job.error();
+        SqlError error = job.error() == null ? capacity.refusalOf(job.workspace()) : job.error();
         SqlError refusal = error == null ? job.workspace().refusalAfterDdl(submission.commitsWrites()) : error;
         // Planned again, the transaction may well succeed, and clients run it again for this error.
         return refusal != null && refusal.state() == SqlState.UNDEFINED_COLUMN && !submission.standsAlone()

@@ -1,10 +1,15 @@
 package io.freshet.source.voter;
 
+import io.freshet.core.row.RowBuilder;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
 import io.freshet.core.storage.Slice;
+import io.freshet.runtime.Env;
+import io.freshet.runtime.Timer;
 import io.freshet.source.execute.Workspace;
+import io.freshet.source.log.Changes;
 import io.freshet.storage.SpillingMap;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -12,18 +17,40 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The workspaces of long transactions between their requests. Another's commit never waits for one: it spoils it. */
+/**
+ * The workspaces of long transactions between their requests. Another's commit spoils one rather than wait for it, unless
+ * its transaction {@linkplain io.freshet.source.Transaction#insist insists}.
+ */
 final class KeptWorkspaces {
     private static final SqlError PRIMARY_CHANGED = new SqlError(
             SqlState.SERIALIZATION_FAILURE,
             "could not serialize access because the source's primary changed",
             "The transaction was rolled back. It might succeed if retried.");
 
+    private final Env env;
+    private final Runnable onYielded;
     private final Map<Submission.Owner, Workspace> valid = new LinkedHashMap<>();
     private final Map<Submission.Owner, SqlError> spoiled = new LinkedHashMap<>();
 
-    void keep(Submission.Owner transaction, Workspace workspace) {
+    /** The transactions that insist, each with the end of its patience. */
+    private final Map<Submission.Owner, Timer> insisting = new LinkedHashMap<>();
+
+    /** @param onYielded lets the commits that wait try again */
+    KeptWorkspaces(Env env, Runnable onYielded) {
+        this.env = env;
+        this.onYielded = onYielded;
+    }
+
+    void keep(Submission submission, Workspace workspace) {
+        Submission.Owner transaction = submission.transaction();
         valid.put(transaction, workspace);
+        if (submission.insists()) {
+            endInsisting(transaction);
+            insisting.put(transaction, env.schedule(Duration.ofNanos(submission.run().patienceNanos()), () -> {
+                insisting.remove(transaction);
+                onYielded.run();
+            }));
+        }
     }
 
     long byteSize() {
@@ -42,6 +69,7 @@ final class KeptWorkspaces {
     /** Hands back the workspace, if it is still valid. */
     @Nullable
     Workspace take(Submission.Owner transaction) {
+        endInsisting(transaction);
         return valid.remove(transaction);
     }
 
@@ -52,6 +80,28 @@ final class KeptWorkspaces {
 
     void spoil(Submission.Owner transaction, SqlError reason) {
         spoiled.put(transaction, reason);
+    }
+
+    /** Whether a commit of these changes must wait for a transaction that insists. */
+    boolean holdsUp(Submission submission, RowBuilder changes) {
+        return anyInsists(submission, workspace -> {
+            for (Changes each = new Changes(changes.data(), 0, changes.length()); each.next(); ) {
+                if (workspace.isTouchedBy(each.tableId(), each.key(), each.oldRow(), each.newRow())) {
+                    return true;
+                }
+            }
+            return false;
+        });
+    }
+
+    /** Whether a commit must wait before it takes the lane, where it can't. Only its tables are known by then. */
+    boolean holdsUp(Submission submission) {
+        Workspace own = valid.get(submission.transaction());
+        return submission.commitsWrites()
+                && anyInsists(
+                        submission,
+                        workspace -> workspace.usesAny(
+                                table -> submission.uses(table) || (own != null && own.uses(table))));
     }
 
     /** Spoils the workspaces that this change touches. */
@@ -70,5 +120,30 @@ final class KeptWorkspaces {
     void forget(Predicate<Submission.Owner> which) {
         valid.keySet().removeIf(which);
         spoiled.keySet().removeIf(which);
+        for (Submission.Owner gone : insisting.keySet().stream().filter(which).toList()) {
+            endInsisting(gone);
+            env.execute(onYielded);
+        }
+    }
+
+    /** Two that insist don't wait for each other. */
+    private boolean anyInsists(Submission other, Predicate<Workspace> test) {
+        if (insisting.isEmpty() || other.insists()) {
+            return false;
+        }
+        for (Submission.Owner transaction : insisting.keySet()) {
+            Workspace workspace = valid.get(transaction);
+            if (workspace != null && !transaction.equals(other.transaction()) && test.test(workspace)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void endInsisting(Submission.Owner transaction) {
+        Timer patience = insisting.remove(transaction);
+        if (patience != null) {
+            patience.cancel();
+        }
     }
 }

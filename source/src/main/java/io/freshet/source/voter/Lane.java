@@ -1,5 +1,7 @@
 package io.freshet.source.voter;
 
+import io.freshet.core.row.RowBuilder;
+import io.freshet.core.SqlError;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
 import io.freshet.source.execute.ExecutionContext;
@@ -32,8 +34,8 @@ final class Lane implements Committer.Guard {
     private final Committer committer;
     private final KeptWorkspaces kept;
 
-    /** Takes a request away if it must wait for a fence, which may have gone up while it was queued here. */
-    private final Predicate<Submission> heldAtFence;
+    /** Takes a request away if it must wait before it starts, as for a fence that went up while it was queued here. */
+    private final Predicate<Submission> isHeld;
 
     private final Runnable onJobEnded;
     private final Deque<Submission> queue = new ArrayDeque<>();
@@ -65,9 +67,8 @@ final class Lane implements Committer.Guard {
             this.job = job;
         }
 
-        boolean abandon() {
+        void abandon() {
             job.detour().abandon();
-            return true;
         }
 
         /**
@@ -75,7 +76,7 @@ final class Lane implements Committer.Guard {
          * can't say whether it commits writes: a table that was emptied may have had no rows, and a rollback may bring writes back.
          */
         boolean mayBeSpoiled() {
-            return job.onlyReadsAnImage() && !submission.commitsWrites();
+            return job.onlyReadsAnImage() && !submission.commitsWrites() && !submission.insists();
         }
     }
 
@@ -86,9 +87,9 @@ final class Lane implements Committer.Guard {
             Proposer proposer,
             Committer committer,
             KeptWorkspaces kept,
-            Predicate<Submission> heldAtFence,
+            Predicate<Submission> isHeld,
             Runnable onJobEnded) {
-        this.heldAtFence = heldAtFence;
+        this.isHeld = isHeld;
         this.env = env;
         this.storage = storage;
         this.context = context;
@@ -115,12 +116,15 @@ final class Lane implements Committer.Guard {
 
     /** A long read holds nobody up: its answer comes from an image, and its transaction can run again if it goes on. */
     @Override
-    public boolean allows(Changes changes) {
+    public boolean allows(Submission submission, RowBuilder encoded) {
+        if (kept.holdsUp(submission, encoded)) {
+            return false;
+        }
         if (current == null || current.spoiled) {
             return true;
         }
         Workspace workspace = current.job.workspace();
-        while (changes.next()) {
+        for (Changes changes = new Changes(encoded.data(), 0, encoded.length()); changes.next(); ) {
             if (workspace.isTouchedBy(changes.tableId(), changes.key(), changes.oldRow(), changes.newRow())) {
                 current.spoiled = current.mayBeSpoiled();
                 return current.spoiled;
@@ -140,7 +144,13 @@ final class Lane implements Committer.Guard {
 
     void forget(Predicate<Submission.Owner> which) {
         queue.removeIf(submission -> which.test(submission.transaction()));
-        aside.removeIf(read -> which.test(read.submission.transaction()) && read.abandon());
+        for (Current read : List.copyOf(aside)) {
+            if (which.test(read.submission.transaction())) {
+                read.abandon();
+                aside.remove(read);
+                context.returned().release(read.job.returnedBytes());
+            }
+        }
         if (current != null && which.test(current.submission.transaction()) && !isSealing()) {
             current.abandon();
             if (current.bigCommit != null) {
@@ -159,7 +169,8 @@ final class Lane implements Committer.Guard {
 
     void stop() {
         queue.clear();
-        aside.removeIf(Current::abandon);
+        aside.forEach(Current::abandon);
+        aside.clear();
         if (current != null) {
             current.abandon();
         }
@@ -180,7 +191,7 @@ final class Lane implements Committer.Guard {
                 startNext();
             } else if (current.bigCommit != null) {
                 current.bigCommit.advance(turn);
-            } else if (current.job.advance(turn)) {
+            } else if (runOn(current.job, turn)) {
                 finish(current);
             } else if (current.job.detour().isNeeded()) {
                 sendAway(current);
@@ -191,6 +202,15 @@ final class Lane implements Committer.Guard {
         if (hasWork()) {
             wake();
         }
+    }
+
+    /** Says whether the job has ended. A big one spills, so it can fill the disk long before that. */
+    private boolean runOn(Job job, Turn turn) {
+        SqlError refusal = job.workspace().isSmall() ? null : committer.diskRefusalOf(job.workspace());
+        if (refusal != null) {
+            job.fail(refusal);
+        }
+        return refusal != null || job.advance(turn);
     }
 
     private boolean hasWork() {
@@ -213,19 +233,23 @@ final class Lane implements Committer.Guard {
         if (current != null && current.away && current.mayBeSpoiled() && !queue.isEmpty()) {
             current.spoiled = true;
             aside.add(current);
+            context.returned().hold(current.job.returnedBytes());
             endJob();
         }
     }
 
     private void startNext() {
         current = aside.stream().filter(read -> !read.away).findFirst().orElse(null);
-        if (!aside.remove(current)) {
+        if (current == null) {
             start(queue.removeFirst());
+        } else {
+            aside.remove(current);
+            context.returned().release(current.job.returnedBytes());
         }
     }
 
     private void start(Submission submission) {
-        if (heldAtFence.test(submission)) {
+        if (isHeld.test(submission)) {
             return;
         }
         Submission.Owner transaction = submission.transaction();
@@ -247,7 +271,7 @@ final class Lane implements Committer.Guard {
             if (finished.spoiled) {
                 kept.spoil(submission.transaction(), Job.CONFLICT);
             } else {
-                kept.keep(submission.transaction(), job.workspace());
+                kept.keep(submission, job.workspace());
             }
             committer.answerOpen(submission, job, true);
             endJob();

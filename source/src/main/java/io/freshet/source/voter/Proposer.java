@@ -39,6 +39,7 @@ final class Proposer {
     /** The changes of each batch that has been proposed but not applied. */
     private final Deque<byte[]> uncommitted = new ArrayDeque<>();
 
+    private long receiptBytes;
     private long head;
     private long round = 1;
     private boolean roundIsAwaited;
@@ -76,7 +77,8 @@ final class Proposer {
         ends.add(changes.length());
         receipts.add(receipt);
         head++;
-        if (changes.length() >= MAX_BATCH_BYTES) {
+        receiptBytes += Receipt.byteSize(receipt.effects());
+        if (changes.length() + receiptBytes >= MAX_BATCH_BYTES) {
             flush();
         }
         return head;
@@ -189,6 +191,7 @@ final class Proposer {
         changes.clear();
         ends.clear();
         receipts.clear();
+        receiptBytes = 0;
         uncommitted.add(batch.changes());
         propose(batch, () -> {
             nextFlushNanos = flushedNanos + spacingAfter(batch);

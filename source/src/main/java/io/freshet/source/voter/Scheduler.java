@@ -1,5 +1,6 @@
 package io.freshet.source.voter;
 
+import io.freshet.source.execute.ReturnedRows;
 import io.freshet.consensus.write.Fate;
 import io.freshet.consensus.write.Stamp;
 import io.freshet.core.Heap;
@@ -48,7 +49,7 @@ final class Scheduler {
     private final Env env;
     private final ExecutionContext context;
     private final Proposer proposer;
-    private final KeptWorkspaces kept = new KeptWorkspaces();
+    private final KeptWorkspaces kept;
     private final Clearance clearance;
     private final Fences fences;
     private final Definitions definitions;
@@ -80,15 +81,16 @@ final class Scheduler {
             proposer.propose(index);
         });
         long maxTransactionBytes = env.config().get(ClusterSetting.SOURCE_TRANSACTION_BYTES);
+        this.kept = new KeptWorkspaces(env, this::runParked);
         this.fences = new Fences(env, database, this::runParked);
         this.definitions = new Definitions(database, proposer, fences::follow);
-        this.context = new ExecutionContext(database, definitions::latest, recentWrites, advisor, maxTransactionBytes);
+        this.context = new ExecutionContext(database, definitions::latest, recentWrites, advisor, new ReturnedRows(maxTransactionBytes), maxTransactionBytes);
         this.env = env;
         this.proposer = proposer;
         this.slice = slice;
         this.clearance = new Clearance(database, proposer, this::runParked);
-        this.committer = new Committer(env, storage, context, proposer, acknowledgements, kept, clearance, definitions);
-        this.lane = new Lane(env, storage, context, proposer, committer, kept, this::holdAtFence, this::runParked);
+        this.committer = new Committer(env, context, proposer, acknowledgements, kept, clearance, definitions);
+        this.lane = new Lane(env, storage, context, proposer, committer, kept, this::holdBeforeLane, this::runParked);
     }
 
     /** Finishes the drops that an earlier primary began. */
@@ -141,6 +143,14 @@ final class Scheduler {
         }
     }
 
+    ReturnedRows returnedRows() {
+        return context.returned();
+    }
+
+    void dropReceipts(long writer, WriterProtocol.Answered answered) {
+        proposer.propose(new LogEntry.Answered(writer, answered.below(), answered.open()));
+    }
+
     void decide(WriterProtocol.Decide question, Consumer<Fate> answer) {
         clearance.decide(question.transaction(), question.bars(), answer);
     }
@@ -173,6 +183,7 @@ final class Scheduler {
         parked.clear();
         lane.stop();
         fences.stop();
+        kept.forget(_ -> true);
     }
 
     private void run(Submission submission) {
@@ -198,6 +209,10 @@ final class Scheduler {
                 runAtOnce(submission);
             }
         }
+    }
+
+    private boolean holdBeforeLane(Submission submission) {
+        return holdAtFence(submission) || (kept.holdsUp(submission) && parked.add(submission));
     }
 
     /** Parks or fails a request that must wait for a fence. Returns false if there is none in its way. */
@@ -266,6 +281,8 @@ final class Scheduler {
             TableDef announced = call.statement().announced();
             if (announced != null) {
                 definitions.learn(announced);
+            } else if (call.statement().isDiscard()) {
+                proposer.proposeLast(new LogEntry.Forget(call.statement().tableId()), () -> {});
             } else if (call.statement().isDrop()) {
                 retire(context.database().table(call.statement().tableId()));
                 proposer.propose(new LogEntry.Retire(call.statement().tableId()));

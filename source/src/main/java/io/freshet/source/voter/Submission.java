@@ -19,11 +19,12 @@ record Submission(WriterSession session, WriterProtocol.Run run, List<Job.Call> 
         return new Owner(session, run.transaction());
     }
 
-    /** The size of the values that came with it. */
+    /** The size of the values and statements that came with it. */
     long byteSize() {
         long bytes = 0;
         for (WriterProtocol.Step step : run.steps()) {
             bytes += step.parameters().length
+                    + (step.template() == null ? 0L : step.template().byteSize())
                     + (step.rows() == null ? 0L : step.rows().byteSize());
         }
         return bytes;
@@ -36,6 +37,10 @@ record Submission(WriterSession session, WriterProtocol.Run run, List<Job.Call> 
     /** Whether it commits a transaction that has asked for any write, whatever came of that. */
     boolean commitsWrites() {
         return run.stamp().attempt() != Stamp.Attempt.HARMLESS;
+    }
+
+    boolean insists() {
+        return run.patienceNanos() > 0;
     }
 
     /** Whether it is a whole transaction, of which the client has been told nothing yet. */
@@ -61,7 +66,7 @@ record Submission(WriterSession session, WriterProtocol.Run run, List<Job.Call> 
     }
 
     Receipt receipt(List<TransactionResult.Effect> effects) {
-        boolean small = WriterSession.rowBytes(effects) <= MAX_RECEIPT_BYTES;
+        boolean small = TransactionResult.rowBytes(effects) <= MAX_RECEIPT_BYTES;
         return new Receipt(
                 session.writer(), run.id(), run.stamp().answeredBelow(), small ? effects : null, run.known());
     }

@@ -1,5 +1,6 @@
 package io.freshet.source.voter;
 
+import io.freshet.source.execute.ReturnedRows;
 import io.freshet.consensus.client.WriterLink;
 import io.freshet.core.Check;
 import io.freshet.core.row.RowBatch;
@@ -19,11 +20,16 @@ import java.util.function.Consumer;
 /** The primary's end of one writer's session. */
 final class WriterSession implements Link.Listener<WriterProtocol.Request> {
     private static final long MAX_REPLY_BYTES = 256 << 10;
+
+    /** The most that is added to a link which is full already. */
+    private static final long MAX_OVERTAKING_BYTES = 8 << 10;
+
     private static final long BIG_REQUEST_BYTES = 64 << 10;
 
     private final WriterLink<WriterProtocol.Reply> link;
     private final Scheduler scheduler;
     private final TimeSlice slice;
+    private final ReturnedRows returned;
 
     private final Int2ObjectMap<Statement> slots = new Int2ObjectOpenHashMap<>();
     /** Big results go out as the link has room, and small replies overtake them. */
@@ -33,19 +39,10 @@ final class WriterSession implements Link.Listener<WriterProtocol.Request> {
     private int pauses;
 
     WriterSession(WriterLink<WriterProtocol.Reply> link, Scheduler scheduler, TimeSlice slice) {
+        this.returned = scheduler.returnedRows();
         this.link = link;
         this.scheduler = scheduler;
         this.slice = slice;
-    }
-
-    static long rowBytes(List<TransactionResult.Effect> effects) {
-        long bytes = 0;
-        for (TransactionResult.Effect effect : effects) {
-            for (RowBatch rows : effect.rows()) {
-                bytes += rows.byteSize();
-            }
-        }
-        return bytes;
     }
 
     long writer() {
@@ -66,6 +63,7 @@ final class WriterSession implements Link.Listener<WriterProtocol.Request> {
             case WriterProtocol.Decide decide ->
                 scheduler.decide(decide, fate -> send(new WriterProtocol.Decided(decide.id(), fate)));
             case WriterProtocol.Run run -> submit(new Submission(this, run, resolve(run.steps())));
+            case WriterProtocol.Answered answered -> scheduler.dropReceipts(writer(), answered);
             case WriterProtocol.Forget forget ->
                 scheduler.forget(new Submission.Owner(this, forget.transaction())::equals);
         }
@@ -91,7 +89,7 @@ final class WriterSession implements Link.Listener<WriterProtocol.Request> {
     @Override
     public void onWritable() {
         while (!bulk.isEmpty() && link.isWritable()) {
-            link.send(bulk.removeFirst());
+            link.send(takeBulk());
         }
     }
 
@@ -99,18 +97,24 @@ final class WriterSession implements Link.Listener<WriterProtocol.Request> {
     public void onClosed() {
         closed = true;
         slots.clear();
-        bulk.clear();
+        while (!bulk.isEmpty()) {
+            takeBulk();
+        }
         scheduler.forget(transaction -> transaction.session().equals(this));
     }
 
     void send(WriterProtocol.Reply reply) {
+        if (closed) {
+            return;
+        }
+        long maxBytes = link.isWritable() ? MAX_REPLY_BYTES : MAX_OVERTAKING_BYTES;
         switch (reply) {
             case WriterProtocol.Done done
-            when rowBytes(done.effects()) > MAX_REPLY_BYTES ->
+            when TransactionResult.rowBytes(done.effects()) > maxBytes ->
                 bulk.add(new WriterProtocol.Done(
                         done.id(), queueRows(done.id(), done.effects()), done.position(), done.kept()));
             case WriterProtocol.Failed failed
-            when rowBytes(failed.effects()) > MAX_REPLY_BYTES ->
+            when TransactionResult.rowBytes(failed.effects()) > maxBytes ->
                 bulk.add(new WriterProtocol.Failed(
                         failed.id(), queueRows(failed.id(), failed.effects()), failed.error()));
             default -> link.send(reply);
@@ -120,6 +124,7 @@ final class WriterSession implements Link.Listener<WriterProtocol.Request> {
 
     /** Queues the effects' rows, and returns the effects without them. */
     private List<TransactionResult.Effect> queueRows(long id, List<TransactionResult.Effect> effects) {
+        returned.hold(TransactionResult.rowBytes(effects));
         List<TransactionResult.Effect> counts = new ArrayList<>();
         for (TransactionResult.Effect effect : effects) {
             effect.rows().forEach(rows -> bulk.add(new WriterProtocol.Rows(id, counts.size(), rows)));
@@ -128,12 +133,27 @@ final class WriterSession implements Link.Listener<WriterProtocol.Request> {
         return counts;
     }
 
+    private WriterProtocol.Reply takeBulk() {
+        if (bulk.getFirst() instanceof WriterProtocol.Rows part) {
+            returned.release(part.rows().byteSize());
+        }
+        return bulk.removeFirst();
+    }
+
     private List<Job.Call> resolve(List<WriterProtocol.Step> steps) {
         List<Job.Call> calls = new ArrayList<>(steps.size());
         for (WriterProtocol.Step step : steps) {
-            Statement statement = step.template() == null ? slots.get(step.slot()) : new Statement(step.template());
-            if (step.template() != null && step.slot() != WriterProtocol.NO_SLOT) {
-                slots.put(step.slot(), statement);
+            Statement statement;
+            if (step.template() == null) {
+                statement = step.slot() == WriterProtocol.NO_SLOT ? calls.getLast().statement() : slots.get(step.slot());
+            } else {
+                statement = new Statement(step.template());
+                if (step.slot() == 0) {
+                    slots.clear();
+                }
+                if (step.slot() != WriterProtocol.NO_SLOT) {
+                    slots.put(step.slot(), statement);
+                }
             }
             calls.add(new Job.Call(Check.notNull(statement, "a writer's statement"), step));
         }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * terms that hold on every replica, so the rest can be asked of another.
  */
 public final class ReadProtocol {
-    public static final Protocol<Request, Reply> PROTOCOL = Protocol.of("source-read", 1, Request.class, Reply.class);
+    public static final Protocol<Request, Reply> PROTOCOL = Protocol.of("source-read", 2, Request.class, Reply.class);
 
     /** How often a replica shows that it is alive while a reader waits for it. */
     public static final Duration HEARTBEAT = Duration.ofMillis(50);
@@ -32,6 +32,10 @@ public final class ReadProtocol {
     @Tag(2)
     public record Watch(long position) implements Request {}
 
+    /** The reader has taken a chunk that did not complete its read. A replica sends only a few ahead of these. */
+    @Tag(6)
+    public record Took() implements Request {}
+
     /** A read, or what is left of one. */
     public sealed interface Read extends Request {
         /** The position that the replica must have replayed. */
@@ -42,9 +46,9 @@ public final class ReadProtocol {
     @Tag(3)
     public record ReadSnapshot(long upto, int table, long place) implements Read {}
 
-    /** The selected changes in a range. */
+    /** The selected changes in a range, but for those among its first {@code skipped} changes. */
     @Tag(4)
-    public record ReadChanges(LogRange range) implements Read {
+    public record ReadChanges(LogRange range, long skipped) implements Read {
         @Override
         public long upto() {
             return range.upto();
@@ -97,4 +101,8 @@ public final class ReadProtocol {
     /** The oldest unfinished read needs entries that this replica doesn't have. It answers no later read. */
     @Tag(4)
     public record NotKept() implements Reply {}
+
+    /** The replica can't answer the oldest unfinished read, nor any later one. The reason goes on from its name. */
+    @Tag(5)
+    public record Refused(String reason) implements Reply {}
 }

@@ -1,5 +1,6 @@
 package io.freshet.source.wire;
 
+import io.freshet.source.Weights;
 import io.freshet.consensus.client.LeaderWriter;
 import io.freshet.consensus.write.Fate;
 import io.freshet.consensus.write.Stamp;
@@ -36,6 +37,7 @@ public final class WriterProtocol {
      * has kept, or the answer is {@link Lost}.
      *
      * @param known the id that the client knows the transaction by, if this commits it and the client has asked for one
+     * @param patienceNanos how long other commits wait for the workspace that is kept, or 0 if they spoil it
      */
     @Tag(1)
     public record Run(
@@ -44,7 +46,7 @@ public final class WriterProtocol {
             long firstStep,
             List<Step> steps,
             Then then,
-            @Nullable TransactionId known) implements Request {
+            @Nullable TransactionId known, long patienceNanos) implements Request {
         public long id() {
             return stamp.id();
         }
@@ -57,6 +59,10 @@ public final class WriterProtocol {
     /** Stops the transaction if that is still possible, and frees what is kept for it. */
     @Tag(3)
     public record Forget(long transaction) implements Request {}
+
+    /** The writer will never again ask about a request with a lower id than {@code below}, except the {@code open} ones. */
+    @Tag(4)
+    public record Answered(long below, long[] open) implements Request {}
 
     /** What becomes of the workspace after a {@link Run}'s steps. */
     public enum Then {
@@ -72,8 +78,8 @@ public final class WriterProtocol {
     /**
      * One operation.
      *
-     * @param slot where the session keeps the statement
-     * @param template the statement, unless the slot already has it
+     * @param slot where the session keeps the statement. One that is put in slot 0 empties the others.
+     * @param template the statement, unless the slot already has it, or there is no slot and it is the previous step's
      * @param rows what a load inserts
      * @param expected for a step that has been answered before, the {@link #digest} that it must have again
      */
@@ -100,6 +106,14 @@ public final class WriterProtocol {
     /** An operation without its arguments. */
     public sealed interface Template {
         TableDef table();
+
+        default long byteSize() {
+            return switch (this) {
+                case WriteTemplate write -> Weights.of(write.write());
+                case ScanTemplate scan -> Weights.of(scan.scan());
+                default -> Weights.of(table());
+            };
+        }
     }
 
     @Tag(1)
@@ -129,6 +143,9 @@ public final class WriterProtocol {
 
     @Tag(6)
     public record FenceTemplate(TableDef table, @Nullable SqlError unlessEmpty) implements Template {}
+
+    @Tag(7)
+    public record DiscardTemplate(TableDef table) implements Template {}
 
     /** What the primary sends about a {@link Run}: any number of {@link Rows}, and then one of the others. */
     public sealed interface Reply extends LeaderWriter.Reply {}

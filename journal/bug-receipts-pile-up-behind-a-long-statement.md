@@ -1,0 +1,11 @@
+# Receipts piled up behind one open request
+
+**How it showed.** Beside one slow statement, voters ran out of memory, some again at each start.
+
+**Cause.** A receipt went only when every earlier request of its writer had been answered.
+
+**Fix.** After each megabyte of receipts the writer says which requests are still open, and the source logs that. A checkpoint of an earlier release keeps the rows of only a quarter of the heap's worth of receipts.
+
+**Test.** `BigStatementsTest.receiptsGoThoughAnOlderRequestIsOpen`. Loading such a checkpoint has no test.
+
+**Cost.** A new kind of log entry, a few times a second under full load.

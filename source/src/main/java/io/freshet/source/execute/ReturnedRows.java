@@ -1,0 +1,48 @@
+package io.freshet.source.execute;
+
+import io.freshet.core.Heap;
+import io.freshet.core.SqlException;
+import io.freshet.core.SqlState;
+
+/** Bounds the rows that requests return. Unlike a transaction's writes they can't spill, and wait on the heap until they are sent. */
+public final class ReturnedRows {
+    /** A request that returns less is never refused for what others hold. */
+    private static final long LIGHT_BYTES = 32 << 10;
+
+    private final long maxOwnBytes;
+    private final long maxSharedBytes;
+    private long waitingBytes;
+
+    /** Shares of the heap, or less for one request if transactions may take no more. */
+    public ReturnedRows(long maxTransactionBytes) {
+        this(Math.min(maxTransactionBytes, Heap.BYTES / 5), Heap.BYTES / 4);
+    }
+
+    ReturnedRows(long maxOwnBytes, long maxSharedBytes) {
+        this.maxOwnBytes = maxOwnBytes;
+        this.maxSharedBytes = maxSharedBytes;
+    }
+
+    /** Counts rows that wait, other than those of the running request. */
+    public void hold(long bytes) {
+        waitingBytes += bytes;
+    }
+
+    public void release(long bytes) {
+        waitingBytes -= bytes;
+    }
+
+    /** Fails unless the running request may have this much. */
+    void check(long bytes) {
+        if (bytes > maxOwnBytes) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "the statement returns more than the limit of " + (maxOwnBytes >> 20)
+                            + " MB (source.transaction_bytes)");
+        }
+        if (bytes > LIGHT_BYTES && waitingBytes + bytes > maxSharedBytes) {
+            throw new SqlException(
+                    SqlState.OUT_OF_MEMORY, "the source has no room for these rows while it sends those of others");
+        }
+    }
+}
