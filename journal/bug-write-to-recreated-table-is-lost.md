@@ -18,6 +18,6 @@ again is gone.
 column. Letting the waiting gateway end a leftover fence would leave it up while no gateway can reach the controller.
 
 **Tests.** `FencesTest` and `DdlAndWritesSimulationTest`. `DroppedTableSimulationTest` used to cut its gateway off before the `DROP`, which now refuses it, and
-kills the gateway as the catalog commits instead. The migrations of the seeded test first all ran on clients with random timeouts, and in one seed none could finish.
+kills the gateway as the catalog commits instead. `RacesSimulationTest` expected the column to be dropped again while the transaction's other changes stood, and now expects none of them. The migrations of the seeded test first all ran on clients with random timeouts, and in one seed none could finish.
 
 **Cost.** That DDL needs the source's quorum, and two more round trips. Statements on its table wait meanwhile. `TableDef` stores a generation.

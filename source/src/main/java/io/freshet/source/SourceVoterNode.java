@@ -1,7 +1,5 @@
 package io.freshet.source;
 
-import io.freshet.storage.SpillingMap;
-import java.util.function.Consumer;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Node;
 import io.freshet.runtime.NodeStatus;

@@ -1,8 +1,8 @@
 package io.freshet.source;
 
-import java.time.Duration;
 import io.freshet.consensus.write.TransactionId;
 import io.freshet.core.SqlError;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 

@@ -118,15 +118,21 @@ class BigReadsTest {
         Ids changes = new Ids();
         changes.afterChunk = () -> {
             changes.afterChunk = () -> {};
-            source.sim.after(ofMillis(0), () -> REPLICAS.forEach(name -> source.sim.node(name).restart()));
+            source.sim.after(
+                    ofMillis(0),
+                    () -> REPLICAS.forEach(name -> source.sim.node(name).restart()));
         };
         SourceReader.RowStream stream = open(0, 3);
         stream.snapshot(loaded, snapshot);
         stream.changes(loaded, deleted, changes);
         source.sim.runUntil(() -> changes.complete);
 
-        assertThat(snapshot.ids).containsExactlyInAnyOrderElementsOf(LongStream.rangeClosed(1, 300).boxed().toList());
-        assertThat(changes.ids).containsExactlyInAnyOrderElementsOf(LongStream.rangeClosed(-300, -1).boxed().toList());
+        assertThat(snapshot.ids)
+                .containsExactlyInAnyOrderElementsOf(
+                        LongStream.rangeClosed(1, 300).boxed().toList());
+        assertThat(changes.ids)
+                .containsExactlyInAnyOrderElementsOf(
+                        LongStream.rangeClosed(-300, -1).boxed().toList());
         assertThat(Math.max(snapshot.biggest, changes.biggest)).isLessThan(4 << 20);
     }
 
@@ -165,13 +171,15 @@ class BigReadsTest {
     void aReadThatEveryReplicaRefusesSaysWhyAndEnds() {
         for (String name : REPLICAS) {
             source.sim.node(name).kill();
-            source.sim.node(name).start(env -> env.network().serve(ReadProtocol.PROTOCOL, link -> request -> {
-                if (request instanceof ReadProtocol.Read) {
-                    link.send(new ReadProtocol.Refused("has no such table"));
-                } else if (request instanceof ReadProtocol.Watch) {
-                    link.send(new ReadProtocol.Progress(1));
-                }
-            }));
+            source.sim
+                    .node(name)
+                    .start(env -> env.network().serve(ReadProtocol.PROTOCOL, link -> request -> {
+                        if (request instanceof ReadProtocol.Read) {
+                            link.send(new ReadProtocol.Refused("has no such table"));
+                        } else if (request instanceof ReadProtocol.Watch) {
+                            link.send(new ReadProtocol.Progress(1));
+                        }
+                    }));
         }
         Collected rows = new Collected();
         SourceReader.RowStream stream = open(0);

@@ -59,7 +59,9 @@ class BigStatementsTest {
         assertThat(state(source.execute(transaction, "UPDATE s.t SET id = id + 1, n = 1 / (id + 1)")))
                 .isEqualTo("ok");
 
-        assertThat(most[0]).as("the table, the waiting rows and the written ones").isGreaterThan(8_000_000);
+        assertThat(most[0])
+                .as("the table, the waiting rows and the written ones")
+                .isGreaterThan(8_000_000);
         assertThat(state(source.commit(transaction))).isEqualTo("ok");
         assertThat(count(source.commit("SELECT * FROM s.t WHERE id > 0"))).isEqualTo(3000);
         assertThat(state(source.commit("UPDATE s.t SET id = id / 2"))).isEqualTo("23505");
@@ -76,7 +78,8 @@ class BigStatementsTest {
             source.execute(transaction, "UPDATE s.t SET n = n + 1", "INSERT INTO s.t VALUES (" + (950 + level) + ")");
         }
         source.execute(transaction, "TRUNCATE s.t", "INSERT INTO s.t VALUES (1)");
-        marks.reversed().forEach(mark -> assertThat(transaction.rollBackTo(mark)).isTrue());
+        marks.reversed()
+                .forEach(mark -> assertThat(transaction.rollBackTo(mark)).isTrue());
         long[] most = watchSpillableBytes(source);
 
         assertThat(state(source.commit(transaction))).isEqualTo("ok");
@@ -101,8 +104,8 @@ class BigStatementsTest {
     @Test
     void literalsCountTowardAHistoryOnceForEachStatement() {
         SimulatedSource source = new SimulatedSource(1, SCHEMA);
-        Operation insert =
-                source.sql.operation("INSERT INTO s.t VALUES (1, 1, '" + "x".repeat(1 << 20) + "') ON CONFLICT DO NOTHING");
+        Operation insert = source.sql.operation(
+                "INSERT INTO s.t VALUES (1, 1, '" + "x".repeat(1 << 20) + "') ON CONFLICT DO NOTHING");
         Transaction transaction = source.writer.begin();
 
         assertThat(state(source.sim.await(done -> transaction.execute(Collections.nCopies(200, insert), done))))
@@ -115,10 +118,12 @@ class BigStatementsTest {
     void commitsThatReturnMuchAreNotGatheredIntoOneEntry() {
         SimulatedSource source = withRows(300, 10);
         String primary = source.primary();
-        List<String> followers = VOTERS.stream().filter(name -> !name.equals(primary)).toList();
+        List<String> followers =
+                VOTERS.stream().filter(name -> !name.equals(primary)).toList();
         followers.forEach(name -> source.sim.node(name).pause());
         List<List<TransactionResult>> results = IntStream.range(0, 300)
-                .mapToObj(id -> source.startCommit("UPDATE s.t SET n = 1 WHERE id = " + id + " RETURNING repeat(body, 24000)"))
+                .mapToObj(id ->
+                        source.startCommit("UPDATE s.t SET n = 1 WHERE id = " + id + " RETURNING repeat(body, 24000)"))
                 .toList();
         source.sim.runFor(ofMillis(50));
         followers.forEach(name -> source.sim.node(name).resume());
@@ -194,11 +199,13 @@ class BigStatementsTest {
         Transaction first = source.writer.begin();
         first.insist(ofSeconds(1));
         source.execute(first, "SELECT * FROM s.t WHERE id < 5");
-        List<TransactionResult> other = source.startCommit("UPDATE s.t SET n = n * 2 WHERE id = 1", "DELETE FROM s.t WHERE id = 2");
+        List<TransactionResult> other =
+                source.startCommit("UPDATE s.t SET n = n * 2 WHERE id = 1", "DELETE FROM s.t WHERE id = 2");
         assertThat(state(source.commit("DELETE FROM s.t WHERE id = 7"))).isEqualTo("ok");
         source.sim.runFor(ofMillis(500));
         assertThat(other).isEmpty();
-        assertThat(state(source.commit(first, "UPDATE s.t SET n = 3 WHERE id = 1"))).isEqualTo("ok");
+        assertThat(state(source.commit(first, "UPDATE s.t SET n = 3 WHERE id = 1")))
+                .isEqualTo("ok");
         source.sim.runUntil(() -> !other.isEmpty(), ofMillis(100));
         assertThat(source.select("SELECT * FROM s.t WHERE id = 1")).containsExactly("1,6,x");
 

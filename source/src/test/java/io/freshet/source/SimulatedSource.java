@@ -1,8 +1,5 @@
 package io.freshet.source;
 
-import io.freshet.source.voter.Voter;
-import io.freshet.storage.SpillingMap;
-import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.freshet.runtime.Env;
@@ -11,6 +8,7 @@ import io.freshet.runtime.NodeStatus;
 import io.freshet.runtime.config.ClusterConfig;
 import io.freshet.sim.SimClusters;
 import io.freshet.sim.Simulation;
+import io.freshet.source.voter.Voter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.ObjLongConsumer;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** What single statements do. */

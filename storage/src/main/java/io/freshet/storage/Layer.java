@@ -1,7 +1,7 @@
 package io.freshet.storage;
 
-import io.freshet.core.storage.RowMap;
 import io.freshet.core.storage.DiskMap;
+import io.freshet.core.storage.RowMap;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.Slice;
 import java.util.ArrayList;

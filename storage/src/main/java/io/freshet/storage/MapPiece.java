@@ -18,7 +18,11 @@ public sealed interface MapPiece {
      */
     @Tag(2)
     record OnDisk(
-            int index, long size, long byteSize, @Nullable Long ceiling, @Nullable Integer slot) implements MapPiece {}
+            int index,
+            long size,
+            long byteSize,
+            @Nullable Long ceiling,
+            @Nullable Integer slot) implements MapPiece {}
 
     /** Like {@link Entries}, with NULL for the value of a key that is removed. The disk may have some of them already. */
     @Tag(3)

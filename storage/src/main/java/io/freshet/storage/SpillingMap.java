@@ -216,7 +216,11 @@ public final class SpillingMap implements RowMap, Spillable {
                 () -> {
                     Spilled.Files target = present != null && !shared
                             ? present.files()
-                            : new Spilled.Files(present == null ? disk.newMap() : present.files().map.copy(), null);
+                            : new Spilled.Files(
+                                    present == null
+                                            ? disk.newMap()
+                                            : present.files().map.copy(),
+                                    null);
                     long[] highest = {present == null ? Long.MIN_VALUE : present.ceiling()};
                     layers.reversed()
                             .forEach(layer -> target.map.write(

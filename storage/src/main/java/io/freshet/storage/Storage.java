@@ -183,11 +183,12 @@ public final class Storage {
             biggest.spill(env, this::onIdle);
         } else {
             List<SpillingMap> stragglers = packs.stragglers(census.packable);
-            pack(stragglers.isEmpty()
-                    ? census.packable.stream()
-                            .filter(map -> map.heapBytes() > 0 && fitsAPack(map))
-                            .toList()
-                    : stragglers);
+            pack(
+                    stragglers.isEmpty()
+                            ? census.packable.stream()
+                                    .filter(map -> map.heapBytes() > 0 && fitsAPack(map))
+                                    .toList()
+                            : stragglers);
         }
     }
 

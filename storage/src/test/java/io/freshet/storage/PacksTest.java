@@ -63,7 +63,8 @@ class PacksTest {
         sim.runFor(Duration.ofSeconds(2));
 
         assertThat(growing.map.hasOwnFiles()).isTrue();
-        assertThat(copies.stream().mapToLong(copy -> copy.map.heapBytes()).sum()).isLessThanOrEqualTo(MEMORY_BYTES);
+        assertThat(copies.stream().mapToLong(copy -> copy.map.heapBytes()).sum())
+                .isLessThanOrEqualTo(MEMORY_BYTES);
         assertThat(filesInUse()).isLessThan(100);
         copies.forEach(copy -> assertHolds(copy.map, copy.model));
         images.forEach(PacksTest::assertHolds);
@@ -112,7 +113,9 @@ class PacksTest {
                 .toList();
         for (int i = 0; i < copies.size(); i++) {
             SpillingMap map = new SpillingMap();
-            for (MapPiece piece = pieces.get(i).next(); piece != null; piece = pieces.get(i).next()) {
+            for (MapPiece piece = pieces.get(i).next();
+                    piece != null;
+                    piece = pieces.get(i).next()) {
                 map.load(piece, opened);
             }
             copies.set(i, new Copy(map, copies.get(i).model));
@@ -121,8 +124,8 @@ class PacksTest {
 
     private static void assertHolds(RowMapView map, Map<String, String> model) {
         Map<String, String> scanned = new HashMap<>();
-        map.forEach((key, value) ->
-                assertThat(scanned.put(text(key), text(value))).isNull());
+        map.forEach(
+                (key, value) -> assertThat(scanned.put(text(key), text(value))).isNull());
         assertThat(scanned).isEqualTo(model);
         assertThat(map.size()).isEqualTo(model.size());
         for (int key = 0; key < KEYS; key++) {

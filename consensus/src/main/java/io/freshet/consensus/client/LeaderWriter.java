@@ -1,6 +1,5 @@
 package io.freshet.consensus.client;
 
-import java.util.ArrayList;
 import io.freshet.consensus.write.Stamp;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
@@ -10,6 +9,7 @@ import io.freshet.runtime.net.Protocol;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

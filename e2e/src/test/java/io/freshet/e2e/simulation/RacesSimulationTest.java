@@ -17,7 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Windows that are too narrow for a random schedule to hit. */
 class RacesSimulationTest {
@@ -33,8 +33,8 @@ class RacesSimulationTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"SELECT 1, 23502, 42P01", "CREATE TABLE a.other (id int PRIMARY KEY), 40003,"})
-    void aRowThatGetsInAheadOfARequiredColumnTakesOnlyThatColumnBack(String alongside, String outcome, String ofOther) {
+    @ValueSource(strings = {"SELECT 1", "CREATE TABLE a.other (id int PRIMARY KEY)"})
+    void aRowThatGetsInAheadOfARequiredColumnAbortsItsWholeTransaction(String alongside) {
         SqlClient admin = SqlClient.patient(sim, gateways, "gateway-1");
         SqlClient writer = SqlClient.patient(sim, gateways, "gateway-2");
         assertThat(writer.run("SELECT * FROM a.raced").state()).isNull();
@@ -50,9 +50,9 @@ class RacesSimulationTest {
         sim.network().heal();
         sim.runUntil(() -> !commit.isEmpty());
 
-        assertThat(commit.getFirst().state()).isEqualTo(outcome);
+        assertThat(commit.getFirst().state()).isEqualTo("40001");
         assertThat(admin.run("SELECT must FROM a.raced").state()).isEqualTo("42703");
-        assertThat(admin.run("SELECT * FROM a.other").state()).isEqualTo(ofOther);
+        assertThat(admin.run("SELECT * FROM a.other").state()).isEqualTo("42P01");
         assertThat(writer.run("INSERT INTO a.raced VALUES (2)").state()).isNull();
     }
 

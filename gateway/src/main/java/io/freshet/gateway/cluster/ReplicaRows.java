@@ -1,6 +1,5 @@
 package io.freshet.gateway.cluster;
 
-import io.freshet.gateway.limit.Claim;
 import io.freshet.core.KeyRange;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
@@ -9,6 +8,7 @@ import io.freshet.gateway.async.Done;
 import io.freshet.gateway.async.Futures;
 import io.freshet.gateway.async.Job;
 import io.freshet.gateway.async.Signal;
+import io.freshet.gateway.limit.Claim;
 import io.freshet.gateway.rows.RowSource;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;

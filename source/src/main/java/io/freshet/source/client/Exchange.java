@@ -1,10 +1,10 @@
 package io.freshet.source.client;
 
-import io.freshet.source.log.Receipt;
 import io.freshet.consensus.client.WriteRequest;
 import io.freshet.consensus.write.Stamp;
 import io.freshet.core.SqlError;
 import io.freshet.source.TransactionResult;
+import io.freshet.source.log.Receipt;
 import io.freshet.source.wire.WriterProtocol;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,7 +47,13 @@ final class Exchange extends WriteRequest<WriterProtocol.Request, WriterProtocol
             }
         }
         return new WriterProtocol.Run(
-                stamp, transaction.number(), firstStep, encoded, then, commits() ? transaction.id() : null, transaction.patienceNanos());
+                stamp,
+                transaction.number(),
+                firstStep,
+                encoded,
+                then,
+                commits() ? transaction.id() : null,
+                transaction.patienceNanos());
     }
 
     @Override

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param digest of the effect that the caller was given, or null if there has been none yet
  * @param undo null unless it fails, or starts or ends a stretch that was rolled back
  */
-record Recorded(Operation operation, long statementBytes, @Nullable Long digest, WriterProtocol.@Nullable Undo undo) {
+record Recorded(
+        Operation operation, long statementBytes, @Nullable Long digest, WriterProtocol.@Nullable Undo undo) {
     /** A step that comes after {@code previous}, if anything. */
     static Recorded of(
             Operation operation,

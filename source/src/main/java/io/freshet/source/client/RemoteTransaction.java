@@ -1,6 +1,5 @@
 package io.freshet.source.client;
 
-import java.time.Duration;
 import io.freshet.consensus.write.TransactionId;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
@@ -8,6 +7,7 @@ import io.freshet.source.Operation;
 import io.freshet.source.Transaction;
 import io.freshet.source.TransactionResult;
 import io.freshet.source.wire.WriterProtocol;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -308,7 +308,8 @@ final class RemoteTransaction implements Transaction {
                     "statements that are sent together may take " + (MAX_CALL_BYTES >> 20) + " MB at most"));
             return;
         }
-        boolean isShort = keptSteps == 0 && patienceNanos == 0 && steps.size() < MAX_SHORT_STEPS && bytes < MAX_SHORT_BYTES;
+        boolean isShort =
+                keptSteps == 0 && patienceNanos == 0 && steps.size() < MAX_SHORT_STEPS && bytes < MAX_SHORT_BYTES;
         WriterProtocol.Then unlessCommitted = isShort ? WriterProtocol.Then.DISCARD : WriterProtocol.Then.KEEP;
         inFlight = writer.send(this, keptSteps, steps, commits ? WriterProtocol.Then.COMMIT : unlessCommitted);
     }

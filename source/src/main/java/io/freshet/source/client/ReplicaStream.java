@@ -1,11 +1,11 @@
 package io.freshet.source.client;
 
-import io.freshet.source.Weights;
 import io.freshet.core.Check;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
 import io.freshet.source.Selection;
 import io.freshet.source.SourceReader;
+import io.freshet.source.Weights;
 import io.freshet.source.log.Changes;
 import io.freshet.source.wire.ReadProtocol;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;

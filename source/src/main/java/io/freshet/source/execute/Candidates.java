@@ -44,7 +44,9 @@ sealed interface Candidates {
         public RowBatch next(Turn turn) {
             RowBatch.Builder rows = RowBatch.builder();
             int count = 0;
-            for (; count < BATCH_ROWS && rows.byteSize() + count * paddingBytes < BATCH_BYTES && keys.hasNext(); count++) {
+            for (;
+                    count < BATCH_ROWS && rows.byteSize() + count * paddingBytes < BATCH_BYTES && keys.hasNext();
+                    count++) {
                 Slice row = lookup.apply(keys.next());
                 if (row != null) {
                     rows.add(1, row.data(), row.offset(), row.length());
@@ -82,7 +84,10 @@ sealed interface Candidates {
         @Override
         public RowBatch next(Turn turn) {
             place = table.scanPage(
-                    place, RowMapView.END, paddingBytes, (_, row) -> rows.add(1, row.data(), row.offset(), row.length()));
+                    place,
+                    RowMapView.END,
+                    paddingBytes,
+                    (_, row) -> rows.add(1, row.data(), row.offset(), row.length()));
             turn.spend(1 + rows.size(), rows.byteSize() + rows.size() * paddingBytes);
             return rows.build();
         }

@@ -1,6 +1,5 @@
 package io.freshet.source.execute;
 
-import io.freshet.core.Heap;
 import io.freshet.core.SqlException;
 import io.freshet.core.SqlState;
 import io.freshet.plan.TableDef;
@@ -19,7 +18,8 @@ public record ExecutionContext(
         Database database,
         LongFunction<@Nullable TableDef> definitions,
         RecentWrites recentWrites,
-        IndexAdvisor advisor, ReturnedRows returned,
+        IndexAdvisor advisor,
+        ReturnedRows returned,
         long maxTransactionBytes) {
 
     void checkWritten(long bytes) {

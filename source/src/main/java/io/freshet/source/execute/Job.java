@@ -177,7 +177,8 @@ public final class Job {
         WriterProtocol.Step step = call.step();
         TableWork work = workspace.open(call.statement());
         Bindings bindings = new Bindings(Datum.fromRow(step.parameters()), step.nowMicros());
-        Output output = call.statement().newOutput(this::keep, call.statement().isDigested() || step.expected() != null, bindings, detour);
+        Output output = call.statement()
+                .newOutput(this::keep, call.statement().isDigested() || step.expected() != null, bindings, detour);
         RowBatch rows = Objects.requireNonNullElse(step.rows(), RowBatch.EMPTY);
         return new Running(call.statement().start(new Execution.Inputs(work, bindings, rows, output, detour)), output);
     }

@@ -1,13 +1,11 @@
 package io.freshet.source.execute;
 
-import io.freshet.source.state.TableView;
+import io.freshet.core.row.RowBatch;
 import io.freshet.core.storage.RowMapView;
+import io.freshet.core.storage.Slice;
+import io.freshet.source.state.TableView;
 import io.freshet.storage.SpillingMap;
 import java.util.function.BiConsumer;
-import io.freshet.core.row.RowBatch;
-import io.freshet.core.storage.Slice;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /** The run of a statement that does something with each row that passes its WHERE clause. */

@@ -1,11 +1,11 @@
 package io.freshet.source.execute;
 
-import io.freshet.source.state.TableView;
 import io.freshet.core.storage.RowMapView;
 import io.freshet.core.storage.Slice;
 import io.freshet.source.log.Changes;
 import io.freshet.source.state.Overlay;
 import io.freshet.source.state.Table;
+import io.freshet.source.state.TableView;
 import java.util.List;
 import java.util.Objects;
 

@@ -1,6 +1,5 @@
 package io.freshet.source.execute;
 
-import java.util.function.LongConsumer;
 import io.freshet.core.row.Allowance;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
@@ -13,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the rows that a statement affects or reads, and computes what it returns for each. */
@@ -31,12 +31,7 @@ final class Output {
     private long sumOfHashes;
 
     /** If it is {@code digested}, it keeps only a hash of what is returned. Otherwise {@code onKept} hears of its bytes. */
-    Output(
-            LongConsumer onKept,
-            @Nullable RowExpressions returned,
-            boolean digested,
-            Bindings bindings,
-            Detour detour) {
+    Output(LongConsumer onKept, @Nullable RowExpressions returned, boolean digested, Bindings bindings, Detour detour) {
         this.digested = digested;
         this.detour = detour;
         this.onKept = onKept;

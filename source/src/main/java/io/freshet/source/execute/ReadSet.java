@@ -1,17 +1,16 @@
 package io.freshet.source.execute;
 
-import io.freshet.source.Weights;
-import java.util.function.Consumer;
 import io.freshet.core.row.Effort;
-import io.freshet.core.storage.RowMap;
 import io.freshet.core.storage.Slice;
 import io.freshet.expr.eval.Bindings;
+import io.freshet.source.Weights;
 import io.freshet.source.log.LogEntry;
 import io.freshet.source.state.KeyEncoder;
 import io.freshet.storage.SpillingMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What a transaction has read of one table, the absence of rows included. It may say more, but never less. */
@@ -58,7 +57,8 @@ final class ReadSet {
     }
 
     void addCondition(RowFilter filter, Bindings bindings) {
-        everything |= conditions.size() == MAX_CONDITIONS || filter.byteSize() + Weights.ofValues(bindings.parameters()) > MAX_CONDITION_BYTES;
+        everything |= conditions.size() == MAX_CONDITIONS
+                || filter.byteSize() + Weights.ofValues(bindings.parameters()) > MAX_CONDITION_BYTES;
         if (!everything) {
             conditions.add(new Condition(filter, bindings));
         }

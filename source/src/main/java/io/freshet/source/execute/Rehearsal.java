@@ -45,7 +45,12 @@ public final class Rehearsal {
     public static void run() {
         Database database = new Database(Database.Use.VOTER, new LogPoint(0, 0, 0));
         ExecutionContext context = new ExecutionContext(
-                database, _ -> null, new RecentWrites(), new IndexAdvisor(_ -> {}), new ReturnedRows(Long.MAX_VALUE), Long.MAX_VALUE);
+                database,
+                _ -> null,
+                new RecentWrites(),
+                new IndexAdvisor(_ -> {}),
+                new ReturnedRows(Long.MAX_VALUE),
+                Long.MAX_VALUE);
         List<Statement> statements = new ArrayList<>();
         for (int round = 0; round < ROUNDS; round++) {
             List<Job.Call> calls = new ArrayList<>();

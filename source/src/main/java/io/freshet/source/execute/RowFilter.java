@@ -1,6 +1,5 @@
 package io.freshet.source.execute;
 
-import io.freshet.source.Weights;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.Vector;
 import io.freshet.core.storage.Slice;
@@ -8,6 +7,7 @@ import io.freshet.expr.Expr;
 import io.freshet.expr.eval.Bindings;
 import io.freshet.expr.eval.Evaluator;
 import io.freshet.plan.Padding;
+import io.freshet.source.Weights;
 import java.util.List;
 
 /** A compiled WHERE clause. */

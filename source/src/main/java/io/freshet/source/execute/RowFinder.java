@@ -113,7 +113,9 @@ final class RowFinder {
                 }
             }
         }
-        return best == null ? null : new Candidates.ByKey(keysIn(work, best, bestValues), work::peek, padding.backfill().length);
+        return best == null
+                ? null
+                : new Candidates.ByKey(keysIn(work, best, bestValues), work::peek, padding.backfill().length);
     }
 
     /** The index knows nothing of the transaction's own changes, so every row that it wrote is a candidate too. */

@@ -1,6 +1,5 @@
 package io.freshet.source.execute;
 
-import java.util.function.LongConsumer;
 import io.freshet.core.SqlError;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Exprs;
@@ -11,6 +10,7 @@ import io.freshet.source.Operation;
 import io.freshet.source.wire.WriterProtocol;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** An operation compiled once, to be run many times on one loop. */
@@ -95,7 +95,8 @@ public final class Statement {
                 case WriterProtocol.ScanTemplate scan -> compile(scan.scan());
                 case WriterProtocol.LoadTemplate _ -> new Compiled(NewRows::ofLoad, null);
                 case WriterProtocol.DropTemplate _ -> new Compiled(Statement::truncate, null);
-                case WriterProtocol.AlterTemplate _, WriterProtocol.DiscardTemplate _ -> new Compiled(_ -> _ -> true, null);
+                case WriterProtocol.AlterTemplate _, WriterProtocol.DiscardTemplate _ ->
+                    new Compiled(_ -> _ -> true, null);
                 case WriterProtocol.FenceTemplate fence -> new Compiled(inputs -> fence(inputs, fence), null);
             };
         }

@@ -1,7 +1,5 @@
 package io.freshet.source.execute;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.freshet.core.Check;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
@@ -12,6 +10,8 @@ import io.freshet.source.log.LogEntry;
 import io.freshet.source.state.Overlay;
 import io.freshet.source.state.Table;
 import io.freshet.storage.SpillingMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,14 +1,13 @@
 package io.freshet.source.execute;
 
-import java.util.function.LongPredicate;
 import io.freshet.core.SqlError;
 import io.freshet.core.storage.Slice;
 import io.freshet.plan.TableDef;
-import io.freshet.source.state.Overlay;
 import io.freshet.storage.SpillingMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** What one transaction has read and written so far. It stays valid only while no other commit touches any of that. */

@@ -107,7 +107,8 @@ public sealed interface LogEntry {
                     SparseCommits _,
                     SparseSeal _,
                     EmptyCommit _,
-                    Bar _, Answered _ -> this;
+                    Bar _,
+                    Answered _ -> this;
         };
     }
 
@@ -118,8 +119,17 @@ public sealed interface LogEntry {
             case Seal _ -> before + 1;
             case SparseCommits commits -> commits.head();
             case SparseSeal seal -> seal.position();
-            case Piece _, Discard _, Define _, Retire _, Purge _, Fill _, Forget _, Index _, EmptyCommit _, Bar _, Answered _ ->
-                before;
+            case Piece _,
+                    Discard _,
+                    Define _,
+                    Retire _,
+                    Purge _,
+                    Fill _,
+                    Forget _,
+                    Index _,
+                    EmptyCommit _,
+                    Bar _,
+                    Answered _ -> before;
         };
     }
 }

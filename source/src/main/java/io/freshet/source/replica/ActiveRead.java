@@ -1,10 +1,10 @@
 package io.freshet.source.replica;
 
-import io.freshet.storage.SpillingMap;
-import java.util.function.Consumer;
 import io.freshet.source.wire.ReadProtocol;
+import io.freshet.storage.SpillingMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 

@@ -53,7 +53,8 @@ final class ChangesRead implements ActiveRead {
             if (toSkip == 0
                     && projector.paddingBytes() <= LIGHT_PADDING_BYTES
                     && spans.stream().allMatch(span -> ChangeIndexes.suits(span, projector))) {
-                // The indexes belong to the loop. With them even a big step is little work, since it is only a range's part.
+                // The indexes belong to the loop. With them even a big step is little work, since it is only a range's
+                // part.
                 return new Work(() -> indexedChunk(spans), false);
             }
             spans.forEach(span -> inHand.add(span.changes()));

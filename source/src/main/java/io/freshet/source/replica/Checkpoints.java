@@ -1,12 +1,12 @@
 package io.freshet.source.replica;
 
-import io.freshet.runtime.disk.Inheritance;
 import io.freshet.consensus.storage.CheckpointLog;
 import io.freshet.consensus.storage.LogPosition;
 import io.freshet.core.Check;
 import io.freshet.core.codec.Codec;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterSetting;
+import io.freshet.runtime.disk.Inheritance;
 import io.freshet.source.state.Database;
 import io.freshet.source.state.DatabaseImage;
 import io.freshet.source.state.DatabaseLoader;

@@ -56,7 +56,9 @@ final class Follower {
 
     /** Whether the log is known to be as new as the primary's, give or take what is on its way. */
     boolean isFed() {
-        return relay != null ? relay.isFlowing() : primary.isResponsive() && backfill == null && copy == null && !fetchingPast;
+        return relay != null
+                ? relay.isFlowing()
+                : primary.isResponsive() && backfill == null && copy == null && !fetchingPast;
     }
 
     /** A few words for the operator; none while it simply follows. */

@@ -1,11 +1,10 @@
 package io.freshet.source.replica;
 
-import io.freshet.plan.Padding;
-import java.util.Arrays;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowReader;
 import io.freshet.core.storage.Slice;
+import io.freshet.plan.Padding;
 import io.freshet.source.Selection;
 import io.freshet.source.SourceReader;
 import io.freshet.source.log.Changes;
@@ -13,6 +12,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +22,6 @@ final class Projector {
     private final RowBatch.Builder[] gathered;
     /** A table's places in the selection. */
     private final Long2ObjectMap<IntArrayList> placesOfTable = new Long2ObjectOpenHashMap<>();
-
 
     /** Each table's, or none if every row has all its selected columns. */
     private final Padding[] paddings;
@@ -38,7 +37,10 @@ final class Projector {
         this.selection = selection;
         this.gathered = new RowBatch.Builder[selection.tables().size()];
         this.paddings = selection.tables().stream().map(Projector::paddingOf).toArray(Padding[]::new);
-        this.paddingBytes = Arrays.stream(paddings).mapToInt(padding -> padding.backfill().length).max().orElse(0);
+        this.paddingBytes = Arrays.stream(paddings)
+                .mapToInt(padding -> padding.backfill().length)
+                .max()
+                .orElse(0);
         for (int table = 0; table < gathered.length; table++) {
             gathered[table] = RowBatch.builder();
             placesOfTable
@@ -121,7 +123,8 @@ final class Projector {
     }
 
     private static Padding paddingOf(Selection.TableColumns table) {
-        return Arrays.stream(table.columns()).allMatch(column -> column < table.padding().firstWidth())
+        return Arrays.stream(table.columns())
+                        .allMatch(column -> column < table.padding().firstWidth())
                 ? Padding.NONE
                 : table.padding();
     }

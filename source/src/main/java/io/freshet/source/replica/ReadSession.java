@@ -1,10 +1,10 @@
 package io.freshet.source.replica;
 
-import io.freshet.storage.SpillingMap;
 import io.freshet.core.Check;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.net.Link;
 import io.freshet.source.wire.ReadProtocol;
+import io.freshet.storage.SpillingMap;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -15,9 +15,7 @@ import io.freshet.storage.SpillingMap;
 import io.freshet.storage.Storage;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -182,7 +180,9 @@ public final class Replica {
     /** The log must have passed the copy, and be of the same history. What follows the copy is then replayed again. */
     private void takeRecopied() {
         Database copied = recopy == null ? null : recopy.copied();
-        if (copied != null && vouchedFor && copied.point().sequence() <= database.point().sequence()) {
+        if (copied != null
+                && vouchedFor
+                && copied.point().sequence() <= database.point().sequence()) {
             recopy = null;
             database = copied;
             housekeeper.wake();

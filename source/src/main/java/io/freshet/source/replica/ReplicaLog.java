@@ -1,6 +1,5 @@
 package io.freshet.source.replica;
 
-import java.time.Duration;
 import io.freshet.core.Check;
 import io.freshet.core.codec.Codec;
 import io.freshet.runtime.Env;
@@ -9,6 +8,7 @@ import io.freshet.source.log.CommittedEntry;
 import io.freshet.source.log.EntryWindow;
 import io.freshet.source.log.LogPoint;
 import io.freshet.storage.Storage;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -155,7 +155,9 @@ final class ReplicaLog {
     }
 
     private void readPage(long sequence, Consumer<List<CommittedEntry>> done) {
-        read(sequence, page -> done.accept(decode(page).stream().map(Stored::entry).toList()));
+        read(
+                sequence,
+                page -> done.accept(decode(page).stream().map(Stored::entry).toList()));
     }
 
     /** Whether an entry that is kept, and that leads up to this point, has been found damaged. */

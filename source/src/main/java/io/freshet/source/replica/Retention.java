@@ -35,7 +35,9 @@ final class Retention {
         int first = 0;
         while (first + 1 < marks.size()
                 && marks.get(first + 1).sequence() <= replayed
-                && (first < forced || (marks.get(first + 1).wallMicros() < cutoff && marks.get(first + 1).head() <= neededAfter))) {
+                && (first < forced
+                        || (marks.get(first + 1).wallMicros() < cutoff
+                                && marks.get(first + 1).head() <= neededAfter))) {
             first++;
         }
         return marks.get(first);

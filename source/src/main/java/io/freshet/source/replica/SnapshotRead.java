@@ -1,24 +1,24 @@
 package io.freshet.source.replica;
 
-import org.jspecify.annotations.Nullable;
-import io.freshet.core.storage.Slice;
-import io.freshet.runtime.disk.Disk;
-import io.freshet.storage.Storage;
-import io.freshet.storage.SpillingMap;
-import java.util.function.Consumer;
 import io.freshet.core.KeyRange;
 import io.freshet.core.storage.RowMapView;
+import io.freshet.core.storage.Slice;
+import io.freshet.runtime.disk.Disk;
 import io.freshet.source.Selection;
 import io.freshet.source.log.Changes;
 import io.freshet.source.state.Database;
 import io.freshet.source.state.Overlay;
 import io.freshet.source.state.TableView;
 import io.freshet.source.wire.ReadProtocol;
+import io.freshet.storage.SpillingMap;
+import io.freshet.storage.Storage;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The selected rows at a position. It takes images of the tables as they are, lays over them the old rows that the log
@@ -33,7 +33,11 @@ final class SnapshotRead implements ActiveRead {
     /** Old rows are not worth the last of the disk. */
     private static final long MIN_FREE_BYTES = 128 << 20;
 
-    private record OldRow(long tableId, Slice key, boolean existsAfter, @Nullable Slice row) {}
+    private record OldRow(
+            long tableId,
+            Slice key,
+            boolean existsAfter,
+            @Nullable Slice row) {}
 
     private final Storage storage;
     private final Disk disk;
@@ -143,8 +147,11 @@ final class SnapshotRead implements ActiveRead {
     }
 
     private ReadProtocol.Chunk nextChunk() {
-        for (int pages = 0; table < tables.size() && pages < CHUNK_PAGES && projector.byteSize() < CHUNK_BYTES; pages++) {
-            place = scanned.scanPage(place, endPlace, projector.paddingBytes(), (_, row) -> projector.addRow(table, row));
+        for (int pages = 0;
+                table < tables.size() && pages < CHUNK_PAGES && projector.byteSize() < CHUNK_BYTES;
+                pages++) {
+            place = scanned.scanPage(
+                    place, endPlace, projector.paddingBytes(), (_, row) -> projector.addRow(table, row));
             if (place == endPlace) {
                 table++;
                 place = firstPlace;

@@ -1,9 +1,9 @@
 package io.freshet.source.state;
 
-import io.freshet.core.Heap;
-import io.freshet.source.log.LogEntry;
 import io.freshet.consensus.write.Fates;
 import io.freshet.consensus.write.ReceiptBook;
+import io.freshet.core.Heap;
+import io.freshet.source.log.LogEntry;
 import io.freshet.source.log.Receipt;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +47,9 @@ public final class Receipts {
 
     /** Takes in what an image has saved. One from before transactions had ids has no fates. */
     void load(List<Issued> all, Fates.@Nullable Image saved) {
-        long bytes = all.stream().mapToLong(issued -> Receipt.byteSize(issued.receipt().effects())).sum();
+        long bytes = all.stream()
+                .mapToLong(issued -> Receipt.byteSize(issued.receipt().effects()))
+                .sum();
         for (Issued issued : all) {
             keep(bytes > MAX_LOADED_BYTES ? new Issued(issued.receipt().withoutEffects(), issued.position()) : issued);
             bytes -= Receipt.byteSize(issued.receipt().effects());

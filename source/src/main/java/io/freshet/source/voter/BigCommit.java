@@ -70,9 +70,8 @@ final class BigCommit {
 
     void advance(Turn turn) {
         // A delete that was let onto nearly full disks has been checked for all that it logs.
-        SqlError refusal = changes.hasMore() && !job.workspace().deletesAFew()
-                ? committer.diskRefusalOf(job.workspace())
-                : null;
+        SqlError refusal =
+                changes.hasMore() && !job.workspace().deletesAFew() ? committer.diskRefusalOf(job.workspace()) : null;
         if (refusal != null) {
             discard();
             job.fail(refusal);

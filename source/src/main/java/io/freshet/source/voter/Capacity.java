@@ -6,7 +6,6 @@ import io.freshet.runtime.Env;
 import io.freshet.runtime.config.ClusterSetting;
 import io.freshet.source.execute.Workspace;
 import io.freshet.source.state.Database;
-import io.freshet.storage.Storage;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 

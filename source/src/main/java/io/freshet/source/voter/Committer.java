@@ -15,7 +15,6 @@ import io.freshet.source.execute.Workspace;
 import io.freshet.source.log.Changes;
 import io.freshet.source.log.LogEntry;
 import io.freshet.source.state.Table;
-import io.freshet.storage.Storage;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

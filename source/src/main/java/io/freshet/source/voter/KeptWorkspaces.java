@@ -1,8 +1,8 @@
 package io.freshet.source.voter;
 
-import io.freshet.core.row.RowBuilder;
 import io.freshet.core.SqlError;
 import io.freshet.core.SqlState;
+import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Slice;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
@@ -46,10 +46,11 @@ final class KeptWorkspaces {
         valid.put(transaction, workspace);
         if (submission.insists()) {
             endInsisting(transaction);
-            insisting.put(transaction, env.schedule(Duration.ofNanos(submission.run().patienceNanos()), () -> {
-                insisting.remove(transaction);
-                onYielded.run();
-            }));
+            insisting.put(
+                    transaction, env.schedule(Duration.ofNanos(submission.run().patienceNanos()), () -> {
+                        insisting.remove(transaction);
+                        onYielded.run();
+                    }));
         }
     }
 
@@ -100,8 +101,8 @@ final class KeptWorkspaces {
         return submission.commitsWrites()
                 && anyInsists(
                         submission,
-                        workspace -> workspace.usesAny(
-                                table -> submission.uses(table) || (own != null && own.uses(table))));
+                        workspace ->
+                                workspace.usesAny(table -> submission.uses(table) || (own != null && own.uses(table))));
     }
 
     /** Spoils the workspaces that this change touches. */

@@ -1,7 +1,7 @@
 package io.freshet.source.voter;
 
-import io.freshet.core.row.RowBuilder;
 import io.freshet.core.SqlError;
+import io.freshet.core.row.RowBuilder;
 import io.freshet.plan.TableDef;
 import io.freshet.runtime.Env;
 import io.freshet.source.execute.ExecutionContext;

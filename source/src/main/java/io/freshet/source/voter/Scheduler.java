@@ -1,6 +1,5 @@
 package io.freshet.source.voter;
 
-import io.freshet.source.execute.ReturnedRows;
 import io.freshet.consensus.write.Fate;
 import io.freshet.consensus.write.Stamp;
 import io.freshet.core.Heap;
@@ -13,6 +12,7 @@ import io.freshet.source.execute.ExecutionContext;
 import io.freshet.source.execute.IndexAdvisor;
 import io.freshet.source.execute.Job;
 import io.freshet.source.execute.RecentWrites;
+import io.freshet.source.execute.ReturnedRows;
 import io.freshet.source.execute.Turn;
 import io.freshet.source.execute.Workspace;
 import io.freshet.source.log.LogEntry;
@@ -84,7 +84,13 @@ final class Scheduler {
         this.kept = new KeptWorkspaces(env, this::runParked);
         this.fences = new Fences(env, database, this::runParked);
         this.definitions = new Definitions(database, proposer, fences::follow);
-        this.context = new ExecutionContext(database, definitions::latest, recentWrites, advisor, new ReturnedRows(maxTransactionBytes), maxTransactionBytes);
+        this.context = new ExecutionContext(
+                database,
+                definitions::latest,
+                recentWrites,
+                advisor,
+                new ReturnedRows(maxTransactionBytes),
+                maxTransactionBytes);
         this.env = env;
         this.proposer = proposer;
         this.slice = slice;

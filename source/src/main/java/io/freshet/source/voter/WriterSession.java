@@ -1,12 +1,11 @@
 package io.freshet.source.voter;
 
-import io.freshet.source.execute.ReturnedRows;
 import io.freshet.consensus.client.WriterLink;
 import io.freshet.core.Check;
-import io.freshet.core.row.RowBatch;
 import io.freshet.runtime.net.Link;
 import io.freshet.source.TransactionResult;
 import io.freshet.source.execute.Job;
+import io.freshet.source.execute.ReturnedRows;
 import io.freshet.source.execute.Statement;
 import io.freshet.source.wire.WriterProtocol;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -145,7 +144,8 @@ final class WriterSession implements Link.Listener<WriterProtocol.Request> {
         for (WriterProtocol.Step step : steps) {
             Statement statement;
             if (step.template() == null) {
-                statement = step.slot() == WriterProtocol.NO_SLOT ? calls.getLast().statement() : slots.get(step.slot());
+                statement =
+                        step.slot() == WriterProtocol.NO_SLOT ? calls.getLast().statement() : slots.get(step.slot());
             } else {
                 statement = new Statement(step.template());
                 if (step.slot() == 0) {

@@ -1,6 +1,5 @@
 package io.freshet.source.wire;
 
-import io.freshet.source.Weights;
 import io.freshet.consensus.client.LeaderWriter;
 import io.freshet.consensus.write.Fate;
 import io.freshet.consensus.write.Stamp;
@@ -14,6 +13,7 @@ import io.freshet.plan.Write;
 import io.freshet.runtime.net.Protocol;
 import io.freshet.source.Operation;
 import io.freshet.source.TransactionResult;
+import io.freshet.source.Weights;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +46,9 @@ public final class WriterProtocol {
             long firstStep,
             List<Step> steps,
             Then then,
-            @Nullable TransactionId known, long patienceNanos) implements Request {
+            @Nullable TransactionId known,
+            long patienceNanos)
+            implements Request {
         public long id() {
             return stamp.id();
         }
