@@ -6,6 +6,6 @@
 
 **Fix.** Three internal errors with no progress in between bring a new snapshot.
 
-**Test.** The second half of `PostgresHistoriesTest.aCopyFromAStandbyThatReplayedAVacuumUnderItIsTakenAgain`.
+**Test.** `PostgresHistoriesTest.aSlotThatCannotBeDecodedIsReplaced`.
 
 **Cost.** That snapshot.

@@ -4,11 +4,12 @@
 
 **Cause.** An update that brings a row into the filter comes as an insert, without the out-of-line values that it left alone. Each forced a new copy, which the next spoiled.
 
-**Fix.** `EnteringRows` reads the row from the decoded server by its key, and takes it only if its `xmin` is that transaction, or one of the savepoints that its commit record lists.
-The first attempt left those out. The stream spends at most half of its time on this. Otherwise the table is copied as before.
+**Fix.** The missing values are read from the decoded server, by the row's key. The commit then waits in the outbox until the stream has come to the transaction or savepoint that wrote
+that version of the row. If nothing on the way changed those values or the key, they were right. Otherwise the table is copied as before. The first attempt took only a row whose `xmin` was the entering
+transaction, which left out savepoints, and rows that are written again at once.
 
 **Test.** `PostgresChangesTest.aRowThatEntersAFilterHasItsLongValues`.
 
-**Cost.** A few queries for each such row.
+**Cost.** A few queries for each such row, for at most half of the stream's time.
 
-Still open: a row that is written again at once may have another `xmin` by the time it is read. If that never stops, neither does the copying. `REPLICA IDENTITY FULL` avoids it.
+Still open: if the row has left again, or those values have been overwritten, before it is read, nobody has them. If that never stops, neither does the copying, and `left_out` says why. `REPLICA IDENTITY FULL` avoids it.

@@ -118,11 +118,11 @@ class PostgresChangesTest {
 
     @Test
     void aRowThatEntersAFilterHasItsLongValues() {
-        String digests = "SELECT id, md5(body) FROM $.t WHERE live";
+        String digests = "SELECT id, n, md5(body) FROM $.t WHERE live";
         try (Following source = Following.start(
                 "entering",
                 Following.shared(1),
-                "CREATE TABLE t (id int PRIMARY KEY, live bool NOT NULL, body text STORAGE EXTERNAL)",
+                "CREATE TABLE t (id int PRIMARY KEY, live bool NOT NULL, body text STORAGE EXTERNAL, n int)",
                 "CREATE UNIQUE INDEX t_identity ON t (id, live); ALTER TABLE t REPLICA IDENTITY USING INDEX t_identity",
                 "INSERT INTO t SELECT i, false, repeat(i::text, 3000) FROM generate_series(1, 9) i",
                 "DROP PUBLICATION freshet; CREATE PUBLICATION freshet FOR TABLE t WHERE (live)")) {
@@ -132,28 +132,52 @@ class PostgresChangesTest {
                     "UPDATE t SET live = true WHERE id < 3",
                     "BEGIN; SAVEPOINT s; UPDATE t SET live = true WHERE id = 3; COMMIT");
             source.assertSame("entering_v", digests);
+            
+            // The rows have been written again by the time that their entering is decoded.
+            behindAPause(
+                    source,
+                    "UPDATE t SET live = true, n = 1 WHERE id IN (4, 5)",
+                    "UPDATE t SET n = 2 WHERE id = 4",
+                    "BEGIN; SAVEPOINT s; UPDATE t SET n = 3 WHERE id = 5; COMMIT");
+            source.assertSame("entering_v", digests);
             assertThat(source.copies()).isEmpty();
 
-            // The row that has the key at the commit is not the one that entered with it.
-            source.write("UPDATE t SET live = true WHERE id = 4; UPDATE t SET id = 10 WHERE id = 4;"
-                    + "INSERT INTO t VALUES (4, true, 'another')");
+            // The row that has the key now is not the one that entered with it.
+            behindAPause(
+                    source,
+                    "UPDATE t SET live = true WHERE id = 6",
+                    "UPDATE t SET id = 10 WHERE id = 6; INSERT INTO t VALUES (6, true, 'another')");
             source.assertSame("entering_v", digests);
-            source.write("UPDATE t SET live = true WHERE id = 5", "UPDATE t SET body = 'later' WHERE id = 5");
+
+            // The value that it entered with is gone, so no frontier may have it without the later one.
+            int copies = source.copies().size();
+            behindAPause(source, "UPDATE t SET live = true WHERE id = 7", "UPDATE t SET body = 'later' WHERE id = 7");
             source.assertSame("entering_v", digests);
+            assertThat(source.copies()).hasSize(copies + 1);
+        }
+    }
+
+    private static void behindAPause(Following source, String... transactions) {
+        source.servers.cut();
+        try {
+            source.write(transactions);
+            source.awaitStandby();
+        } finally {
+            source.servers.heal();
         }
     }
 
     @Test
     void aChangeThatCannotBeSentStopsTheSourceUntilItIsResynced() {
-        try (Following source = Following.start(
-                "unsent",
+        try (Following source = Following.prepare( "unsent",
                 Following.shared(1),
                 "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)",
                 "DROP PUBLICATION freshet; CREATE PUBLICATION freshet FOR TABLE t WHERE (100 / id > 1)")) {
-            source.createView("unsent_v", ALL);
+            run(source.servers.createSourceOnPrimary("unsent"));
+ source.createView("unsent_v", ALL);
             source.assertSame("unsent_v", ALL);
             source.write("INSERT INTO t VALUES (3)");
-            source.assertSame("unsent_v", ALL);
+            TestCluster.await("the last commit is taken", () -> run("TABLE unsent_v").contains("3"));
             source.write("INSERT INTO t VALUES (0)", "DELETE FROM t WHERE id = 0");
             source.awaitStatus("waiting_for", "can't send a change");
             for (int i = 0; i < 30; i++) {

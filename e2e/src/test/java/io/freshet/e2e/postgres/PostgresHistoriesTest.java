@@ -107,15 +107,28 @@ class PostgresHistoriesTest {
             }
             assertThat(source.read("TABLE pruned_v")).containsExactly("200");
 
-            // The slot has lost the catalog's row for this table, which the standby does not take for a conflict.
+            }
+    }
+
+    /** The slot loses the catalog's row for a table that came and went, which the standby does not take for a conflict. */
+    @Test
+    void aSlotThatCannotBeDecodedIsReplaced() {
+        try (PostgresCluster servers = new PostgresCluster("autovacuum = off");
+                Following source = Following.prepare("undecoded", servers, TABLE, "VACUUM")) {
+            run(servers.createSource("undecoded"));
+            source.createView("undecoded_v", ALL);
+            insertAndCheck(source, 2);
+            servers.standby().set("hot_standby_feedback", "off");
+            servers.primary().await("NOT EXISTS (SELECT FROM pg_replication_slots WHERE catalog_xmin IS NOT NULL)");
             servers.cut();
+            servers.standby().execute("postgres", "SELECT pg_terminate_backend(active_pid, 60000) FROM pg_replication_slots");
             source.write(
                     "CREATE TABLE scratch (x int); INSERT INTO scratch VALUES (1); DROP TABLE scratch",
                     "VACUUM pg_class",
-                    "INSERT INTO t VALUES (2)");
+                    "INSERT INTO t VALUES (3)");
             source.awaitStandby();
             servers.heal();
-            source.assertSame("pruned_v", count);
+            source.assertSame("undecoded_v", ALL);
         }
     }
 

@@ -26,10 +26,13 @@ final class Decoder implements Senders.Findings {
         void await() throws SQLException, InterruptedException;
     }
 
+    /** @param old what was sent of the old row, if anything */
+    record Change(long relation, @Nullable Fields old, Fields fields, int xid, long commitStart) {}
+
     private final Senders senders;
     private final Overlap overlap;
     private final Outbox outbox;
-    private final EnteringRows entering;
+    private final Entrants entrants;
     private final Room room;
     private final @Nullable CodePage codePage;
     private final Supplier<Standing> log;
@@ -37,9 +40,6 @@ final class Decoder implements Senders.Findings {
     private final Fields oldFields = new Fields();
     private final Fields newFields = new Fields();
     private final LongSet doubted = new LongOpenHashSet();
-    /** The tables of which rows have been read from the server for this transaction. */
-    private final LongSet entered = new LongOpenHashSet();
-
     private boolean inTransaction;
     private boolean inPieces;
     /** Whether the log has passed this transaction, which is then only compared. */
@@ -56,15 +56,15 @@ final class Decoder implements Senders.Findings {
         this.outbox = job.outbox();
         this.overlap = job.overlap();
         this.senders = new Senders(outbox, this, codePage == null ? StandardCharsets.UTF_8 : codePage.charset());
-        this.entering = job.entering();
+        this.entrants = new Entrants(job.entering(), outbox);
         this.room = room;
     }
 
     /** The server has sent every transaction that committed up to here, unless it is in the middle of one. */
     void onProgress(long position) {
         if (!inTransaction) {
-            outbox.reach(position);
-            overlap.reach(position);
+            entrants.giveUpTo(position);
+ outbox.reach(position); overlap.reach(position);
         }
     }
 
@@ -75,6 +75,7 @@ final class Decoder implements Senders.Findings {
             case 'B' -> begin(message.getInt(at + 2 * Long.BYTES), message.getLong(at));
             case 'C' -> commit(message);
             case 'R' -> {
+ entrants.onDescribed(Integer.toUnsignedLong(message.getInt(at)));
                 outbox.add(new Outbox.Description(xid), 0);
                 senders.describe(message, commitStart);
             }
@@ -84,8 +85,8 @@ final class Decoder implements Senders.Findings {
                 }
             }
             case 'T' -> {
-                if (!taken) {
-                    onTruncate(message);
+                if (!taken) { entrants.giveUp();
+ onTruncate(message);
                 }
             }
             default -> {} // Types and origins say nothing that is needed.
@@ -95,6 +96,7 @@ final class Decoder implements Senders.Findings {
     @Override
     public void doubt(Followed table, String reason) {
         if (!taken && doubted.add(table.id())) {
+ entrants.giveUp();
             outbox.add(new Outbox.Doubt(table.id(), commitStart, reason), 0);
         }
     }
@@ -107,7 +109,8 @@ final class Decoder implements Senders.Findings {
     @Override
     public void lookAgain() throws SQLException, InterruptedException {
         if (!taken) {
-            outbox.askForLook();
+            entrants.giveUp();
+ outbox.askForLook();
             room.await();
         }
     }
@@ -128,19 +131,21 @@ final class Decoder implements Senders.Findings {
                 "the server sent the commit at %d after position %d",
                 end,
                 outbox.decoded());
-        if (taken) {
-            overlap.meet(mark);
+        if (!entrants.isEmpty()) {
+            entrants.onCommit(xid, commitStart);
+            entrants.giveUpTo(end);
+        }
+        if (taken) { overlap.meet(mark);
         } else if (inPieces) {
             finishPiece();
             outbox.seal(mark);
         } else {
-            outbox.commit(mark, edits, oldRowBytes);
-            room.await();
+            outbox.commit(mark, edits, oldRowBytes); awaitRoom();
         }
         overlap.reach(end);
         edits.clear();
         doubted.clear();
-        entered.clear();
+        
         oldRowBytes = 0;
         inTransaction = false;
         inPieces = false;
@@ -157,11 +162,12 @@ final class Decoder implements Senders.Findings {
             message.position(message.position() + (old == null ? 0 : 1));
             newFields.readTuple(message, codePage);
         }
-        if (type == 'U' && old != null && entered.contains(sender.table().id())) {
-            doubt(sender.table(), "keys were changed after rows had entered its filter");
+        EditEncoder encoder = sender.encoder();
+        if (type != 'I' && encoder != null && !entrants.isEmpty()) {
+            entrants.onChange(encoder, new Change(oid, old, newFields, xid, commitStart));
         }
-        if (type == 'I' && sender.encoder() != null && newFields.hasUnchanged()) {
-            enter(sender.table(), sender.encoder().keyTexts(newFields));
+        if (type == 'I' && encoder != null && newFields.hasUnchanged()) {
+            enter(sender.table(), encoder, new Change(oid, null, newFields, xid, commitStart));
         } else if (!encode(type, old, sender.encoder(), edits)
                 && !doubted.contains(sender.table().id())) {
             // A new label of an enum brings no Relation message. The edit is the same under either description.
@@ -184,10 +190,10 @@ final class Decoder implements Senders.Findings {
         }
     }
 
-    private void enter(Followed table, Map<String, String> key) throws InterruptedException {
-        entered.add(table.id());
-        if (!doubted.contains(table.id()) && (key.isEmpty() || !entering.insert(table, key, xid, commitStart, edits))) {
-            doubt(table, "a row entered its filter without its long values, which REPLICA IDENTITY FULL would send");
+    private void enter(Followed table, EditEncoder encoder, Change change) throws InterruptedException {
+        String reason = doubted.contains(table.id()) ? null : entrants.insert(table, encoder, change, edits);
+        if (reason != null) {
+            doubt(table, reason);
         }
     }
 
@@ -222,7 +228,13 @@ final class Decoder implements Senders.Findings {
         inPieces = true;
         outbox.add(new Outbox.Piece(edits.toBytes(), commitStart), edits.length());
         edits.clear();
-        oldRowBytes = 0;
+        oldRowBytes = 0; awaitRoom(); }
+
+    /** What is held for an entrant would never make room. */
+    private void awaitRoom() throws SQLException, InterruptedException {
+        if (!entrants.isEmpty() && outbox.isFull()) {
+            entrants.giveUp();
+        }
         room.await();
     }
 }

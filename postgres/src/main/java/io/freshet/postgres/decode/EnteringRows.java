@@ -1,39 +1,49 @@
 package io.freshet.postgres.decode;
 
-import io.freshet.core.row.RowBuilder;
+import io.freshet.core.storage.Slice;
 import io.freshet.plan.SourceDef;
+import java.sql.SQLException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.freshet.postgres.server.Publication;
+import java.util.stream.Collectors;
+import io.freshet.core.row.RowBuilder;
+import java.util.Map;
+import io.freshet.core.Check;
+import io.freshet.postgres.server.WalFiles;
+import java.time.Duration;
+import java.util.Set;
+import java.util.Optional;
 import io.freshet.postgres.server.Layout;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
-import io.freshet.postgres.server.WalFiles;
-import java.sql.SQLException;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
-
-/**
- * Reads the rows that an update brings into a publication's row filter. Each comes as an insert, but without the values that
- * are kept out of line and were left alone. The table still has them if no later transaction has written the row.
- */
+import io.freshet.source.log.Changes;
+/** Asks the decoded server about the rows of {@link Entrants}. An error, like a missing row, is no answer. */
 public final class EnteringRows {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
     private static final Duration POLL = Duration.ofMillis(2);
     private static final int MOST_POLLS = 1000;
     private static final String LIMITS = "SET lock_timeout = '100ms'; SET statement_timeout = '2s'";
 
-    /** The stream waits for each row. It spends at most half of its time so, and this much more at a stretch. */
+    /** The stream waits for each answer. It spends at most half of its time so, and this much more at a stretch. */
     private static final Duration ALLOWANCE = Duration.ofSeconds(3);
+
+    /**
+     * A row as its table has it now.
+     *
+     * @param writer the transaction or savepoint that wrote it last
+     * @param position how far the server had come by then
+     */
+    record Found(Slice row, int writer, long position) {}
+
+    private interface Question<T> {
+        Optional<T> ask() throws SQLException, InterruptedException;
+    }
 
     private final Sessions sessions;
     private final SourceDef.Server server;
     private @Nullable Session session;
     private long restedAtNanos = System.nanoTime();
-    private long savepointsOf;
-    private Set<Integer> savepoints = Set.of();
 
     /** The caller closes the sessions. */
     public EnteringRows(Sessions sessions, SourceDef.Server server) {
@@ -41,80 +51,82 @@ public final class EnteringRows {
         this.server = server;
     }
 
-    /**
-     * Adds the insert of a row as a committed transaction left it, and returns false if that can't be had.
-     *
-     * @param key the text of each of its key's columns
-     */
-    boolean insert(Followed table, Map<String, String> key, int xid, long commitStart, RowBuilder out)
-            throws InterruptedException {
+    /** The row whose key's columns have these texts, once this committed transaction shows. */
+    Optional<Found> find(Followed table, Map<String, String> key, int xid) throws InterruptedException {
+        return ask(() -> {
+            if (session == null) {
+                session = sessions.open(server, TIMEOUT);
+                session.execute(LIMITS);
+            }
+            // A primary sends a commit before it shows it.
+            for (int polls = 0; !session.visibility().hadEnded(xid); polls++) {
+                if (polls == MOST_POLLS) {
+                    return Optional.empty();
+                }
+                Thread.sleep(POLL);
+            }
+            session.execute(Publication.BEGIN + "; " + TableCopier.lockOf(table));
+            Optional<Found> found =
+                    hasItsColumnsNames(session, table.published()) ? read(session, table, key) : Optional.empty();
+            session.execute("COMMIT");
+            return found;
+        });
+    }
+
+    /** The ids of the savepoints of the transaction whose commit starts here. */
+    Set<Integer> savepointsAt(long commitStart) throws InterruptedException {
+        return this.<Set<Integer>>ask(() -> {
+                    Session reading = sessions.openForReplication(server, TIMEOUT);
+                    try {
+                        return Optional.of(
+                                new WalFiles(reading, reading.timeline().number()).subtransactionsAt(commitStart));
+                    } finally {
+                        reading.abort();
+                    }
+                })
+                .orElse(Set.of());
+    }
+
+    private <T> Optional<T> ask(Question<T> question) throws InterruptedException {
         long begun = System.nanoTime();
         if (restedAtNanos - begun > ALLOWANCE.toNanos()) {
-            return false;
+            return Optional.empty();
         }
-        List<byte[]> lines;
         try {
-            lines = read(table, key, xid, commitStart);
+            return question.ask();
         } catch (SQLException e) {
             if (session != null) {
                 session.abort();
                 session = null;
             }
-            return false;
+            return Optional.empty();
         } finally {
             restedAtNanos = (restedAtNanos - begun > 0 ? restedAtNanos : begun) + 2 * (System.nanoTime() - begun);
         }
-        if (lines.size() != 1) {
-            return false;
-        }
-        EditEncoder encoder = new EditEncoder(table.table(), table.columnNames());
-        encoder.insertLine(lines.getFirst(), out);
-        return !encoder.wasSurprised();
     }
 
-    private List<byte[]> read(Followed table, Map<String, String> key, int xid, long commitStart)
-            throws SQLException, InterruptedException {
-        if (session == null) {
-            session = sessions.open(server, TIMEOUT);
-            session.execute(LIMITS);
-        }
-        // A primary sends a commit before it shows it.
-        for (int polls = 0; polls < MOST_POLLS && !session.visibility().hadEnded(xid); polls++) {
-            Thread.sleep(POLL);
-        }
-        session.execute("BEGIN; " + TableCopier.lockOf(table));
-        List<byte[]> lines = new ArrayList<>();
+    private static Optional<Found> read(Session session, Followed table, Map<String, String> key) throws SQLException {
         // The first comparison finds the row by its index, and the second tells it from those that only equal it.
         String hasKey = key.entrySet().stream()
                 .map(part -> "%1$s = %2$s AND concat(%1$s) = %2$s COLLATE \"C\""
                         .formatted(Session.identifier(part.getKey()), Session.literal(part.getValue())))
                 .collect(Collectors.joining(" AND "));
-        List<Long> writers = hasItsColumnsNames(session, table.published())
-                ? session.all(
-                        "SELECT xmin FROM " + table.published().from() + " WHERE " + hasKey, row -> row.getLong(1))
-                : List.of();
-        if (writers.size() == 1 && isPartOf(writers.getFirst().intValue(), xid, commitStart)) {
-            CopyFrames frames = TableCopier.select(session, table, hasKey + " AND xmin = '" + writers.getFirst() + "'");
-            for (byte[] line = frames.nextLine(); line != null; line = frames.nextLine()) {
-                lines.add(line);
-            }
+        List<Long> writers =
+                session.all("SELECT xmin FROM " + table.published().from() + " WHERE " + hasKey, row -> row.getLong(1));
+        if (writers.size() != 1) {
+            return Optional.empty();
         }
-        session.execute("COMMIT");
-        return lines;
-    }
-
-    /** A row that was written under a savepoint bears that one's id. */
-    private boolean isPartOf(int writer, int xid, long commitStart) throws SQLException {
-        if (writer != xid && savepointsOf != commitStart) {
-            Session reading = sessions.openForReplication(server, TIMEOUT);
-            try {
-                savepoints = new WalFiles(reading, reading.timeline().number()).subtransactionsAt(commitStart);
-                savepointsOf = commitStart;
-            } finally {
-                reading.abort();
-            }
+        EditEncoder encoder = new EditEncoder(table.table(), table.columnNames());
+        RowBuilder inserts = new RowBuilder();
+        CopyFrames frames = TableCopier.select(session, table, hasKey + " AND xmin = '" + writers.getFirst() + "'");
+        for (byte[] line = frames.nextLine(); line != null; line = frames.nextLine()) {
+            encoder.insertLine(line, inserts);
         }
-        return writer == xid || savepoints.contains(writer);
+        Changes insert = Changes.of(inserts.toBytes());
+        return !insert.next() || encoder.wasSurprised()
+                ? Optional.empty()
+                : Optional.of(new Found(
+                        Check.notNull(insert.newRow(), "the row"), writers.getFirst().intValue(), session.position()));
     }
 
     private static boolean hasItsColumnsNames(Session session, Layout.Table table) throws SQLException {

@@ -1,5 +1,6 @@
 package io.freshet.postgres.decode;
 
+import java.util.BitSet;
 import io.freshet.postgres.server.CodePage;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.ByteArrayOutputStream;
@@ -66,6 +67,14 @@ final class Fields {
 
     boolean hasUnchanged() {
         return lengths.contains(UNCHANGED);
+    }
+
+    BitSet unchanged() {
+        BitSet fields = new BitSet();
+        for (int field = 0; field < count(); field++) {
+            fields.set(field, length(field) == UNCHANGED);
+        }
+        return fields;
     }
 
     byte[] data() {

@@ -1,5 +1,8 @@
 package io.freshet.postgres.decode;
 
+import java.util.SequencedMap;
+import java.util.LinkedHashMap;
+import java.util.stream.Stream;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.postgres.log.Command;
 import io.freshet.postgres.log.Mark;
@@ -44,6 +47,13 @@ public final class Outbox {
     public record Description(int xid) implements Item {}
 
     /**
+     * Holds back the transaction that is being decoded, and all after it, until it is known whether to doubt it.
+     *
+     * @param after the items before it come this far
+     */
+    record Pending(long number, long after, Doubt doubt) {}
+
+    /**
      * What is to be appended next.
      *
      * @param upto with these items the log is complete up to here
@@ -68,6 +78,14 @@ public final class Outbox {
     private final IntArrayList ends = new IntArrayList();
     private final RowBuilder edits = new RowBuilder();
     private final PriorityQueue<Long> wanted = new PriorityQueue<>();
+    /** Oldest first, each with the number of items that had ever been added before it. */
+    private final SequencedMap<Pending, Long> held = new LinkedHashMap<>();
+
+    /** The doubts of those that were not sound. They go with the next batch, which is no later than that of their transactions. */
+    private final List<Doubt> doubts = new ArrayList<>();
+
+    private long itemsTaken;
+    private long holds;
     private long ticket;
     private long decoded;
     /** How far {@link #items} and the batches before them go. */
@@ -82,10 +100,7 @@ public final class Outbox {
 
     /** Forgets what was decoded. Decoding starts again after this position. */
     public synchronized void restart(long head) {
-        closeCommits();
-        items.clear();
-        bytes = 0;
-        decoded = head;
+        closeCommits(); items.clear(); held.clear(); doubts.clear(); bytes = 0; decoded = head;
         itemised = head;
         awaitsLook = false;
     }
@@ -119,17 +134,40 @@ public final class Outbox {
             TimeUnit.NANOSECONDS.timedWait(this, left);
         }
         closeCommits();
-        wanted.removeIf(position -> position <= decoded);
+        long upto = released();
+        wanted.removeIf(position -> position <= upto);
         woken = false;
-        Batch batch = new Batch(List.copyOf(items), decoded, ticket, awaitsLook);
-        items.clear();
-        bytes = 0;
+        List<Item> taken = items.subList(0, held.isEmpty() ? items.size() : (int) (held.firstEntry().getValue() - itemsTaken));
+        Batch batch = new Batch(Stream.<Item>concat(doubts.stream(), taken.stream()).toList(), upto, ticket, awaitsLook);
+        itemsTaken += taken.size();
+        taken.clear();
+        doubts.clear();
+        bytes = items.stream().mapToLong(Outbox::bytesOf).sum();
         notifyAll();
         return batch;
     }
 
     Tables tables() {
         return tables;
+    }
+
+    synchronized Pending hold(Doubt doubt) {
+        closeCommits();
+        Pending pending = new Pending(holds++, decoded, doubt);
+        held.put(pending, itemsTaken + items.size());
+        return pending;
+    }
+
+    synchronized void release(Pending pending, boolean sound) {
+        held.remove(pending);
+        if (!sound) {
+            doubts.add(pending.doubt());
+        }
+        wakeIfDue();
+    }
+
+    synchronized boolean isFull() {
+        return bytes >= MOST_BYTES;
     }
 
     synchronized void askForLook() {
@@ -206,8 +244,22 @@ public final class Outbox {
         }
     }
 
+    private long released() {
+        return held.isEmpty() ? decoded : held.firstEntry().getKey().after();
+    }
+
+    private static long bytesOf(Item item) {
+        return switch (item) {
+            case Whole whole -> whole.commits().edits().length;
+            case Piece piece -> piece.edits().length;
+            default -> 0;
+        };
+    }
+
     private boolean isDue() {
-        return woken || bytes >= BATCH_BYTES || (!wanted.isEmpty() && wanted.element() <= decoded);
+        return woken
+                || (bytes >= BATCH_BYTES && (held.isEmpty() || held.firstEntry().getValue() > itemsTaken))
+                || (!wanted.isEmpty() && wanted.element() <= released());
     }
 
     private void wakeIfDue() {

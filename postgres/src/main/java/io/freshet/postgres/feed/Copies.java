@@ -56,7 +56,10 @@ final class Copies implements AutoCloseable {
     private final Map<Long, Followed> tables = new LinkedHashMap<>();
     private final Map<Long, Backlog> backlogs = new ConcurrentHashMap<>();
     private final Map<Long, Setback> setbacks = new HashMap<>();
-    private final List<CopyJob> jobs = new ArrayList<>();
+    /** What the stream last did to a table that its copy could not follow. */
+ private final Map<Long, String> doubts = new HashMap<>();
+
+ private final List<CopyJob> jobs = new ArrayList<>();
     /** Those whose tables were found to be as described after they had been locked. */
     private final Set<CopyJob> verified = new HashSet<>();
 
@@ -82,6 +85,7 @@ final class Copies implements AutoCloseable {
         tables.clear();
         ledger.tables().stream().filter(Followed::isCopying).forEach(table -> tables.put(table.id(), table));
         setbacks.keySet().retainAll(tables.keySet());
+ doubts.keySet().retainAll(tables.keySet());
         List.copyOf(backlogs.keySet()).stream().filter(id -> !has(id)).forEach(this::release);
         List.copyOf(jobs).stream().filter(job -> idsOf(job).isEmpty()).forEach(this::end);
         for (Followed table : tables.values()) {
@@ -113,7 +117,8 @@ final class Copies implements AutoCloseable {
         Check.notNull(backlogs.get(edit.tableId()), "the backlog").add(committed, edit);
     }
 
-    void doubt(long tableId, long committed) {
+    void doubt(long tableId, long committed, String reason) {
+ doubts.put(tableId, reason);
         Check.notNull(backlogs.get(tableId), "the backlog").doubt(committed);
     }
 
@@ -151,9 +156,10 @@ final class Copies implements AutoCloseable {
 
     List<String> troubles() {
         return tables.values().stream()
-                .flatMap(table -> Stream.ofNullable(setbacks.get(table.id()))
-                        .map(setback -> "table " + table.published() + " could not be copied, and will be tried again: "
-                                + setback.reason()))
+                .flatMap(table -> Stream.concat(
+                                Stream.ofNullable(setbacks.get(table.id())).map(Setback::reason),
+                                Stream.ofNullable(doubts.get(table.id())))
+                        .map(reason -> "table " + table.published() + " could not be copied, and will be tried again: " + reason))
                 .toList();
     }
 

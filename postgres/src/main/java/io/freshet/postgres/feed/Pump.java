@@ -224,11 +224,11 @@ final class Pump {
                 bench.log().append(new Command.Seal(mark.end(), mark.xid(), mark));
             }
             case Outbox.Truncation(long tableId, long committed)
-            when copies.has(tableId) -> copies.doubt(tableId, committed);
+            when copies.has(tableId) -> copies.doubt(tableId, committed, "it was truncated");
             case Outbox.Truncation(long tableId, long _)
             when keeper.has(tableId) -> bench.log().sweep(tableId, false);
             case Outbox.Doubt doubt
-            when copies.has(doubt.tableId()) -> copies.doubt(doubt.tableId(), doubt.committed());
+            when copies.has(doubt.tableId()) -> copies.doubt(doubt.tableId(), doubt.committed(), doubt.reason());
             case Outbox.Truncation _, Outbox.Doubt _, Outbox.Stranger _, Outbox.Description _ -> {}
         }
     }

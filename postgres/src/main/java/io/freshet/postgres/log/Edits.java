@@ -90,7 +90,7 @@ public final class Edits {
     }
 
     /** The row with its unchanged values taken from the old one: itself, or a copy in {@code scratch}. */
-    static Slice complete(Slice row, Slice oldRow, RowBuilder scratch) {
+    public static Slice complete(Slice row, Slice oldRow, RowBuilder scratch) {
         byte[] data = row.data();
         int copied = row.offset();
         int end = row.offset() + row.length();
