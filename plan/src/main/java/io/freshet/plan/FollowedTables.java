@@ -2,18 +2,13 @@ package io.freshet.plan;
 
 import io.freshet.core.Check;
 import io.freshet.core.Frontier;
-import io.freshet.expr.Expr;
-import io.freshet.expr.Exprs;
-import io.freshet.expr.function.AggregateParts;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -137,20 +132,7 @@ public final class FollowedTables {
                         .anyMatch(bound -> catalog.table(bound.id())
                                 .filter(now -> !now.visibleColumns().equals(bound.visibleColumns()))
                                 .isPresent())
-                && usesWholeRows(plan);
-    }
-
-    private static boolean usesWholeRows(Plan plan) {
-        Set<String> called = new HashSet<>();
-        plan.mapExpressions(whole -> {
-            Exprs.forEach(whole, expr -> {
-                if (expr instanceof Expr.Call call) {
-                    called.add(call.name());
-                }
-            });
-            return whole;
-        });
-        return called.contains(AggregateParts.JSON_ROW) || called.contains(AggregateParts.ROW_BYTES);
+                && ColumnUse.usesWholeRows(plan);
     }
 
     private boolean isChanged(TableDef bound) {

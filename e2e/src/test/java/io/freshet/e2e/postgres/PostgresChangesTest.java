@@ -132,7 +132,7 @@ class PostgresChangesTest {
                     "UPDATE t SET live = true WHERE id < 3",
                     "BEGIN; SAVEPOINT s; UPDATE t SET live = true WHERE id = 3; COMMIT");
             source.assertSame("entering_v", digests);
-            
+
             // The rows have been written again by the time that their entering is decoded.
             behindAPause(
                     source,
@@ -169,15 +169,17 @@ class PostgresChangesTest {
 
     @Test
     void aChangeThatCannotBeSentStopsTheSourceUntilItIsResynced() {
-        try (Following source = Following.prepare( "unsent",
+        try (Following source = Following.prepare(
+                "unsent",
                 Following.shared(1),
                 "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)",
                 "DROP PUBLICATION freshet; CREATE PUBLICATION freshet FOR TABLE t WHERE (100 / id > 1)")) {
             run(source.servers.createSourceOnPrimary("unsent"));
- source.createView("unsent_v", ALL);
+            source.createView("unsent_v", ALL);
             source.assertSame("unsent_v", ALL);
             source.write("INSERT INTO t VALUES (3)");
-            TestCluster.await("the last commit is taken", () -> run("TABLE unsent_v").contains("3"));
+            TestCluster.await(
+                    "the last commit is taken", () -> run("TABLE unsent_v").contains("3"));
             source.write("INSERT INTO t VALUES (0)", "DELETE FROM t WHERE id = 0");
             source.awaitStatus("waiting_for", "can't send a change");
             for (int i = 0; i < 30; i++) {

@@ -106,8 +106,7 @@ class PostgresHistoriesTest {
                 Program.run(List.of("sh", "-c", "kill -CONT " + maker)).succeeded();
             }
             assertThat(source.read("TABLE pruned_v")).containsExactly("200");
-
-            }
+        }
     }
 
     /** The slot loses the catalog's row for a table that came and went, which the standby does not take for a conflict. */
@@ -121,7 +120,8 @@ class PostgresHistoriesTest {
             servers.standby().set("hot_standby_feedback", "off");
             servers.primary().await("NOT EXISTS (SELECT FROM pg_replication_slots WHERE catalog_xmin IS NOT NULL)");
             servers.cut();
-            servers.standby().execute("postgres", "SELECT pg_terminate_backend(active_pid, 60000) FROM pg_replication_slots");
+            servers.standby()
+                    .execute("postgres", "SELECT pg_terminate_backend(active_pid, 60000) FROM pg_replication_slots");
             source.write(
                     "CREATE TABLE scratch (x int); INSERT INTO scratch VALUES (1); DROP TABLE scratch",
                     "VACUUM pg_class",

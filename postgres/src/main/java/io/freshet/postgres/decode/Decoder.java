@@ -10,7 +10,6 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
-import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +63,8 @@ final class Decoder implements Senders.Findings {
     void onProgress(long position) {
         if (!inTransaction) {
             entrants.giveUpTo(position);
- outbox.reach(position); overlap.reach(position);
+            outbox.reach(position);
+            overlap.reach(position);
         }
     }
 
@@ -75,7 +75,7 @@ final class Decoder implements Senders.Findings {
             case 'B' -> begin(message.getInt(at + 2 * Long.BYTES), message.getLong(at));
             case 'C' -> commit(message);
             case 'R' -> {
- entrants.onDescribed(Integer.toUnsignedLong(message.getInt(at)));
+                entrants.onDescribed(Integer.toUnsignedLong(message.getInt(at)));
                 outbox.add(new Outbox.Description(xid), 0);
                 senders.describe(message, commitStart);
             }
@@ -85,8 +85,9 @@ final class Decoder implements Senders.Findings {
                 }
             }
             case 'T' -> {
-                if (!taken) { entrants.giveUp();
- onTruncate(message);
+                if (!taken) {
+                    entrants.giveUp();
+                    onTruncate(message);
                 }
             }
             default -> {} // Types and origins say nothing that is needed.
@@ -96,7 +97,7 @@ final class Decoder implements Senders.Findings {
     @Override
     public void doubt(Followed table, String reason) {
         if (!taken && doubted.add(table.id())) {
- entrants.giveUp();
+            entrants.giveUp();
             outbox.add(new Outbox.Doubt(table.id(), commitStart, reason), 0);
         }
     }
@@ -110,7 +111,7 @@ final class Decoder implements Senders.Findings {
     public void lookAgain() throws SQLException, InterruptedException {
         if (!taken) {
             entrants.giveUp();
- outbox.askForLook();
+            outbox.askForLook();
             room.await();
         }
     }
@@ -135,17 +136,19 @@ final class Decoder implements Senders.Findings {
             entrants.onCommit(xid, commitStart);
             entrants.giveUpTo(end);
         }
-        if (taken) { overlap.meet(mark);
+        if (taken) {
+            overlap.meet(mark);
         } else if (inPieces) {
             finishPiece();
             outbox.seal(mark);
         } else {
-            outbox.commit(mark, edits, oldRowBytes); awaitRoom();
+            outbox.commit(mark, edits, oldRowBytes);
+            awaitRoom();
         }
         overlap.reach(end);
         edits.clear();
         doubted.clear();
-        
+
         oldRowBytes = 0;
         inTransaction = false;
         inPieces = false;
@@ -228,7 +231,9 @@ final class Decoder implements Senders.Findings {
         inPieces = true;
         outbox.add(new Outbox.Piece(edits.toBytes(), commitStart), edits.length());
         edits.clear();
-        oldRowBytes = 0; awaitRoom(); }
+        oldRowBytes = 0;
+        awaitRoom();
+    }
 
     /** What is held for an entrant would never make room. */
     private void awaitRoom() throws SQLException, InterruptedException {

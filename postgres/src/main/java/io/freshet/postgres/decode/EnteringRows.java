@@ -1,23 +1,24 @@
 package io.freshet.postgres.decode;
 
+import io.freshet.core.Check;
+import io.freshet.core.row.RowBuilder;
 import io.freshet.core.storage.Slice;
 import io.freshet.plan.SourceDef;
-import java.sql.SQLException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.freshet.postgres.server.Publication;
-import java.util.stream.Collectors;
-import io.freshet.core.row.RowBuilder;
-import java.util.Map;
-import io.freshet.core.Check;
-import io.freshet.postgres.server.WalFiles;
-import java.time.Duration;
-import java.util.Set;
-import java.util.Optional;
 import io.freshet.postgres.server.Layout;
+import io.freshet.postgres.server.Publication;
 import io.freshet.postgres.server.Session;
 import io.freshet.postgres.server.Sessions;
+import io.freshet.postgres.server.WalFiles;
 import io.freshet.source.log.Changes;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /** Asks the decoded server about the rows of {@link Entrants}. An error, like a missing row, is no answer. */
 public final class EnteringRows {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
@@ -126,7 +127,9 @@ public final class EnteringRows {
         return !insert.next() || encoder.wasSurprised()
                 ? Optional.empty()
                 : Optional.of(new Found(
-                        Check.notNull(insert.newRow(), "the row"), writers.getFirst().intValue(), session.position()));
+                        Check.notNull(insert.newRow(), "the row"),
+                        writers.getFirst().intValue(),
+                        session.position()));
     }
 
     private static boolean hasItsColumnsNames(Session session, Layout.Table table) throws SQLException {

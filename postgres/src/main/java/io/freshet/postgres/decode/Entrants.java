@@ -1,18 +1,19 @@
 package io.freshet.postgres.decode;
 
-import java.util.function.Predicate;
-import io.freshet.core.storage.Slice;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.freshet.core.row.RowBuilder;
-import java.util.Map;
-import io.freshet.postgres.log.Edits;
 import io.freshet.core.Check;
-import java.util.ArrayList;
-import java.util.Set;
+import io.freshet.core.row.RowBuilder;
+import io.freshet.core.storage.Slice;
+import io.freshet.postgres.log.Edits;
 import io.freshet.source.log.Changes;
-import java.util.Iterator;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The rows that an update brings into a publication's row filter. Each comes as an insert, but without the values that are
  * kept out of line and were left alone. Those are taken from the row as its table has it now. Its commit then waits in the
@@ -32,7 +33,12 @@ final class Entrants {
         /** Whether the transaction that is being decoded has written it. */
         boolean written = true;
 
-        Entrant(long relation, Map<String, String> key, BitSet missing, EnteringRows.Found found, Outbox.Pending pending) {
+        Entrant(
+                long relation,
+                Map<String, String> key,
+                BitSet missing,
+                EnteringRows.Found found,
+                Outbox.Pending pending) {
             this.relation = relation;
             this.key = key;
             this.missing = missing;
@@ -52,7 +58,8 @@ final class Entrants {
 
     /** Adds a row's insert, and gives the reason to copy its table if it can't. */
     @Nullable
-    String insert(Followed table, EditEncoder encoder, Decoder.Change change, RowBuilder out) throws InterruptedException {
+    String insert(Followed table, EditEncoder encoder, Decoder.Change change, RowBuilder out)
+            throws InterruptedException {
         Map<String, String> key = encoder.keyTexts(change.fields());
         EnteringRows.Found found =
                 key.isEmpty() ? null : server.find(table, key, change.xid()).orElse(null);
@@ -80,7 +87,8 @@ final class Entrants {
     void onChange(EditEncoder encoder, Decoder.Change change) {
         Fields old = change.old();
         Map<String, String> key = encoder.keyTexts(old == null ? change.fields() : old);
-        giveUpIf(entrant -> { if (entrant.relation != change.relation() || !(key.isEmpty() || key.equals(entrant.key))) {
+        giveUpIf(entrant -> {
+            if (entrant.relation != change.relation() || !(key.isEmpty() || key.equals(entrant.key))) {
                 return false;
             }
             entrant.written = true;
@@ -91,7 +99,6 @@ final class Entrants {
                     || key.isEmpty()
                     || (entrant.missing.cardinality() < before
                             && entrant.pending.doubt().committed() != change.commitStart());
-            
         });
     }
 

@@ -1,10 +1,10 @@
 package io.freshet.postgres.decode;
 
-import java.util.BitSet;
 import io.freshet.postgres.server.CodePage;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** The fields of one row as the server sent them. It is reused, and its bytes are the caller's. */

@@ -1,8 +1,5 @@
 package io.freshet.postgres.decode;
 
-import java.util.SequencedMap;
-import java.util.LinkedHashMap;
-import java.util.stream.Stream;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.postgres.log.Command;
 import io.freshet.postgres.log.Mark;
@@ -11,9 +8,12 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,7 +100,12 @@ public final class Outbox {
 
     /** Forgets what was decoded. Decoding starts again after this position. */
     public synchronized void restart(long head) {
-        closeCommits(); items.clear(); held.clear(); doubts.clear(); bytes = 0; decoded = head;
+        closeCommits();
+        items.clear();
+        held.clear();
+        doubts.clear();
+        bytes = 0;
+        decoded = head;
         itemised = head;
         awaitsLook = false;
     }
@@ -137,8 +142,10 @@ public final class Outbox {
         long upto = released();
         wanted.removeIf(position -> position <= upto);
         woken = false;
-        List<Item> taken = items.subList(0, held.isEmpty() ? items.size() : (int) (held.firstEntry().getValue() - itemsTaken));
-        Batch batch = new Batch(Stream.<Item>concat(doubts.stream(), taken.stream()).toList(), upto, ticket, awaitsLook);
+        List<Item> taken = items.subList(
+                0, held.isEmpty() ? items.size() : (int) (held.firstEntry().getValue() - itemsTaken));
+        Batch batch =
+                new Batch(Stream.<Item>concat(doubts.stream(), taken.stream()).toList(), upto, ticket, awaitsLook);
         itemsTaken += taken.size();
         taken.clear();
         doubts.clear();

@@ -57,9 +57,9 @@ final class Copies implements AutoCloseable {
     private final Map<Long, Backlog> backlogs = new ConcurrentHashMap<>();
     private final Map<Long, Setback> setbacks = new HashMap<>();
     /** What the stream last did to a table that its copy could not follow. */
- private final Map<Long, String> doubts = new HashMap<>();
+    private final Map<Long, String> doubts = new HashMap<>();
 
- private final List<CopyJob> jobs = new ArrayList<>();
+    private final List<CopyJob> jobs = new ArrayList<>();
     /** Those whose tables were found to be as described after they had been locked. */
     private final Set<CopyJob> verified = new HashSet<>();
 
@@ -85,7 +85,7 @@ final class Copies implements AutoCloseable {
         tables.clear();
         ledger.tables().stream().filter(Followed::isCopying).forEach(table -> tables.put(table.id(), table));
         setbacks.keySet().retainAll(tables.keySet());
- doubts.keySet().retainAll(tables.keySet());
+        doubts.keySet().retainAll(tables.keySet());
         List.copyOf(backlogs.keySet()).stream().filter(id -> !has(id)).forEach(this::release);
         List.copyOf(jobs).stream().filter(job -> idsOf(job).isEmpty()).forEach(this::end);
         for (Followed table : tables.values()) {
@@ -118,7 +118,7 @@ final class Copies implements AutoCloseable {
     }
 
     void doubt(long tableId, long committed, String reason) {
- doubts.put(tableId, reason);
+        doubts.put(tableId, reason);
         Check.notNull(backlogs.get(tableId), "the backlog").doubt(committed);
     }
 
@@ -159,7 +159,8 @@ final class Copies implements AutoCloseable {
                 .flatMap(table -> Stream.concat(
                                 Stream.ofNullable(setbacks.get(table.id())).map(Setback::reason),
                                 Stream.ofNullable(doubts.get(table.id())))
-                        .map(reason -> "table " + table.published() + " could not be copied, and will be tried again: " + reason))
+                        .map(reason -> "table " + table.published() + " could not be copied, and will be tried again: "
+                                + reason))
                 .toList();
     }
 
