@@ -12,5 +12,5 @@ whose own keys can fail (`Hazards`) is computed only for the outer values that a
 
 **Test.** Lines of `sessions.sql`.
 
-**Cost.** A correlated subquery that sorts or groups by a computed value keeps the distinct outer values as well. A subquery that
-is not correlated is still computed whether or not a row needs it, and a `WITH` query that is used twice is no fence.
+**Cost.** A correlated subquery that sorts or groups by a computed value keeps the distinct outer values as well. A guarded
+one that is not correlated keeps the rows that it could fail on. A `WITH` query that is used twice is still no fence.

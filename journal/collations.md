@@ -54,3 +54,9 @@ fix, 14,917 cases agreed.
 
 On 300,000 rows of 12 letters, on a busy machine, `ORDER BY name OFFSET 299999` took 0.5 to 0.9 s under `C`, 2.3 to 3.2 s under glibc and 3.2 to 3.9 s under ICU.
 The gateway compares the strings each time. Making each row's key once would be faster, and would take ten times the memory.
+
+## Digits after letters
+
+Two queries once differed from PostgreSQL under an ICU collation that reorders digits. On 300 random short strings under
+`en-u-kr-latn-digit`, Freshet's `ORDER BY` was PostgreSQL's, and `<` differed for thousands of pairs. PostgreSQL 18.6 contradicts itself there:
+in 19 places of its own sorted result, its `<` says that a string is less than the one before it. Nothing was changed.

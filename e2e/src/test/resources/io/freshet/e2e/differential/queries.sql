@@ -174,3 +174,11 @@ SELECT x.id, y.id AS other FROM s.t0 x LEFT JOIN s.t1 y ON x.a = 1 AND y.b = 2 O
 -- A recursion's rounds
 WITH RECURSIVE r(n) AS (SELECT a::bigint FROM s.t0 WHERE id = 1 UNION SELECT y.m FROM r JOIN (SELECT a, min(b)::bigint m FROM s.t1 GROUP BY a) y ON y.a = n) SELECT array_agg(n) FROM r
 WITH RECURSIVE r(n, k) AS ((SELECT id::bigint, 0 FROM s.t0 ORDER BY c DESC, id) UNION ALL SELECT n + 10, k + 1 FROM r WHERE k < 2) SELECT array_agg(n) FROM (SELECT n FROM r LIMIT 7) s
+
+-- Subqueries that are computed only for the rows that need them
+SELECT id, CASE WHEN a > 1 THEN (SELECT count(*) FROM s.t1 WHERE abs(b) > 1) END AS n FROM s.t0
+SELECT id, coalesce(a, (SELECT y.id FROM s.t1 y LEFT JOIN s.t0 z ON z.id = y.a ORDER BY abs(z.b), y.id LIMIT 1)) AS n FROM s.t0
+SELECT id, coalesce(a, (SELECT y.id FROM s.t1 y WHERE y.b = x.b ORDER BY abs(y.a), y.id LIMIT 1), (SELECT max(y.id) FROM s.t1 y WHERE y.a = abs(x.b))) AS n FROM s.t0 x
+SELECT id FROM s.t0 x WHERE a > 1 OR abs(b) NOT IN (SELECT a FROM s.t1 WHERE abs(b) < 3) OR EXISTS (SELECT FROM s.t1 y WHERE y.a > abs(x.a))
+SELECT id, a < 2 AND EXISTS (SELECT FROM (SELECT abs(a) AS k FROM s.t1 GROUP BY 1) g FULL JOIN s.t1 y ON g.k = y.b WHERE y.id IS NULL) AS e FROM s.t0
+SELECT b, sum((SELECT count(*) FROM s.t1 y WHERE y.a = abs(x.a))) FILTER (WHERE a > 0) AS n FROM s.t0 x GROUP BY b

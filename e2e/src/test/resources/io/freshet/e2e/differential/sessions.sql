@@ -18,6 +18,11 @@ VIEW SELECT id FROM orders.entries e WHERE field = 2 OR EXISTS (SELECT FROM orde
 SELECT id FROM orders.entries e WHERE field = 2 OR e.value::int NOT IN (SELECT id FROM orders.members)
 SELECT field = 1 AND EXISTS (SELECT FROM orders.members WHERE id = e.value::int) FROM orders.entries e
 SELECT id FROM orders.entries e WHERE field = 1 OR EXISTS (SELECT FROM orders.members WHERE id = e.value::int)
+VIEW SELECT coalesce(kind, (SELECT value FROM orders.entries WHERE value::int = 7)) FROM orders.kinds
+SELECT CASE WHEN id > 2 THEN (SELECT id FROM orders.entries ORDER BY value::int LIMIT 1) END FROM orders.kinds
+SELECT CASE WHEN id > 1 THEN (SELECT id FROM orders.entries ORDER BY value::int LIMIT 1) END FROM orders.kinds
+SELECT id > 0 OR EXISTS (SELECT FROM orders.entries GROUP BY value::int) FROM orders.kinds
+VIEW SELECT CASE WHEN id > 1 THEN (SELECT count(*) FROM orders.entries WHERE 10 / id > 5) END FROM orders.kinds
 VIEW WITH refs AS MATERIALIZED (SELECT value FROM orders.entries e JOIN orders.kinds k ON k.id = e.field WHERE kind = 'member') SELECT name FROM orders.members m JOIN refs ON m.id = refs.value::int
 WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 3 OR EXISTS (SELECT FROM orders.members WHERE id = n + 4)) SELECT n FROM r
 

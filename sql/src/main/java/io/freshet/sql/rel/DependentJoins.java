@@ -170,15 +170,15 @@ final class DependentJoins {
 
     private Unnested unnest(Rel inner) {
         BitSet bound = outer.columnSet();
-        boolean hazardous =
-                Hazards.inKeys(inner, bound) || (!guard.equals(Exprs.TRUE) && Hazards.inConditions(inner, bound));
+        Hazards hazards = new Hazards(outer.columnSet(), !guard.equals(Exprs.TRUE));
+        boolean hazardous = hazards.guarded() ? hazards.areIn(inner) : hazards.inKeys(inner);
         Optional<Unnested> lifted = hazardous && outer.canBeRepeated()
                 ? Optional.empty()
                 : new Lifter(bound, ids).lift(inner).map(this::guarded);
         return lifted.orElseGet(() -> {
             bound.andNot(base.columnSet());
             Rel source = inner.dependsOn(bound) || ColumnIds.uses(guard, bound) ? outer : base;
-            return Domain.unnest(source.filter(guard), inner, ids);
+            return Domain.unnest(source.filter(guard), inner, hazards.guarded(), ids);
         });
     }
 

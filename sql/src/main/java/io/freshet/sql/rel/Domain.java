@@ -20,24 +20,30 @@ final class Domain {
     private final Rel values;
     private final List<Column> columns;
     private final BitSet bound;
+    private final Hazards hazards;
     private final ColumnIds ids;
 
-    private Domain(Rel values, ColumnIds ids) {
+    private Domain(Rel values, boolean guarded, ColumnIds ids) {
+        this.hazards = new Hazards(values.columnSet(), guarded);
         this.values = values;
         this.columns = values.columns();
         this.bound = values.columnSet();
         this.ids = ids;
     }
 
-    static Unnested unnest(Rel outer, Rel subquery, ColumnIds ids) {
+    /** @param guarded whether the outer rows are only those that need the subquery, so that none of it may fail without them */
+    static Unnested unnest(Rel outer, Rel subquery, boolean guarded, ColumnIds ids) {
         List<Column> used = outer.keep(subquery.free()).columns();
         // 1.0 and 1.00 are equal, yet the subquery can tell them apart. So such values also count by their text.
         List<Expr> spellings = used.stream()
                 .filter(column -> !column.type().hasUniqueEncoding())
                 .<Expr>map(column -> new Expr.Cast(column, SqlType.TEXT, true))
                 .toList();
-        List<Expr> keys = Lists.concat(used, spellings);
-        Domain domain = new Domain(outer.aggregate(keys, List.of(), Lists.concat(used, ids.freshFor(spellings))), ids);
+        // Without any key there would be a group even if no outer row asks.
+        List<Expr> added = used.isEmpty() ? List.of(Exprs.TRUE) : spellings;
+        List<Expr> keys = Lists.concat(used, added);
+        Domain domain =
+                new Domain(outer.aggregate(keys, List.of(), Lists.concat(used, ids.freshFor(added))), guarded, ids);
         List<Column> copies = ids.freshFor(keys);
         return new Unnested(domain.pushAs(copies, subquery), Conditions.same(keys, copies));
     }
@@ -52,9 +58,7 @@ final class Domain {
 
     /** What is lifted is computed for all its rows, and not only the domain's, so none of its keys and conditions may fail. */
     private Optional<Unnested> lift(Rel rel) {
-        return Hazards.inKeys(rel, bound) || Hazards.inConditions(rel, bound)
-                ? Optional.empty()
-                : new Lifter(bound, ids).lift(rel);
+        return hazards.areIn(rel) ? Optional.empty() : new Lifter(bound, ids).lift(rel);
     }
 
     private Rel pushAs(List<Column> copies, Rel rel) {
@@ -79,11 +83,15 @@ final class Domain {
         };
     }
 
+    private boolean standsAlone(Rel side) {
+        return !side.dependsOn(bound) && !hazards.areIn(side);
+    }
+
     private Rel join(Step.Join join) {
-        if (join.kind() == JoinKind.INNER && !join.left().dependsOn(bound)) {
+        if (join.kind() == JoinKind.INNER && standsAlone(join.left())) {
             return join.left().join(join.kind(), push(join.right()), join.condition());
         }
-        if (join.kind() != JoinKind.FULL && !join.right().dependsOn(bound)) {
+        if (join.kind() != JoinKind.FULL && standsAlone(join.right())) {
             return push(join.left()).join(join.kind(), join.right(), join.condition());
         }
         List<Column> copies = ids.freshFor(columns);

@@ -3,19 +3,31 @@ package io.freshet.sql.rel;
 import io.freshet.expr.Expr;
 import io.freshet.expr.Expr.Column;
 import io.freshet.expr.Exprs;
+import io.freshet.expr.function.AggregateParts;
 import io.freshet.plan.SortKey;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
-/** Finds where the correlated part of a subquery could fail on its own rows, which no outer row may be asking for. */
-final class Hazards {
-    private Hazards() {}
+/**
+ * Finds where a subquery could fail on its own rows, which no outer row may be asking for.
+ *
+ * @param guarded whether it may be that no row asks for it at all. If not, only the parts that read the outer row count.
+ */
+record Hazards(BitSet outer, boolean guarded) {
+    /** Common calls that fail for no row, and so are not worth a dearer plan. */
+    private static final Set<String> HARMLESS = Set.of(
+            "~~", "!~~", "~~*", "!~~*", "lower", "upper", "length", "btrim", "||", Exprs.KEY, AggregateParts.SORT_KEY);
+
+    boolean areIn(Rel rel) {
+        return inKeys(rel) || inConditions(rel);
+    }
 
     /** In what it groups by, sorts by or expands. */
-    static boolean inKeys(Rel rel, BitSet outer) {
-        return anyCorrelated(rel, outer, part -> switch (part.step()) {
+    boolean inKeys(Rel rel) {
+        return anyPart(rel, part -> switch (part.step()) {
             case Step.Aggregate aggregate -> mayFail(aggregate.input(), aggregate.keys());
             case Step.Expand expand -> mayFail(expand.input(), expand.arrays());
             case Step.TopK top -> mayFail(top.input(), top.partition(), top.order());
@@ -25,10 +37,9 @@ final class Hazards {
     }
 
     /** In the conditions that don't read the outer row. */
-    static boolean inConditions(Rel rel, BitSet outer) {
-        return anyCorrelated(
+    private boolean inConditions(Rel rel) {
+        return anyPart(
                 rel,
-                outer,
                 part -> part.step() instanceof Step.Filter(Rel input, Expr predicate)
                         && mayFail(
                                 input,
@@ -38,7 +49,7 @@ final class Hazards {
     }
 
     static boolean mayFail(Rel input, List<Expr> values) {
-        return values.stream().anyMatch(Exprs::canFail) || holdsErrors(input, ColumnIds.usedBy(values));
+        return values.stream().anyMatch(Hazards::canFail) || holdsErrors(input, ColumnIds.usedBy(values));
     }
 
     private static boolean mayFail(Rel input, List<Column> partition, List<SortKey> order) {
@@ -60,9 +71,18 @@ final class Hazards {
                 .anyMatch(input -> input.columnSet().intersects(columns) && holdsErrors(input, columns));
     }
 
-    private static boolean anyCorrelated(Rel rel, BitSet outer, Predicate<Rel> test) {
-        return rel.dependsOn(outer)
-                && (test.test(rel)
-                        || rel.step().inputs().stream().anyMatch(input -> anyCorrelated(input, outer, test)));
+    private static boolean canFail(Expr value) {
+        return value instanceof Expr.Call call
+                ? !HARMLESS.contains(call.name()) || call.arguments().stream().anyMatch(Hazards::canFail)
+                : value instanceof Expr.Cast || value instanceof Expr.Literal
+                        ? Exprs.canFail(value)
+                        : value.children().stream().anyMatch(Hazards::canFail);
+    }
+
+    /** Nothing can be pushed into a recursion, so that is left as it is. */
+    private boolean anyPart(Rel rel, Predicate<Rel> test) {
+        return (guarded || rel.dependsOn(outer))
+                && !(rel.step() instanceof Step.Recursive)
+                && (test.test(rel) || rel.step().inputs().stream().anyMatch(input -> anyPart(input, test)));
     }
 }

@@ -34,9 +34,8 @@ public record Subquery(Kind kind, Rel rows, Expr value, Expr guard) {
         outer.andNot(rows.columnSet());
         return (kind == Kind.EXISTS && failsOn(value, outer))
                 || failsOn(rows, rows.free())
-                || Hazards.inKeys(rows, rows.free())
-                || Hazards.inConditions(rows, rows.free())
-                || (kind == Kind.EXISTS && !rows.free().isEmpty() && Hazards.mayFail(rows, List.of(value)));
+                || new Hazards(rows.free(), true).areIn(rows)
+                || (kind == Kind.EXISTS && Hazards.mayFail(rows, List.of(value)));
     }
 
     private static boolean failsOn(Rel rel, BitSet outer) {
