@@ -8,3 +8,5 @@ NULL.
 **Fix.** The mean is `avg`. Subscripts that follow each other are an array's dimensions.
 
 **Test.** Lines of `answers.sql`.
+
+**Failed attempts.** The first fix took any number of subscripts. PostgreSQL's regression queries showed that it refuses a seventh.

@@ -148,3 +148,4 @@ SELECT json_agg(row_to_json(g) ORDER BY n)::text FROM (SELECT generate_series(1,
 -- Infinite means, and subscripts of several dimensions
 SELECT regr_avgx(1, x) AS a, regr_avgy(-x, 1) AS b, regr_sxx(1, x) AS c FROM (VALUES ('Infinity'::float8), (1)) v(x)
 SELECT a[1][1] AS deep, (a[1])[1] AS inside, (ARRAY[1])[1][1] AS plain, ('[[1, 2]]'::jsonb)[0][1] AS path FROM (SELECT ARRAY['[1, 2]'::jsonb] AS a) s
+SELECT (ARRAY[1])[1][1][1][1][1][1][1]

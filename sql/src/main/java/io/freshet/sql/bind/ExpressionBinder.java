@@ -27,6 +27,7 @@ final class ExpressionBinder {
     static final Expr NULL = Exprs.nullOf(SqlType.UNKNOWN);
 
     private static final int MAX_USES_IN_MACRO = 2;
+    private static final int MAX_DIMENSIONS = 6;
 
     private final Context context;
     private final Resolver resolver;
@@ -112,6 +113,12 @@ final class ExpressionBinder {
 
     /** Several subscripts of an array are its dimensions, and it has only one. */
     private Expr subscript(Expr container, List<Expr> indexes) {
+        if (container.type().isArray() && indexes.size() > MAX_DIMENSIONS) {
+            throw new SqlException(
+                    SqlState.PROGRAM_LIMIT_EXCEEDED,
+                    "number of array dimensions (" + indexes.size() + ") exceeds the maximum allowed (" + MAX_DIMENSIONS
+                            + ")");
+        }
         Expr part = container;
         for (Expr index : indexes) {
             part = resolver.subscript(container.type().isArray() ? container : part, index);

@@ -72,11 +72,11 @@ record Hazards(BitSet outer, boolean guarded) {
     }
 
     private static boolean canFail(Expr value) {
-        return value instanceof Expr.Call call
-                ? !HARMLESS.contains(call.name()) || call.arguments().stream().anyMatch(Hazards::canFail)
-                : value instanceof Expr.Cast || value instanceof Expr.Literal
-                        ? Exprs.canFail(value)
-                        : value.children().stream().anyMatch(Hazards::canFail);
+        return switch (value) {
+            case Expr.Call call when !HARMLESS.contains(call.name()) -> true;
+            case Expr.Cast _, Expr.Literal _ -> Exprs.canFail(value);
+            default -> value.children().stream().anyMatch(Hazards::canFail);
+        };
     }
 
     /** Nothing can be pushed into a recursion, so that is left as it is. */
