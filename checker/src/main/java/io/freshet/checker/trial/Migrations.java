@@ -4,11 +4,12 @@ import io.freshet.checker.cluster.Node;
 import io.freshet.checker.cluster.Pause;
 import io.freshet.checker.judge.Promise;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** Changes to tables, while other clients write to them. Any step may be refused, but none may be lost. */
@@ -107,14 +108,11 @@ final class Migrations {
         Session admin = scene.session(0);
         Session writer = scene.session(1);
         List<Node> gateway = scene.named(scene.gateways.get(1).name());
-        String upsert = "INSERT INTO " + table + " VALUES (1, %1$d) ON CONFLICT (id) DO UPDATE SET x = %1$d";
         int judged = 0;
         for (int round = 1; round <= 2 * ROUNDS; round++) {
-            String remake = round % 3 == 0
-                    ? "DROP TABLE %1$s; CREATE TABLE %1$s (%2$s)".formatted(table, COLUMNS)
-                    : "ALTER TABLE " + table + " DROP COLUMN x, ADD COLUMN x bigint";
-            String write = upsert.formatted(round);
-            writer.persist(upsert.formatted(-round));
+            String remake = remake(table, round % 3 == 0);
+            String write = upsert(table, round);
+            writer.persist(upsert(table, -round));
             AtomicReference<CompletableFuture<Answer>> written = new AtomicReference<>();
             scene.whilePaused(gateway, () -> {
                 admin.require(remake);
@@ -123,25 +121,52 @@ final class Migrations {
             });
             if (written.get().join().isOk()) {
                 judged++;
-                scene.checkRows(
-                        Promise.SAVED_ONCE,
-                        "after %s, and then a write of %d, the table".formatted(remake, round),
-                        List.of(Integer.toString(round)),
-                        admin.persist("SELECT x FROM " + table));
+                checkWritten(scene, admin, table, remake, round);
             }
         }
         Scene.require(judged > 0, "no write was acknowledged");
     }
 
-    /** The same while the gateway is cut off with the source, to which it goes on writing. */
+    /** In a storm, tables and columns are made again through one gateway, and at once written through the other. */
+    static void inStorm(Scene scene) throws IOException {
+        List<String> tables = new ArrayList<>();
+        AtomicInteger judged = new AtomicInteger();
+        try (Loops loops = new Loops()) {
+            for (int i = 0; i < 4; i++) {
+                String table = scene.table(SOURCE, "remade", COLUMNS);
+                tables.add(table);
+                String remake = remake(table, i < 2);
+                Session admin = scene.session(i % 2);
+                Session writer = scene.session(1 - i % 2);
+                AtomicInteger values = new AtomicInteger();
+                loops.add(100, () -> {
+                    int value = values.incrementAndGet();
+                    Answer remade = admin.attempt(remake);
+                    if (remade.isUnknown()) {
+                        Pause.seconds(2);
+                    } else if (writer.attempt(upsert(table, value)).isOk()) {
+                        judged.addAndGet(remade.isOk() ? 1 : 0);
+                        checkWritten(scene, admin, table, remake + " got " + remade, value);
+                    } else {
+                        Pause.seconds(2);
+                    }
+                });
+            }
+            Storm.around(scene, SOURCE);
+        }
+        Scene.require(judged.get() > 0, "no change was followed by a write");
+        scene.stage.say(judged + " changes were followed by a write");
+        for (String table : tables) {
+            Answer answer = scene.session(1).retry(upsert(table, 0));
+            scene.check(
+                    Promise.RECOVERS, answer.isOk(), "after the storm, a write to " + table + " still gets " + answer);
+        }
+    }
+
+    /** A table and a column are made again while a gateway is cut off with the source, to which it goes on writing. */
     static void pastCutOffGateway(Scene scene) throws IOException {
         String remade = scene.table(SOURCE, "remade", COLUMNS);
         String altered = scene.table(SOURCE, "altered", COLUMNS);
-        Map<String, String> remakes = Map.of(
-                remade,
-                "DROP TABLE %1$s; CREATE TABLE %1$s (%2$s)".formatted(remade, COLUMNS),
-                altered,
-                "ALTER TABLE " + altered + " DROP COLUMN x, ADD COLUMN x bigint");
         List<String> tables = List.of(remade, altered);
         Session writer = scene.session(scene.gateways.get(1), BRIEF);
         tables.forEach(table -> writer.persist("INSERT INTO " + table + " VALUES (1, 1) ON CONFLICT DO NOTHING"));
@@ -152,7 +177,7 @@ final class Migrations {
                     List<CompletableFuture<Answer>> changes = tables.stream()
                             .map(table -> {
                                 Session admin = scene.session(scene.gateways.getFirst(), BRIEF);
-                                String remake = Objects.requireNonNull(remakes.get(table));
+                                String remake = remake(table, table.equals(remade));
                                 return Scene.aside(() -> admin.attempt(remake));
                             })
                             .toList();
@@ -176,6 +201,24 @@ final class Migrations {
                         reader.persist("SELECT x FROM " + table + " WHERE id = 2"));
             }
         });
+    }
+
+    private static String remake(String table, boolean isWhole) {
+        return isWhole
+                ? "DROP TABLE %1$s; CREATE TABLE %1$s (%2$s)".formatted(table, COLUMNS)
+                : "ALTER TABLE " + table + " DROP COLUMN x, ADD COLUMN x bigint";
+    }
+
+    private static String upsert(String table, int value) {
+        return "INSERT INTO %1$s VALUES (1, %2$d) ON CONFLICT (id) DO UPDATE SET x = %2$d".formatted(table, value);
+    }
+
+    private static void checkWritten(Scene scene, Session reader, String table, String change, int value) {
+        scene.checkRows(
+                Promise.SAVED_ONCE,
+                "after %s, and then a write of %d, the table".formatted(change, value),
+                List.of(Integer.toString(value)),
+                reader.persist("SELECT x FROM " + table));
     }
 
     private static Answer sendAcrossPause(Scene scene, List<Node> nodes, Session session, String text)

@@ -27,6 +27,7 @@ public final class Trials {
         trials.put("migrations/savepoints", Migrations::savepoints);
         trials.put("migrations/paused-gateway", Migrations::pastPausedGateway);
         trials.put("migrations/cut-off-gateway", Migrations::pastCutOffGateway);
+        trials.put("migrations/storm", Migrations::inStorm);
         trials.put("logins/while-down", Logins::whileDown);
         trials.put("logins/before-kill", Logins::justBeforeKill);
         trials.put("impatience/hang-up", Impatience::hangUp);
