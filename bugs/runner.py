@@ -138,6 +138,9 @@ def check() -> bool:
     still_open = [HERE / line for line in listed if line and not line.startswith("#")]
     if missing := [name(script) for script in still_open if not script.is_file()]:
         sys.exit(f"bugs/open.txt names scripts that don't exist: {missing}")
+    timed = [script for script in still_open if is_timed(script)]
+    still_open = [script for script in still_open if script not in timed]
+    announce("LEFT OUT, since each needs 32 cores that run nothing else. bugs/run bugs/timed/* runs them:", timed)
     power = [*sorted(HERE.glob("holds/*.py"), reverse=True), *sorted(HERE.glob("lost/power-loss-*.py"))]
     required = [script for script in power if script not in still_open]
 
@@ -177,13 +180,17 @@ def check() -> bool:
     return not failed
 
 
+def is_timed(script: Path) -> bool:
+    return script.parent.name == "timed"
+
+
 def mounts_a_disk(script: Path) -> bool:
     text = script.read_text()
     return "Disk(" in text or '"mount"' in text
 
 
 def run_by_hand(scripts: list[Path]) -> bool:
-    lanes = Lanes(lanes_that_fit())
+    lanes = Lanes(1 if any(map(is_timed, scripts)) else lanes_that_fit())
     outcomes = lanes.run(scripts)
     if len(outcomes) == 1:
         print(outcomes[0].output, end="")

@@ -1,0 +1,8 @@
+-- PostgreSQL reads a timestamptz literal in the zone of the PREPARE. Freshet reads it again in the zone of each EXECUTE.
+PREPARE new_year AS SELECT timestamptz '2030-01-01';
+SET TIME ZONE 'Asia/Tokyo';
+EXECUTE new_year;
+
+-- The name in a POSIX zone is an abbreviation too. Freshet gives 22007.
+SET TIME ZONE 'FOO-3';
+SELECT timestamptz '2026-06-01 12:00 FOO';
