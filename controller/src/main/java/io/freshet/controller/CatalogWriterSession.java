@@ -42,11 +42,7 @@ final class CatalogWriterSession implements Link.Listener<CatalogWrites.Change> 
                 unleased.remove(change.stamp().id());
                 log.accept(change);
             } else if (!link.awaitLease(retry)) {
-                Stamp stamp = change.stamp();
-                ask(new CatalogWrites.Change(
-                        new Stamp(stamp.id(), stamp.answeredBelow(), Stamp.Attempt.INQUIRY),
-                        change.changes(),
-                        change.known()));
+                ask(change.inquiry());
             }
         }
     }

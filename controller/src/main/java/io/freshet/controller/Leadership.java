@@ -78,6 +78,7 @@ final class Leadership {
     private final Watchers watchers;
     private final StoreAdmin stores;
     private final HistoryWatch histories;
+    private final CatalogDesk desk;
     private final Admissions admissions;
     private final Switchovers switchovers;
     private final ShardMoves moves;
@@ -131,6 +132,7 @@ final class Leadership {
         histories = new HistoryWatch(env, state, probes, stores, this::proposeThen);
         admissions = new Admissions(
                 env, state, (members, then) -> propose(new Command.SetMembership(members), _ -> then.run()));
+        desk = new CatalogDesk(state, CatalogBudget.USUAL_LIMIT_BYTES, this::propose);
         moves = new ShardMoves(env, stores);
         switchovers = new Switchovers(env, state, this::proposeThen);
         ticker = env.every(TICK, () -> {
@@ -203,8 +205,7 @@ final class Leadership {
     Link.Listener<CatalogWrites.Change> acceptWriter(WriterLink<CatalogWrites.Reply> link) {
         return new CatalogWriterSession(
                 link,
-                change -> propose(new Command.WriteCatalog(link.writer(), change), effect -> {
-                    CatalogWrites.Reply reply = replyTo(change.stamp().id(), effect);
+                change -> desk.write(link.writer(), change, reply -> {
                     if (reply instanceof CatalogWrites.Changed changed) {
                         whenUsable(change.changes(), changed.version(), () -> link.send(reply));
                     } else {
@@ -250,14 +251,6 @@ final class Leadership {
     private long firstSeries() {
         return Math.clamp(
                 TimeUnit.MICROSECONDS.toSeconds(env.wallMicros()) - SERIES_EPOCH_SECONDS, 1, Integer.MAX_VALUE / 2);
-    }
-
-    private static CatalogWrites.Reply replyTo(long request, Effect effect) {
-        return switch (effect) {
-            case Effect.CatalogChanged changed -> new CatalogWrites.Changed(request, changed.version());
-            case Effect.CatalogRefused refused -> new CatalogWrites.Refused(request, refused.error());
-            default -> ((Effect.Answered) effect).reply();
-        };
     }
 
     /** Calls back once the client may be told of these changes. */

@@ -11,12 +11,18 @@ import org.jspecify.annotations.Nullable;
  * @param checkpoint called every thousand or so rows of work with the memory in use, and may throw to cancel
  * @param joinRows the most rows that a join may give in one step, beyond a multiple of the step's input, before its views are evicted
  * @param overflow where state goes before it reaches {@code stateBytes}, or null if it all stays in memory
+ * @param rowBytes a longer row of a view becomes error 54000
  */
 public record Limits(
         long stateBytes,
         LongConsumer checkpoint,
         long joinRows,
-        @Nullable Overflow overflow) {
+        @Nullable Overflow overflow,
+        int rowBytes) {
+    public Limits(long stateBytes, LongConsumer checkpoint, long joinRows, @Nullable Overflow overflow) {
+        this(stateBytes, checkpoint, joinRows, overflow, Integer.MAX_VALUE);
+    }
+
     public Limits(long stateBytes, LongConsumer checkpoint) {
         this(stateBytes, checkpoint, Long.MAX_VALUE, null);
     }

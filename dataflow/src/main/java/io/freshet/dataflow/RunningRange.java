@@ -49,7 +49,7 @@ final class RunningRange implements RangeDataflow {
         this.viewIds = viewIds;
         this.limits = limits;
         this.store = limits.overflow() == null ? StateStore.inMemory() : StateStore.spillingTo(limits.overflow());
-        this.results = new Results(store, viewIds.size());
+        this.results = new Results(store, viewIds.size(), limits.rowBytes());
         this.evictions = new Evictions(new Profiler(program, viewIds), viewIds.size(), here.count(), limits.joinRows());
         this.circuit = new Circuit(program, here, new Workspace(store, results, this::checkpoint), evictions);
         store.keep(evictions::transfer);

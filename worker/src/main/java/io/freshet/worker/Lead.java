@@ -214,6 +214,7 @@ final class Lead {
 
     /** The views that it no longer publishes. */
     List<Long> dropped() {
+        dropped.addAll(publisher.evicted());
         return List.copyOf(dropped);
     }
 

@@ -7,11 +7,14 @@ import io.freshet.runtime.config.ClusterSetting;
 
 /** What the settings allow one key range. */
 final class RangeLimits {
+    /** Two of a table's longest rows. Every store and gateway holds several copies of a row while it travels. */
+    private static final int VIEW_ROW_BYTES = 33 << 20;
+
     private RangeLimits() {}
 
     static Limits of(Env env, Refresh.Ending ending, Overflow overflow) {
         return new Limits(
-                stateBytes(env), ending::checkpoint, env.config().get(ClusterSetting.WORKER_JOIN_ROWS), overflow);
+                stateBytes(env), ending::checkpoint, env.config().get(ClusterSetting.WORKER_JOIN_ROWS), overflow, VIEW_ROW_BYTES);
     }
 
     /** A join that explodes must fail its own run before it takes the worker, and every other run there, with it. */

@@ -1,5 +1,6 @@
 package io.freshet.controller.client;
 
+import io.freshet.core.codec.Codec;
 import io.freshet.consensus.client.LeaderWriter;
 import io.freshet.consensus.client.WriteRequest;
 import io.freshet.consensus.write.Stamp;
@@ -21,6 +22,11 @@ public final class CatalogWriter {
     private static final Duration PATIENCE = Duration.ofSeconds(15);
     private static final SqlError TOO_SLOW =
             new SqlError(SqlState.CANNOT_CONNECT_NOW, "the controller did not answer in time");
+    private static final SqlError TOO_BIG = new SqlError(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "the definitions that one transaction makes may take at most " + (CatalogWrites.MAX_CHANGE_BYTES >> 20)
+                    + " MiB");
+    private static final Codec<CatalogChange> CHANGES = Codec.of(CatalogChange.class);
 
     private final Env env;
     private final LeaderWriter<CatalogWrites.Change, CatalogWrites.Reply> leader;
@@ -40,8 +46,20 @@ public final class CatalogWriter {
      */
     public Commit commit(List<CatalogChange> changes, @Nullable TransactionId known) {
         Commit commit = new Commit(List.copyOf(changes), known);
-        leader.send(commit);
+        if (isTooBig(changes)) {
+            env.execute(() -> commit.onFailure(TOO_BIG));
+        } else {
+            leader.send(commit);
+        }
         return commit;
+    }
+
+    private static boolean isTooBig(List<CatalogChange> changes) {
+        long bytes = 0;
+        for (int i = 0; i < changes.size() && bytes <= CatalogWrites.MAX_CHANGE_BYTES; i++) {
+            bytes += CHANGES.encode(changes.get(i)).length;
+        }
+        return bytes > CatalogWrites.MAX_CHANGE_BYTES;
     }
 
     /** A change on its way. */

@@ -15,6 +15,9 @@ public final class CatalogWrites {
     public static final Protocol<Change, Reply> PROTOCOL =
             Protocol.of("controller/writes", 1, Change.class, Reply.class);
 
+    /** The most that the changes of one transaction may take, encoded. */
+    public static final int MAX_CHANGE_BYTES = 48 << 20;
+
     private CatalogWrites() {}
 
     /**
@@ -25,7 +28,12 @@ public final class CatalogWrites {
     public record Change(
             Stamp stamp,
             List<CatalogChange> changes,
-            @Nullable TransactionId known) {}
+            @Nullable TransactionId known) {
+        /** Only asks whether this request has been applied. */
+        public Change inquiry() {
+            return new Change(new Stamp(stamp.id(), stamp.answeredBelow(), Stamp.Attempt.INQUIRY), changes, known);
+        }
+    }
 
     public sealed interface Reply extends LeaderWriter.Reply {}
 

@@ -1,5 +1,7 @@
 package io.freshet.dataflow.operator;
 
+import io.freshet.core.SqlError;
+import io.freshet.core.SqlState;
 import io.freshet.core.row.RowBatch;
 import io.freshet.core.row.RowBuilder;
 import io.freshet.core.row.RowFormat;
@@ -20,8 +22,11 @@ public final class Results {
 
     private final RowBuilder entry = new RowBuilder();
     private final Changes[] pieces;
+    private final int maxRowBytes;
 
-    public Results(StateStore store, int views) {
+    /** A row of more than {@code maxRowBytes} becomes an error. */
+    public Results(StateStore store, int views, int maxRowBytes) {
+        this.maxRowBytes = maxRowBytes;
         this.tally = store.tally();
         this.pieces = IntStream.range(0, views)
                 .mapToObj(_ -> new Changes(RowBatch.builder(), RowBatch.builder()))
@@ -40,9 +45,16 @@ public final class Results {
 
     void addRow(int[] views, Vector[] columns, int row, long diff) {
         for (int view : views) {
-            entry.clear().addWord(view);
+            int start = entry.clear().addWord(view).length();
             for (Vector column : columns) {
                 entry.add(column, row);
+            }
+            if (entry.length() - start > maxRowBytes) {
+                entry.clear()
+                        .addWord(~view)
+                        .addError(new SqlError(
+                                SqlState.PROGRAM_LIMIT_EXCEEDED,
+                                "a row of a view may take at most " + (maxRowBytes >> 20) + " MiB"));
             }
             tally.add(entry, diff);
         }

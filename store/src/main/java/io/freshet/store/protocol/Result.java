@@ -40,4 +40,12 @@ public sealed interface Result {
     /** The step would skip the view's version, or take its frontier back. None of it was applied. */
     @Tag(9)
     record OffSchedule(String view) implements Result {}
+
+    /**
+     * The shard can't hold what the step makes of one view, and none of the step was applied. It may overtake other answers.
+     *
+     * @param reason in words for the view's owner
+     */
+    @Tag(10)
+    record Unfit(long view, String reason) implements Result {}
 }

@@ -1,5 +1,8 @@
 package io.freshet.store.publish;
 
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Set;
 import io.freshet.core.Check;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Timer;
@@ -27,6 +30,8 @@ public final class Publisher {
     /** What each view's rows add up to, as of the last step. */
     private final Map<Long, RowDigest> computed = new HashMap<>();
 
+    private final Set<Long> live = new HashSet<>();
+    private final List<Long> evicted = new ArrayList<>();
     private boolean resumes;
     private long digestsWantedAt;
     private Consumer<Map<Long, RowDigest>> digestsWantedBy = _ -> {};
@@ -44,6 +49,7 @@ public final class Publisher {
     public Publisher(Env env, long run, List<ViewRef> views, int ranges, Runnable onRoom) {
         this.env = env;
         this.onRoom = onRoom;
+        views.forEach(view -> live.add(view.id()));
         ClusterConfig config = env.config();
         ShardMap map = config.shardMap();
         for (int shard : map.shards()) {
@@ -53,7 +59,7 @@ public final class Publisher {
                     .toArray();
             if (ids.length > 0) {
                 shards.add(
-                        new ShardPublisher(env, run, shard, config.storeVoters(shard), ids, computed, this::watchRoom));
+                        new ShardPublisher(env, run, shard, config.storeVoters(shard), ids, computed, this::watchRoom, this::evict));
             }
         }
         this.watch = env.onMembership(() -> leaveOldHomes(views));
@@ -107,8 +113,14 @@ public final class Publisher {
 
     /** Forgets a view that was dropped. Later output for it is ignored. */
     public void drop(long view) {
+        live.remove(view);
         shards.forEach(shard -> shard.drop(view));
         watchRoom();
+    }
+
+    /** The views that it has dropped by itself, because a store could not hold them, so that the others go on. */
+    public List<Long> evicted() {
+        return Collections.unmodifiableList(evicted);
     }
 
     /**
@@ -169,6 +181,17 @@ public final class Publisher {
             }
         }
         watchRoom();
+    }
+
+    private boolean evict(long view) {
+        if (live.equals(Set.of(view))) {
+            return false;
+        }
+        if (live.contains(view)) {
+            evicted.add(view);
+            drop(view);
+        }
+        return true;
     }
 
     private void publish(ComputedStep step) {

@@ -1,5 +1,6 @@
 package io.freshet.store.publish;
 
+import java.util.function.LongPredicate;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.runtime.Env;
 import io.freshet.runtime.Stage;
@@ -30,6 +31,7 @@ final class ShardPublisher implements LeaderLink.Listener<Publishing.Reply> {
     private final long run;
     private final int shard;
     private final Runnable onTrimmed;
+    private final LongPredicate evicts;
     private final Standings standings;
     private final Backlog backlog = new Backlog();
     private final TakeoverCheck check;
@@ -46,6 +48,7 @@ final class ShardPublisher implements LeaderLink.Listener<Publishing.Reply> {
 
     private long lastSentTick;
 
+    /** {@code evicts} takes a view out of the run, and returns false instead if it is the last. */
     ShardPublisher(
             Env env,
             long run,
@@ -53,7 +56,9 @@ final class ShardPublisher implements LeaderLink.Listener<Publishing.Reply> {
             List<String> voters,
             long[] views,
             Map<Long, RowDigest> computed,
-            Runnable onTrimmed) {
+            Runnable onTrimmed,
+            LongPredicate evicts) {
+        this.evicts = evicts;
         this.check = new TakeoverCheck(backlog, computed);
         this.env = env;
         this.applyTimes = Stage.APPLY.recorder(env);
@@ -226,6 +231,13 @@ final class ShardPublisher implements LeaderLink.Listener<Publishing.Reply> {
             case Result.NoRoom(long limit) -> {
                 tooBig = true;
                 giveUp("its rows would take the view store past its " + (limit >> 20) + " MB (store.data_bytes)");
+            }
+            case Result.Unfit(long view, String reason) -> {
+                release();
+                if (!evicts.test(view)) {
+                    tooBig = true;
+                    giveUp(reason);
+                }
             }
             case Result.NegativeCount(String view) -> giveUp("its delta removes a row that view " + view + " lacks");
             case Result.OffSchedule(String view) -> giveUp("its steps don't lead on from the version of view " + view);

@@ -158,13 +158,16 @@ final class StepAssembler {
         }
         // One range's change can cancel another's. The store adds up a fill anyway, and shows nobody its pieces.
         boolean mayOverlap = step.size() > 1 && from != 0;
+        boolean repeats = from == 0;
+        try {
+            byView.replaceAll((_, batches) -> mayOverlap && batches.size() > 1 ? RowSum.of(batches) : batches);
+        } catch (ArithmeticException _) {
+            // The store adds them up then, and names the view whose count is too big.
+            repeats = true;
+        }
         List<KeptDelta> deltas = new ArrayList<>();
-        byView.forEach((view, batches) -> {
-            for (RowBatch rows : mayOverlap && batches.size() > 1 ? RowSum.of(batches) : batches) {
-                deltas.add(KeptDelta.of(view, rows));
-            }
-        });
-        return new ComputedStep(from, to, deltas, from == 0, digests(step));
+        byView.forEach((view, batches) -> batches.forEach(rows -> deltas.add(KeptDelta.of(view, rows))));
+        return new ComputedStep(from, to, deltas, repeats, digests(step));
     }
 
     private static Map<Long, RowDigest> digests(List<Share> step) {

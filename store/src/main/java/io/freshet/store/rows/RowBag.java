@@ -22,6 +22,7 @@ public final class RowBag implements MapOwner {
     private final SpillingMap map;
     private final RowMultiset rows;
     private long negatives;
+    private long changes;
     private RowDigest digest;
 
     public RowBag() {
@@ -55,6 +56,22 @@ public final class RowBag implements MapOwner {
 
     public void add(RowBatch batch) {
         add(batch, 1);
+    }
+
+    /** Adds a batch in which no row repeats, unless a count would overflow. Then it changes nothing, and returns false. */
+    public boolean tryAdd(RowBatch batch) {
+        long before = changes;
+        try {
+            add(batch);
+            return true;
+        } catch (ArithmeticException _) {
+            RowBatch.Cursor row = batch.cursor();
+            for (long left = changes - before; left > 0 && row.next(); left--) {
+                add(Slice.of(row), -row.diff());
+            }
+            digest = digest.minus(RowDigest.of(batch));
+            return false;
+        }
     }
 
     public void subtract(RowBatch batch) {
@@ -125,6 +142,7 @@ public final class RowBag implements MapOwner {
 
     private void add(Slice row, long diff) {
         long count = rows.add(row, diff);
+        changes++;
         negatives += (count < 0 ? 1 : 0) - (count - diff < 0 ? 1 : 0);
     }
 }

@@ -1,5 +1,6 @@
 package io.freshet.store.rows;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import io.freshet.core.Hashing;
 import io.freshet.core.row.RowBatch;
 import java.util.Arrays;
@@ -12,6 +13,10 @@ public final class RowSum {
     private final int[] offsets;
     private final int[] lengths;
     private final long[] counts;
+
+    /** For each entry whose count has overflowed, how many times upward less downward. A sum may come back into range. */
+    private final Int2IntOpenHashMap wraps = new Int2IntOpenHashMap(0);
+
     private int distinct;
 
     private RowSum(int entries) {
@@ -26,7 +31,11 @@ public final class RowSum {
         return difference(batches, List.of());
     }
 
-    /** The sum of {@code added} less the sum of {@code removed}, in small batches. */
+    /**
+     * The sum of {@code added} less the sum of {@code removed}, in small batches.
+     *
+     * @throws ArithmeticException if a row's count doesn't fit a long
+     */
     public static List<RowBatch> difference(List<RowBatch> added, List<RowBatch> removed) {
         RowSum sum = new RowSum(Math.addExact(entries(added), entries(removed)));
         added.forEach(batch -> sum.add(batch, 1));
@@ -44,7 +53,13 @@ public final class RowSum {
 
     private void add(RowBatch batch, int sign) {
         for (RowBatch.Cursor row = batch.cursor(); row.next(); ) {
-            counts[entryFor(row.data(), row.offset(), row.length())] += sign * row.diff();
+            int entry = entryFor(row.data(), row.offset(), row.length());
+            long diff = sign * row.diff();
+            long sum = counts[entry] + diff;
+            if ((sum < counts[entry]) != (diff < 0)) {
+                wraps.addTo(entry, Long.signum(diff));
+            }
+            counts[entry] = sum;
         }
     }
 
@@ -67,6 +82,9 @@ public final class RowSum {
     }
 
     private List<RowBatch> result() {
+        if (!wraps.isEmpty() && wraps.values().intStream().anyMatch(times -> times != 0)) {
+            throw new ArithmeticException("a row's count overflows");
+        }
         Batches result = new Batches();
         for (int entry = 0; entry < distinct; entry++) {
             if (counts[entry] != 0) {

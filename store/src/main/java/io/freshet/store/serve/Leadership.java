@@ -40,6 +40,7 @@ public final class Leadership implements ShardListener {
     private final ReplicatedGroup<Result> group;
     private final Shard shard;
     private final Audit audit;
+    private final Room room;
     private final LeaseExpiry expiry;
     private final Set<PublisherSession> publishers = new LinkedHashSet<>();
     private final Set<FeedSession> feeds = new LinkedHashSet<>();
@@ -57,6 +58,7 @@ public final class Leadership implements ShardListener {
         this.group = group;
         this.shard = shard;
         this.audit = new Audit(env.metrics());
+        this.room = new Room(env.config(), group, shard.directory());
         this.expiry = new LeaseExpiry(env, shard.leases(), command -> propose(command, _ -> {}));
         this.ticker = env.every(TICK, this::tick);
         this.vouching = group.followsOutage() ? env.schedule(VOUCHING, this::endVouching) : null;
@@ -75,7 +77,7 @@ public final class Leadership implements ShardListener {
             return holdUntilReopened(link);
         }
         PublisherSession session = new PublisherSession(
-                this, link, audit, env.config().get(ClusterSetting.STORE_DATA_BYTES), publishers::remove);
+                this, link, audit, room, publishers::remove);
         publishers.add(session);
         confirm(link, session::begin);
         return session;

@@ -25,7 +25,7 @@ final class PublisherSession implements Link.Listener<Publishing.Request> {
     private final Link<Publishing.Reply> link;
     private final Audit audit;
     private final Consumer<PublisherSession> onClosed;
-    private final long maxBytes;
+    private final Room room;
     private long[] watched = {};
     private List<List<StoredView>> cohorts = List.of();
     private List<Standing> reported = List.of();
@@ -37,9 +37,9 @@ final class PublisherSession implements Link.Listener<Publishing.Request> {
             Leadership leadership,
             Link<Publishing.Reply> link,
             Audit audit,
-            long maxBytes,
+            Room room,
             Consumer<PublisherSession> onClosed) {
-        this.maxBytes = maxBytes;
+        this.room = room;
         this.leadership = leadership;
         this.link = link;
         this.audit = audit;
@@ -71,8 +71,9 @@ final class PublisherSession implements Link.Listener<Publishing.Request> {
                 if (command instanceof Command.Leased leased) {
                     held = leased.token();
                 }
-                if (command instanceof Command.Apply piece && !fits(piece)) {
-                    link.send(new Publishing.Answer(id, new Result.NoRoom(maxBytes)));
+                Result refusal = command instanceof Command.Apply piece ? room.refusal(piece, watched) : null;
+                if (refusal != null) {
+                    link.send(new Publishing.Answer(id, refusal));
                 } else {
                     leadership.propose(command, result -> answer(id, command, result));
                 }
@@ -112,22 +113,6 @@ final class PublisherSession implements Link.Listener<Publishing.Request> {
             reported = standings;
             link.send(new Publishing.Report(members, standings));
         }
-    }
-
-    /** Whether a fill keeps the shard within its quota. */
-    private boolean fits(Command.Apply piece) {
-        if (!piece.replace() || piece.index() > 0 || piece.count() == 1) {
-            return true;
-        }
-        ViewDirectory views = leadership.shard().directory();
-        long replaced = Arrays.stream(watched)
-                .mapToObj(views::find)
-                .filter(Objects::nonNull)
-                .mapToLong(StoredView::byteSize)
-                .sum();
-        long growth = piece.count() * ViewDelta.byteSize(piece.deltas()) - replaced;
-        return growth <= 0
-                || views.all().stream().mapToLong(StoredView::byteSize).sum() + growth <= maxBytes;
     }
 
     private void answer(long id, Command command, Result result) {

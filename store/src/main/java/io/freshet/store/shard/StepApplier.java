@@ -79,14 +79,28 @@ final class StepApplier {
     }
 
     private Result applyInPlace(Lease lease, Command.Apply piece, List<ViewDelta> deltas) {
-        deltas.forEach(delta -> viewOf(delta).contents().add(delta.rows()));
+        for (int done = 0; done < deltas.size(); done++) {
+            ViewDelta delta = deltas.get(done);
+            if (!viewOf(delta).contents().tryAdd(delta.rows())) {
+                undo(deltas.subList(0, done));
+                return overflow(delta);
+            }
+        }
         for (ViewDelta delta : deltas) {
             if (viewOf(delta).contents().hasNegativeCount()) {
-                deltas.forEach(undone -> viewOf(undone).contents().subtract(undone.rows()));
+                undo(deltas);
                 return new Result.NegativeCount(viewOf(delta).ref().name());
             }
         }
         return commit(lease, piece, deltas, List.of());
+    }
+
+    private void undo(List<ViewDelta> applied) {
+        applied.reversed().forEach(delta -> viewOf(delta).contents().subtract(delta.rows()));
+    }
+
+    private static Result overflow(ViewDelta delta) {
+        return new Result.Unfit(delta.view(), "it has more copies of a row than a bigint can count");
     }
 
     private Result applyStaged(Lease lease, Command.Apply piece, List<ViewDelta> deltas) {
@@ -96,7 +110,12 @@ final class StepApplier {
             lease.setStaging(staging);
         }
         for (ViewDelta delta : deltas) {
-            staging.add(viewOf(delta), delta.rows(), piece.mayRepeatRows());
+            try {
+                staging.add(viewOf(delta), delta.rows(), piece.mayRepeatRows());
+            } catch (ArithmeticException _) {
+                lease.setStaging(null);
+                return overflow(delta);
+            }
         }
         staging.countPiece();
         if (!piece.isLast()) {
