@@ -43,7 +43,7 @@ final class Setbacks {
                         : waitingFor + ", in another try. The last one ended waiting for " + breakage;
         return evicted.containsAll(group.views())
                 ? reason
-                        + ". It was moved out of its group when a join gave more than worker.join_rows rows in one step"
+                        + ". It was moved out of its group when it was too slow or too big, or a join gave more than worker.join_rows rows in one step"
                 : reason;
     }
 }

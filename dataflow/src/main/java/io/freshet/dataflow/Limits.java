@@ -1,5 +1,6 @@
 package io.freshet.dataflow;
 
+import io.freshet.dataflow.operator.Timesheet;
 import io.freshet.dataflow.state.Overflow;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -12,15 +13,17 @@ import org.jspecify.annotations.Nullable;
  * @param joinRows the most rows that a join may give in one step, beyond a multiple of the step's input, before its views are evicted
  * @param overflow where state goes before it reaches {@code stateBytes}, or null if it all stays in memory
  * @param rowBytes a longer row of a view becomes error 54000
+ * @param clocks time the operators, so that views which hold up the others are evicted
  */
 public record Limits(
         long stateBytes,
         LongConsumer checkpoint,
         long joinRows,
         @Nullable Overflow overflow,
-        int rowBytes) {
+        int rowBytes,
+        Timesheet.Clocks clocks) {
     public Limits(long stateBytes, LongConsumer checkpoint, long joinRows, @Nullable Overflow overflow) {
-        this(stateBytes, checkpoint, joinRows, overflow, Integer.MAX_VALUE);
+        this(stateBytes, checkpoint, joinRows, overflow, Integer.MAX_VALUE, Timesheet.Clocks.STOPPED);
     }
 
     public Limits(long stateBytes, LongConsumer checkpoint) {

@@ -1,5 +1,7 @@
 package io.freshet.dataflow;
 
+import io.freshet.core.row.Effort;
+import io.freshet.dataflow.operator.Timesheet;
 import io.freshet.core.Check;
 import io.freshet.core.KeyRange;
 import io.freshet.core.SqlException;
@@ -31,6 +33,7 @@ final class RunningRange implements RangeDataflow {
     private final StateStore store;
     private final Results results;
     private final Circuit circuit;
+    private final Timesheet timesheet;
     private final Evictions evictions;
 
     /** How many of the evicted views the other ranges have been told of. */
@@ -50,7 +53,8 @@ final class RunningRange implements RangeDataflow {
         this.limits = limits;
         this.store = limits.overflow() == null ? StateStore.inMemory() : StateStore.spillingTo(limits.overflow());
         this.results = new Results(store, viewIds.size(), limits.rowBytes());
-        this.evictions = new Evictions(new Profiler(program, viewIds), viewIds.size(), here.count(), limits.joinRows());
+        this.timesheet = new Timesheet(program.steps().size(), limits.clocks());
+        this.evictions = new Evictions(new Profiler(program, viewIds), viewIds.size(), here.count(), limits.joinRows(), timesheet);
         this.circuit = new Circuit(program, here, new Workspace(store, results, this::checkpoint), evictions);
         store.keep(evictions::transfer);
     }
@@ -65,7 +69,7 @@ final class RunningRange implements RangeDataflow {
     void feed(Node source, Layout layout, RowBatch changes) {
         Check.that(nextStage == 0, "fed in the middle of a pass");
         evictions.fed(changes.size());
-        circuit.feed(source, layout, changes);
+        watched(() -> circuit.feed(source, layout, changes));
     }
 
     @Override
@@ -92,7 +96,7 @@ final class RunningRange implements RangeDataflow {
             parcels.addAll(message.parcels());
             evictions.evict(message.evicted());
         }
-        circuit.deliver(parcels);
+        watched(() -> circuit.deliver(parcels));
         return finishStage();
     }
 
@@ -201,8 +205,9 @@ final class RunningRange implements RangeDataflow {
     private List<byte[]> finishStage() {
         Circuit.Stage stage = circuit.stages().get(nextStage);
         if (!unfinished) {
-            stage.operators().forEach(operator -> operator.unlessStopped(operator::flush));
+            watched(() -> stage.operators().forEach(operator -> operator.unlessStopped(operator::flush)));
         }
+        evictions.checkTimes();
         nextStage = (nextStage + 1) % circuit.stages().size();
         if (nextStage == 0) {
             if (!unfinished) {
@@ -222,8 +227,29 @@ final class RunningRange implements RangeDataflow {
                 .toList();
     }
 
+    /** A costly function makes no chunks meanwhile, so it is watched from within. A one-off query's caller does that itself. */
+    private void watched(Runnable work) {
+        if (limits.clocks().equals(Timesheet.Clocks.STOPPED)) {
+            work.run();
+            return;
+        }
+        Effort.watched(this::duringFunction, () -> {
+            work.run();
+            return true;
+        });
+    }
+
+    private void duringFunction() {
+        if (evictions.checkTimes()) {
+            limits.checkpoint().accept(stateBytes());
+            evictions.unwindIfStopped();
+        }
+    }
+
     private void checkpoint() {
+        int interrupted = timesheet.switchTo(Timesheet.NOBODY);
         store.relieve();
+        timesheet.switchTo(interrupted);
         long bytes = stateBytes();
         limits.checkpoint().accept(bytes);
         Allowance.renew();

@@ -1,5 +1,7 @@
 package io.freshet.worker;
 
+import io.freshet.runtime.config.ClusterSetting;
+import io.freshet.store.publish.PublisherStatus;
 import io.freshet.consensus.client.LeaderLink;
 import io.freshet.controller.placement.RangeReport.Phase;
 import io.freshet.controller.placement.Run;
@@ -33,10 +35,7 @@ final class Lead {
 
     /** How many steps may be read and computed ahead of the slowest range. */
     private static final int WINDOW = 8;
-    /** A run that is behind takes up to this many moments in one step, which then costs one round of exchange. */
-    private static final int LEAP = 16;
-
-    /** The same for a holder whose steps are slow. Any more would only queue. */
+    /** The same for a run whose steps are slow. Any more would only queue. */
     private static final int SLOW_WINDOW = 2;
     /** A run that has no more steps than this left to do is level with the schedule. */
     private static final int LEVEL = 4;
@@ -52,6 +51,7 @@ final class Lead {
     private final Runnable onProgress;
     private final ArrayDeque<Pending> backlog = new ArrayDeque<>();
     private final RunPace pace;
+    private final StepLength length;
     private final Overrun overrun = new Overrun();
     private final Set<Long> dropped = new TreeSet<>();
     /** How many steps each branch of the ranges has yet to deliver, of those released. The fill is the first. */
@@ -69,6 +69,7 @@ final class Lead {
         this.env = env;
         this.onProgress = onProgress;
         this.pace = new RunPace(env);
+        this.length = new StepLength(env.config().get(ClusterSetting.MOMENTS_INTERVAL));
         this.scheduled = run.start();
         this.scheduledNanos = env.nanoTime();
         this.owed = IntStream.range(0, branches).map(_ -> 1).toArray();
@@ -98,7 +99,7 @@ final class Lead {
         boolean standsBy =
                 rank == 0 && phase == Phase.READY && publisher.status().leased() == 0;
         boolean paced = phase == Phase.READY && pace.isSlow() && publisher.leapLimit() == Long.MAX_VALUE;
-        for (int room = (paced ? SLOW_WINDOW : WINDOW) - mostOwed(); room > 0 && !backlog.isEmpty(); room--) {
+        for (int room = (paced || length.isLong() ? SLOW_WINDOW : WINDOW) - mostOwed(); room > 0 && !backlog.isEmpty(); room--) {
             if (standsBy && !publisher.hasDesertedViews() && rests()) {
                 break;
             }
@@ -108,10 +109,27 @@ final class Lead {
             pace.stepped();
             released.add(standsBy ? leapOverPublished() : nextStep());
         }
+        if (owed[0] == 0) {
+            length.begin(env.nanoTime());
+        }
+        if (phase == Phase.CATCHING_UP && length.isLong() && !released.isEmpty() && hasReleasedAllItMay()) {
+            phase = Phase.READY;
+        }
         for (int branch = 0; branch < owed.length; branch++) {
             owed[branch] += released.size();
         }
         return released;
+    }
+
+    /**
+     * A run with long steps is never level with the schedule, nor with a holder. It is as close as it can get once the steps
+     * in hand reach the last moment, or the last that it may leap to.
+     */
+    private boolean hasReleasedAllItMay() {
+        PublisherStatus status = publisher.status();
+        return status.storeVersion() > start.seq()
+                && status.rebuildReason() == null
+                && !nextIsWithin(publisher.leapLimit());
     }
 
     /** Whether the oldest moment is still the holder's to publish. If so, the run wakes when it no longer is. */
@@ -134,7 +152,7 @@ final class Lead {
     private Moment leapOverPublished() {
         long published = publisher.leapLimit();
         Pending end = backlog.remove();
-        for (int taken = 1; taken < LEAP && nextIsWithin(published); taken++) {
+        for (int taken = 1; taken < length.leap() && nextIsWithin(published); taken++) {
             end = backlog.remove();
         }
         return end.moment();
@@ -144,12 +162,11 @@ final class Lead {
         return !backlog.isEmpty() && backlog.getFirst().moment().seq() <= seq;
     }
 
-    /** Short of the last, leaps end on multiples of {@link #LEAP}, so that two runs that both leap mostly stop at the same moments. */
+    /** Short of the last, leaps end on multiples of their length, so that two runs that both leap mostly stop at the same moments. */
     private Moment nextStep() {
         Pending end = backlog.remove();
-        long bound = backlog.size() < LEAP
-                ? Long.MAX_VALUE
-                : Math.ceilDiv(end.moment().seq(), LEAP) * LEAP;
+        int leap = length.leap();
+        long bound = backlog.size() < leap ? Long.MAX_VALUE : Math.ceilDiv(end.moment().seq(), leap) * leap;
         long limit = backlog.isEmpty() ? 0 : Math.min(publisher.leapLimit(), bound);
         while (!end.awaited() && nextIsWithin(limit)) {
             end = backlog.remove();
@@ -161,7 +178,7 @@ final class Lead {
         for (long view : piece.evicted()) {
             if (dropped.add(view)) {
                 LOG.warn(
-                        "View {} leaves its group. Unless it was dropped, a join of its gave too many rows in one step (worker.join_rows)",
+                        "View {} leaves its group. Unless it was dropped, it took too long in one step, or a join of its gave too many rows (worker.join_rows)",
                         view);
                 publisher.drop(view);
             }
@@ -170,6 +187,11 @@ final class Lead {
         if (piece.last()) {
             owed[branch]--;
             if (branch == 0) { // While a long step is computed, the schedule goes unread.
+                if (phase == Phase.FILLING) {
+                    length.begin(env.nanoTime());
+                } else {
+                    length.end(env.nanoTime());
+                }
                 long unreadMicros = (env.nanoTime() - scheduledNanos) / 1000;
                 overrun.stepFinished(
                         env.nanoTime(),

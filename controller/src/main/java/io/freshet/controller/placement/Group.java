@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * The runs that stand in for each other, as they are right now.
  *
  * @param views those of its views that still exist, and have not been evicted
- * @param evicted those that need another group, because a join of theirs exploded in this one
+ * @param evicted those that need another group, because they held up this one, or a store could not hold them
  * @param members its runs, oldest first
  * @param superseded whether newer groups have all of its views
  */
@@ -45,18 +45,24 @@ public record Group(long id, List<Long> views, List<Long> evicted, List<Member> 
         }
         List<Group> groups = new ArrayList<>();
         Set<Long> inNewerGroups = new HashSet<>();
-        // A view that one group gives up leaves the older ones too, or it would keep them from being superseded.
-        Set<Long> givenUp = new HashSet<>();
         for (long id : byId.keySet().stream().sorted(Comparator.reverseOrder()).toList()) {
             List<Member> members = byId.getOrDefault(id, List.of());
+            Set<Long> givenUp = new HashSet<>();
             members.forEach(member -> givenUp.addAll(workers.dropped(member.run())));
             List<Long> existing = members.getLast().run().views().stream()
                     .filter(view -> catalog.view(view).isPresent())
                     .toList();
-            List<Long> views =
-                    existing.stream().filter(view -> !givenUp.contains(view)).toList();
-            List<Long> evicted = existing.stream().filter(givenUp::contains).toList();
-            groups.add(new Group(id, views, evicted, members, !inNewerGroups.addAll(views)));
+            boolean superseded = existing.stream().allMatch(view -> givenUp.contains(view) || inNewerGroups.contains(view));
+            // Groups are merged and split whole, so a view that is in a newer group without the others was evicted,
+            // whether or not a worker remembers that.
+            Predicate<Long> hasLeft = view -> givenUp.contains(view) || (!superseded && inNewerGroups.contains(view));
+            groups.add(new Group(
+                    id,
+                    existing.stream().filter(hasLeft.negate()).toList(),
+                    existing.stream().filter(hasLeft).toList(),
+                    members,
+                    superseded));
+            inNewerGroups.addAll(existing);
         }
         return groups.reversed();
     }
@@ -111,14 +117,13 @@ public record Group(long id, List<Long> views, List<Long> evicted, List<Member> 
                 .toList();
     }
 
-    /** The runs whose successors are ready, once the leases are in other hands. */
-    List<Run> relieved() {
+    /** The runs that are being replaced by one that is ready. */
+    List<Run> succeeded() {
         return members.stream()
                 .filter(member -> !member.health().hasStopped()
                         && successorOf(member)
                                 .filter(next -> next.health().isReady())
-                                .isPresent()
-                        && staying().stream().anyMatch(other -> other.health().leased()))
+                                .isPresent())
                 .map(Member::run)
                 .toList();
     }
@@ -159,6 +164,11 @@ public record Group(long id, List<Long> views, List<Long> evicted, List<Member> 
     /** Whether every run is built, none is being replaced, and one of them publishes. */
     public boolean isSettled() {
         return !superseded && isPublishing() && !any(health -> !health.isReady()) && !isMoving();
+    }
+
+    /** Whether every run could publish. */
+    boolean isReady() {
+        return !superseded && !any(health -> !health.isReady());
     }
 
     /** Whether its views can't be computed, and no run is left to say otherwise. */

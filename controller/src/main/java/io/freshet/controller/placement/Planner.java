@@ -41,6 +41,9 @@ public final class Planner {
     /** One group is examined for a move this often, so that hundreds of them never hold up a moment. */
     private static final Duration EXAMINE_EVERY = Duration.ofMillis(100);
 
+    /** A group whose steps take longer would only hold up any that it was merged with. */
+    private static final long SLOW_STEP_MICROS = 250_000;
+
     private final MomentLog moments;
     private final int copies;
     private final RandomGenerator random;
@@ -48,6 +51,7 @@ public final class Planner {
     private final Map<Long, Duration> startedAt = new HashMap<>();
     private final Map<Long, Duration> retries = new HashMap<>();
     private final Set<Long> knownEvicted = new HashSet<>();
+    private final Handovers handovers = new Handovers();
     private final Rebalancer rebalancer;
     private final SavedRuns saved;
     private Duration examinedAt = Duration.ZERO;
@@ -91,6 +95,7 @@ public final class Planner {
 
     public Placement.Change plan(Situation situation) {
         firstOwnGroup = Math.min(firstOwnGroup, situation.nextGroup());
+        handovers.beginRound(now);
         return new Round(situation).plan();
     }
 
@@ -114,7 +119,7 @@ public final class Planner {
             Set<Long> placed = new HashSet<>();
             for (Group group : situation.groups()) {
                 if (group.superseded()) {
-                    retire(group);
+                    stop(handovers.retired(group, situation.groups()));
                 } else {
                     active.computeIfAbsent(group.sources(), _ -> new ArrayList<>())
                             .add(group);
@@ -160,16 +165,6 @@ public final class Planner {
 
         private boolean isDropped(long view) {
             return situation.catalog().view(view).isEmpty();
-        }
-
-        /** A superseded group goes on publishing until its successor and the successor's standby can. */
-        private void retire(Group group) {
-            boolean relieved = group.isUnfilled()
-                    || group.views().isEmpty()
-                    || situation.groups().stream()
-                            .anyMatch(next -> next.isSettled()
-                                    && next.views().contains(group.views().getFirst()));
-            stop(group.runs(health -> relieved || health.hasStopped()));
         }
 
         private Map<List<String>, List<Long>> waitingViews(Set<Long> placed) {
@@ -259,7 +254,7 @@ public final class Planner {
 
         /** An earlier leader may have been keeping its groups apart, so they stay so for as long as it would have. */
         private boolean isMergeable(Group group) {
-            return !group.isBroken() && (group.id() >= firstOwnGroup || now.compareTo(MERGE_AFTER_BREAK) >= 0);
+            return !group.isBroken() && group.stepMicros() < SLOW_STEP_MICROS && (group.id() >= firstOwnGroup || now.compareTo(MERGE_AFTER_BREAK) >= 0);
         }
 
         private boolean needsNewShards(Group group, Moment latest) {
@@ -302,7 +297,7 @@ public final class Planner {
                 return;
             }
             stop(failed);
-            stop(group.relieved());
+            stop(handovers.relieved(group));
             Optional<Run> resuming = group.resuming();
             if (resuming.isPresent()
                     ? age(resuming.get()).compareTo(HEAD_START) < 0

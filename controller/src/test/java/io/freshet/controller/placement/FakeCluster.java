@@ -1,5 +1,7 @@
 package io.freshet.controller.placement;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.freshet.controller.load.HotKey;
 import io.freshet.controller.load.RangeLoad;
 import io.freshet.controller.load.ViewShares;
@@ -48,6 +50,15 @@ final class FakeCluster {
     long rangeLimitBytes = Long.MAX_VALUE;
     List<HotKey> hotKeys = List.of();
     long brokenView;
+
+    /** The runs that say they have evicted {@link #slowView}. */
+    final Set<Long> evicting = new HashSet<>();
+
+    long slowView;
+
+    /** Whether a run that is told to take the leases from a live holder is too slow ever to. */
+    boolean heirsLag;
+
     int runsStarted;
 
     private final Workers workers = new Workers(0, Duration.ofSeconds(3), Duration.ZERO);
@@ -100,7 +111,9 @@ final class FakeCluster {
             report();
             List<Group> groups = groups();
             succession.tick(groups, TICK);
-            groups.forEach(group -> succession.heir(group).ifPresent(run -> holderOfGroup.put(group.id(), run.id())));
+            groups.stream()
+                    .filter(group -> !heirsLag || !group.isPublishing())
+                    .forEach(group -> succession.heir(group).ifPresent(run -> holderOfGroup.put(group.id(), run.id())));
             Placement.Change change = planner.plan(new Situation(
                     catalog,
                     groups,
@@ -152,7 +165,7 @@ final class FakeCluster {
             return RangeReport.of(run.id(), Phase.BROKEN, "memory");
         }
         boolean leased = isFilled(run) && holderOfGroup.getOrDefault(run.group(), Run.NONE) == run.id();
-        return new RangeReport(run.id(), isFilled(run) ? Phase.READY : Phase.FILLING, leased, null, null, List.of());
+        return new RangeReport(run.id(), isFilled(run) ? Phase.READY : Phase.FILLING, leased, null, null, evicting.contains(run.id()) ? List.of(slowView) : List.of());
     }
 
     private boolean isFilled(Run run) {

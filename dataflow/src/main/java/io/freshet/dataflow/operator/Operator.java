@@ -1,5 +1,6 @@
 package io.freshet.dataflow.operator;
 
+import org.jspecify.annotations.Nullable;
 import io.freshet.dataflow.batch.Chunk;
 import java.util.Arrays;
 
@@ -8,6 +9,8 @@ public abstract class Operator {
     private Operator[] readers = {};
     private long emitted;
     private boolean stopped;
+    private @Nullable Timesheet timesheet;
+    private int number;
 
     /** Unwinds an operator that has been stopped in the middle of its work, as far as its caller. */
     public static final class Stopped extends RuntimeException {
@@ -38,8 +41,25 @@ public abstract class Operator {
         return stopped;
     }
 
+    /** Has its time booked under this number. One that has no number works on its caller's time. */
+    public final void bookOn(Timesheet sheet, int as) {
+        timesheet = sheet;
+        number = as;
+    }
+
+    private int begin() {
+        return timesheet == null ? Timesheet.NOBODY : timesheet.switchTo(number);
+    }
+
+    private void end(int caller) {
+        if (timesheet != null) {
+            timesheet.switchTo(caller);
+        }
+    }
+
     /** Lets the operator work on something, unless it is or gets stopped. */
     public final void unlessStopped(Runnable work) {
+        int caller = begin();
         try {
             if (!stopped) {
                 work.run();
@@ -47,6 +67,7 @@ public abstract class Operator {
         } catch (Stopped _) {
             // Only views that have been evicted lose anything.
         }
+        end(caller);
     }
 
     public final void addReader(Operator reader) {
@@ -59,6 +80,7 @@ public abstract class Operator {
             emitted += changes.size();
             for (Operator reader : readers) {
                 // Not through unlessStopped, whose frames would shorten the longest chain that fits the stack.
+                int caller = reader.begin();
                 try {
                     if (!reader.stopped) {
                         reader.accept(changes);
@@ -66,6 +88,7 @@ public abstract class Operator {
                 } catch (Stopped _) {
                     // The other readers go on.
                 }
+                reader.end(caller);
             }
         }
     }
