@@ -9,4 +9,4 @@ the drop would not do, since a view goes on publishing until its shard hears of 
 
 **Test.** `ForgettingSimulationTest.aRemadeViewCannotBeResumedAfterARestore`.
 
-**Cost.** After a restore, a view whose name was ever dropped refuses `AFTER` every frontier up to the restore.
+**Cost.** After a restore, a view whose name was ever dropped refuses `AFTER` every frontier up to the restore. Past 20,000 dropped names, every view does.

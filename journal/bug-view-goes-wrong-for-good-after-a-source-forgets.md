@@ -11,7 +11,7 @@ check is reopened as after a restore.
 
 **Tests.** `ForgettingSimulationTest`, with the controller up and away, and `HistoryTest` for bookmarks.
 
-**Cost.** About 20 bytes a source in each logged moment. After most of a shard's voters restart, reads wait for the controller, for up to 2 s.
+**Cost.** About 20 bytes a source in each logged moment. After most of a shard's voters restart, reads wait for the controller. A first version gave up waiting after 2 s, which made the promise depend on a timeout.
 
 **Left.** These all need two bad disks in one group. The source still takes writes at used positions. While the controller is away, a worker that is behind
-could read the new history up to a moment that it already has, and a shard serves unchecked after its 2 s.
+could read the new history up to a moment that it already has.

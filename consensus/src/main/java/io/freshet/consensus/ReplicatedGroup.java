@@ -80,7 +80,7 @@ public interface ReplicatedGroup<R> {
     /** Whether this member's log leads through the bookmark. If a leader's doesn't, it is deposed or the group has forgotten commits. */
     boolean continues(Bookmark bookmark);
 
-    /** Whether most members had restarted since this one last knew a leader, so that nobody's memory vouches for their disks. */
+    /** Whether most members have restarted since this one last saw a command committed, so that nobody's memory vouches for their disks. */
     boolean followsOutage();
 
     /** The node's status as far as the group knows it, with the position that the caller supplies. */

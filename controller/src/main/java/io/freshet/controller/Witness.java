@@ -1,5 +1,6 @@
 package io.freshet.controller;
 
+import java.util.SequencedSet;
 import io.freshet.consensus.Bookmark;
 import io.freshet.core.Frontier;
 import io.freshet.core.Tombstones;
@@ -18,26 +19,30 @@ import org.jspecify.annotations.Nullable;
  * It is part of the replicated state.
  */
 final class Witness {
+    private static final int KEPT_DROPS = 20_000;
+
     /** A witness as a checkpoint holds it. */
-    record Image(Map<String, Bookmark> sources, Map<Integer, Bookmark> shards, List<DroppedView> droppedViews) {}
+    record Image(Map<String, Bookmark> sources, Map<Integer, Bookmark> shards, List<DroppedView> droppedViews, @Nullable Boolean hasForgottenDrops) {}
 
     /** Some view of this name read these sources, and is gone. */
     record DroppedView(String name, List<String> sources) {}
 
     private final Map<String, Bookmark> sources = new TreeMap<>();
     private final Map<Integer, Bookmark> shards = new TreeMap<>();
-    private final Set<DroppedView> droppedViews = new LinkedHashSet<>();
+    private final SequencedSet<DroppedView> droppedViews = new LinkedHashSet<>();
+    private boolean hasForgottenDrops;
 
     Witness(@Nullable Image image) {
         if (image != null) {
             sources.putAll(image.sources());
             shards.putAll(image.shards());
             droppedViews.addAll(image.droppedViews());
+            hasForgottenDrops = Boolean.TRUE.equals(image.hasForgottenDrops());
         }
     }
 
     Image image() {
-        return new Image(sources, shards, List.copyOf(droppedViews));
+        return new Image(sources, shards, List.copyOf(droppedViews), hasForgottenDrops);
     }
 
     /** For each built-in source, a place in its log at or after every position that a moment names. */
@@ -61,21 +66,32 @@ final class Witness {
     void noteDrops(Catalog before, Catalog after) {
         for (ViewDef view : before.views()) {
             if (after.viewOfRelation(view.relation()).isEmpty()) {
-                droppedViews.add(new DroppedView(view.name(), view.sources()));
+                droppedViews.addLast(new DroppedView(view.name(), view.sources()));
                 if (view.since() != null) {
                     view.since()
                             .tombstones()
                             .frontiers()
-                            .forEach(last -> droppedViews.add(new DroppedView(view.name(), last.sources())));
+                            .forEach(last -> droppedViews.addLast(new DroppedView(view.name(), last.sources())));
                 }
             }
         }
+        while (droppedViews.size() > KEPT_DROPS) {
+            droppedViews.removeFirst();
+            hasForgottenDrops = true;
+        }
     }
 
-    /** Only its shard knew how far a dropped view got, so this takes each to have reached the heads. */
-    SortedMap<String, Tombstones> tombstones(Frontier heads) {
+    /**
+     * Only its shard knew how far a dropped view got, so this takes each to have reached the heads. If some drops are forgotten,
+     * any of the catalog's views may have had a predecessor.
+     */
+    SortedMap<String, Tombstones> tombstones(Catalog catalog, Frontier heads) {
+        Set<DroppedView> suspects = new LinkedHashSet<>(droppedViews);
+        if (hasForgottenDrops) {
+            catalog.views().forEach(view -> suspects.add(new DroppedView(view.name(), view.sources())));
+        }
         SortedMap<String, Tombstones> byName = new TreeMap<>();
-        for (DroppedView view : droppedViews) {
+        for (DroppedView view : suspects) {
             Tombstones others = byName.getOrDefault(view.name(), Tombstones.NONE);
             byName.put(view.name(), others.with(heads.restrict(view.sources())));
         }

@@ -21,7 +21,7 @@ final class Admission {
     private final Kinship kinship;
     private final Runnable onIdentified;
 
-    /** The members, this one included, that have started since this one last knew a leader. */
+    /** The members, this one included, that have started since this one last saw the group commit a command. */
     private final Set<String> restarted = new HashSet<>();
 
     private boolean identified;
@@ -90,7 +90,7 @@ final class Admission {
         }
     }
 
-    void onLeaderKnown() {
+    void onGroupAtWork() {
         restarted.clear();
     }
 

@@ -236,9 +236,6 @@ public final class Member<R> implements ReplicatedGroup<R> {
         }
         if (phase == Phase.RUNNING && whyNotReady().isEmpty()) {
             folder.noteCaughtUp();
-            if (leadership == null || leadership.isAnnounced()) {
-                admission.onLeaderKnown();
-            }
         }
         if (leadership != null && engine != null) {
             leadership.barriers.pulse();
@@ -384,6 +381,9 @@ public final class Member<R> implements ReplicatedGroup<R> {
         @Override
         public void onEntryApplied(LogEntry entry) {
             checkpointer.onEntryApplied(entry);
+            if (phase == Phase.RUNNING && entry.term() == ledger.term() && !entry.commands().isEmpty()) {
+                admission.onGroupAtWork();
+            }
             Leadership<R> current = leadership;
             if (current == null) {
                 return;

@@ -1,5 +1,6 @@
 package io.freshet.consensus.storage;
 
+import io.freshet.runtime.config.Role;
 import io.freshet.core.Check;
 import io.freshet.core.codec.Codec;
 import io.freshet.runtime.Env;
@@ -30,6 +31,10 @@ public final class Ledger {
     private final Tracked entries;
     private final Consumer<LogEntry> onCommit;
     private final List<LogEntry> uncommitted = new ArrayList<>();
+
+    /** A store shard that has lost its data everywhere starts empty rather than wait for it. */
+    private final boolean isRecomputable;
+
     private Ballot ballot;
     private LogPosition committed = LogPosition.START;
 
@@ -66,6 +71,7 @@ public final class Ledger {
         this.ballots = new Tracked(SegmentLog.open(env, "raft/ballots", BALLOT_SEGMENT_BYTES));
         this.entries = new Tracked(SegmentLog.open(env, "raft/entries", segmentBytes));
         this.onCommit = onCommit;
+        this.isRecomputable = env.self().role() == Role.STORE;
         this.ballot = new Ballot(env.self().group(), 0, null, 0);
     }
 
@@ -113,7 +119,7 @@ public final class Ledger {
 
     /** An index that this member knows was committed, though it had to give up its own copy of the entries. */
     public long floor() {
-        return ballot.floor();
+        return isRecomputable ? 0 : ballot.floor();
     }
 
     /** The last entry that is known to be committed. */

@@ -25,7 +25,7 @@ class ForgettingSimulationTest {
     private final Scenario scenario = new Scenario(
             3,
             1,
-            config -> config.withNodes(config.nodes().stream()
+            config -> config.withSetting("consensus.checkpoint_bytes", 4000).withNodes(config.nodes().stream()
                     .filter(node -> node.role() != Role.STORE || node.shard() == 1)
                     .toList()));
     private final Simulation sim = scenario.sim;
@@ -75,10 +75,39 @@ class ForgettingSimulationTest {
     }
 
     @Test
-    void aShardThatHasForgottenShowsNoOlderFrontier() {
+    void aShardWhoseEveryCheckpointIsDamagedStartsEmpty() {
+        insert(200);
+        for (SimNode store : stores) {
+            store.kill();
+            assertThat(store.disk().list("raft/checkpoints")).isNotEmpty();
+            store.disk().list("raft/checkpoints").forEach(file -> store.disk().delete("raft/checkpoints/" + file));
+        }
+        stores.forEach(SimNode::restart);
+        insert(1);
+    }
+
+    @Test
+    void timeIsRightAtOnceAfterTheControllerWasDownForAnHour() {
+        sql.run("CREATE TABLE a.loads (due timestamptz PRIMARY KEY)");
+        sql.run("INSERT INTO a.loads VALUES (now() + interval '30 minutes')");
+        sql.run("CREATE MATERIALIZED VIEW overdue AS SELECT count(*) FROM a.loads WHERE due < now()");
+        List<SimNode> voters = nodes(sim.config().names(Role.CONTROLLER));
+        voters.forEach(SimNode::kill);
+        voters.forEach(voter -> voter.jumpClock(Duration.ofHours(1)));
+        voters.forEach(SimNode::restart);
+        sim.runFor(ofSeconds(3));
+        assertThat(sql.run("SELECT * FROM overdue")).isEqualTo("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 4})
+    void aShardThatHasForgottenShowsNoOlderFrontier(int secondsWithoutController) {
         List<SimDisk.Copy> old = copies(stores);
         insert(10);
         workers().forEach(SimNode::pause);
+        sim.after(
+                ofSeconds(secondsWithoutController),
+                sim.network().cutUntilRun((from, to) -> from.startsWith("controller") && to.startsWith("store")));
         putBack(stores, old);
         assertNothingOlderIsShown("210");
     }

@@ -68,12 +68,11 @@ final class FolderDisk implements Disk {
         return query("open", file, () -> {
             boolean isNew = !Files.exists(file);
             if (isNew) {
-                createFolder(parentOf(file));
+                Durably.createFolder(parentOf(file));
             }
             FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE);
             if (isNew) {
-                channel.force(true);
-                syncFolderOf(file);
+                Durably.syncWithName(file);
             }
             return new OpenFile(file, channel);
         });
@@ -136,11 +135,11 @@ final class FolderDisk implements Disk {
     @Override
     public List<DiskMap.SavedFile> saveMap(DiskMap map, String prefix) {
         Path first = root.resolve(prefix);
-        perform("create", first, () -> createFolder(parentOf(first)));
+        perform("create", first, () -> Durably.createFolder(parentOf(first)));
         List<DiskMap.SavedFile> files = maps.save((RocksMap) map, name -> root.resolve(prefix + name));
         perform("sync", first, () -> {
             for (DiskMap.SavedFile file : files) {
-                sync(root.resolve(prefix + file.name()));
+                Durably.sync(root.resolve(prefix + file.name()));
             }
             syncFolderOf(first);
         });
@@ -176,7 +175,7 @@ final class FolderDisk implements Disk {
     public void saveFile(ScratchFile file, String path) {
         Path link = root.resolve(path);
         perform("create", link, () -> {
-            createFolder(parentOf(link));
+            Durably.createFolder(parentOf(link));
             Files.createLink(link, ((ChannelFile) file).path());
         });
     }
@@ -196,25 +195,8 @@ final class FolderDisk implements Disk {
         maps.clear();
     }
 
-    /** Durably creates a folder, and those above it. */
-    static void createFolder(Path folder, FileAttribute<?>... attributes) throws IOException {
-        if (!Files.isDirectory(folder)) {
-            createFolder(parentOf(folder));
-            Files.createDirectories(folder, attributes);
-            sync(folder);
-            syncFolderOf(folder);
-        }
-    }
-
     private static void syncFolderOf(Path file) throws IOException {
-        sync(parentOf(file));
-    }
-
-    /** Without a journal, syncing a folder saves its entries but not what they name, even if that is empty. */
-    private static void sync(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path, READ)) {
-            channel.force(true);
-        }
+        Durably.sync(parentOf(file));
     }
 
     private static Path parentOf(Path path) {

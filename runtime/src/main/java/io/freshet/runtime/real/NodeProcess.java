@@ -38,8 +38,6 @@ public final class NodeProcess implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
 
-    private static final Set<PosixFilePermission> OWNER_ONLY = PosixFilePermissions.fromString("rwx------");
-
     private final Host host;
     private final FileChannel folderLock;
     private final CountDownLatch closed = new CountDownLatch(1);
@@ -115,10 +113,10 @@ public final class NodeProcess implements AutoCloseable {
 
     /** The files hold rows. A folder that its owner has opened to a group alone stays so. */
     private static void keepPrivate(Path folder) throws IOException {
-        FolderDisk.createFolder(folder, PosixFilePermissions.asFileAttribute(OWNER_ONLY));
+        Durably.createFolder(folder, Durably.PRIVATE_FOLDER);
         if (Files.getPosixFilePermissions(folder).contains(PosixFilePermission.OTHERS_EXECUTE)) {
             try {
-                Files.setPosixFilePermissions(folder, OWNER_ONLY);
+                Files.setPosixFilePermissions(folder, Durably.PRIVATE_FOLDER.value());
             } catch (FileSystemException e) {
                 LOG.warn("Every local user can read {}, and only its owner can change that: {}", folder, e.getReason());
             }

@@ -33,9 +33,6 @@ import org.jspecify.annotations.Nullable;
 public final class Leadership implements ShardListener {
     private static final Duration TICK = Duration.ofMillis(100);
 
-    /** How long a shard whose voters have mostly restarted waits for the controller to vouch for their disks. */
-    private static final Duration VOUCHING = Duration.ofSeconds(2);
-
     private final Env env;
     private final ReplicatedGroup<Result> group;
     private final Shard shard;
@@ -48,7 +45,10 @@ public final class Leadership implements ShardListener {
     private final List<String> restoreMarks;
     private final List<Link<?>> awaitingReopen = new ArrayList<>();
     private final Timer ticker;
-    private @Nullable Timer vouching;
+
+    /** After most voters have restarted, only the controller can tell that their disks have forgotten nothing. */
+    private boolean awaitsController;
+
     private boolean regroupPending;
 
     /** Serves publishers and mirrors once the shard has been reopened after the restores that left these marks. */
@@ -61,15 +61,12 @@ public final class Leadership implements ShardListener {
         this.room = new Room(env.config(), group, shard.directory());
         this.expiry = new LeaseExpiry(env, shard.leases(), command -> propose(command, _ -> {}));
         this.ticker = env.every(TICK, this::tick);
-        this.vouching = group.followsOutage() ? env.schedule(VOUCHING, this::endVouching) : null;
+        this.awaitsController = group.followsOutage();
     }
 
     /** The term is over. The group closes the sessions. */
     public void end() {
         ticker.cancel();
-        if (vouching != null) {
-            vouching.cancel();
-        }
     }
 
     public Link.Listener<Publishing.Request> acceptPublisher(Link<Publishing.Reply> link) {
@@ -156,20 +153,12 @@ public final class Leadership implements ShardListener {
         if (known != null && !group.continues(known)) {
             restoreMarks.add(RestoreMarks.ofLoss(known));
         }
-        endVouching();
+        awaitsController = false;
         if (isSealed()) {
             List.copyOf(publishers).forEach(PublisherSession::close);
             List.copyOf(feeds).forEach(FeedSession::close);
             controller.send(new Administration.AwaitingReopen(List.copyOf(restoreMarks)));
-        }
-    }
-
-    private void endVouching() {
-        if (vouching != null) {
-            vouching.cancel();
-            vouching = null;
-        }
-        if (!isSealed()) {
+        } else {
             releaseThoseAwaitingReopen();
         }
     }
@@ -180,7 +169,7 @@ public final class Leadership implements ShardListener {
     }
 
     boolean isSealed() {
-        return vouching != null || !shard.isOpenAfter(restoreMarks);
+        return awaitsController || !shard.isOpenAfter(restoreMarks);
     }
 
     /** Ignores the peer, whose session is closed when the shard opens, so that it starts afresh. */
@@ -191,13 +180,13 @@ public final class Leadership implements ShardListener {
     }
 
     private void tick() {
-        expiry.check();
         publishers.removeIf(session -> !session.isOpen());
         feeds.removeIf(session -> !session.isOpen());
         List.copyOf(publishers).forEach(PublisherSession::report);
         List.copyOf(feeds).forEach(FeedSession::retryStalled);
         controllers.removeIf(session -> !session.isOpen());
         if (!isSealed()) {
+            expiry.check();
             controllers.forEach(session -> session.tellOf(group.bookmark()));
         }
     }
